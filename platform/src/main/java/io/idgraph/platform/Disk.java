@@ -1,0 +1,30 @@
+package io.idgraph.platform;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * A node's data directory, flat. Used from the {@link Loop} only; futures complete on it. Nothing survives a power
+ * loss until it is synced: contents by {@link DiskFile#sync}, and names by {@link #syncDirectory}.
+ */
+public interface Disk {
+    /** File names, sorted. */
+    List<String> list() throws IOException;
+
+    /** Opens a file, creating it empty if there is none. */
+    DiskFile open(String name) throws IOException;
+
+    /** Replaces any file of the new name in one step. Open handles stay valid. */
+    void rename(String from, String to) throws IOException;
+
+    /** Does nothing if there is no such file. Open handles stay readable. */
+    void delete(String name) throws IOException;
+
+    CompletableFuture<Void> syncDirectory();
+
+    long freeBytes();
+
+    /** Differs between a file and a copy of it, and is the same across restarts and renames. */
+    long identity(String name) throws IOException;
+}

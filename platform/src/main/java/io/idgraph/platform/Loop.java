@@ -1,0 +1,41 @@
+package io.idgraph.platform;
+
+import java.util.concurrent.Executor;
+import java.util.random.RandomGenerator;
+
+/**
+ * The one thread on which all of a node's protocol code runs, with its clocks and randomness. Only {@link #execute}
+ * may be called from other threads. A task that throws stops the node.
+ */
+public interface Loop extends Executor {
+    /** Runs the task after those already queued. Network input and timers get a turn between chained tasks. */
+    @Override
+    void execute(Runnable task);
+
+    Timer schedule(long delayMillis, Runnable task);
+
+    /** Never goes back, and keeps counting while the process is paused. Means nothing on another node. */
+    long nanoTime();
+
+    /** Epoch milliseconds. May jump either way. */
+    long wallMillis();
+
+    RandomGenerator random();
+
+    default long millis() {
+        return nanoTime() / 1_000_000;
+    }
+
+    /** Runs the task once a period, for as long as the loop lives. */
+    default void every(long periodMillis, Runnable task) {
+        schedule(periodMillis, () -> {
+            every(periodMillis, task);
+            task.run();
+        });
+    }
+
+    /** A scheduled task. */
+    interface Timer {
+        void cancel();
+    }
+}

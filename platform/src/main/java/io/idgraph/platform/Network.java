@@ -1,0 +1,33 @@
+package io.idgraph.platform;
+
+/**
+ * Messages between authenticated nodes, named by node ID. A message may be lost, late, repeated or out of order, but
+ * never altered. Used from the {@link Loop} only.
+ */
+public interface Network {
+    int MESSAGE_BYTES_MAX = 64 << 20;
+
+    String localNode();
+
+    /** Never blocks or fails, and delivers later even to this node. The caller must not change the bytes afterwards. */
+    void send(String node, Lane lane, byte[] message);
+
+    void listen(Lane lane, Receiver receiver);
+
+    /** Records where a node can be reached, as {@code host:port}. */
+    void learn(String node, String address);
+
+    /** Calls back when a connection to a node breaks or is refused: a hint, for retrying sooner than a timeout. */
+    void onUnreachable(java.util.function.Consumer<String> listener);
+
+    /** Which layer a message is for. */
+    enum Lane {
+        REPLICATION,
+        CALLS
+    }
+
+    /** Takes messages on the loop. A {@code MalformedException} drops the message and nothing else. */
+    interface Receiver {
+        void receive(String fromNode, byte[] message);
+    }
+}

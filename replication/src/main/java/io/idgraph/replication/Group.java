@@ -1,0 +1,49 @@
+package io.idgraph.replication;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** This node's replica of one Raft group. Futures always complete, and fail only with {@link NotLeaderException}. */
+public interface Group {
+    int ENTRY_BYTES_MAX = 32 << 20;
+
+    int id();
+
+    /** Only a belief: a cut-off leader holds it for a while. {@link #readBarrier} gives proof. */
+    boolean isLeader();
+
+    /** The node believed to lead. */
+    @Nullable
+    String leader();
+
+    /** The nodes of the voting members. */
+    List<String> voters();
+
+    /**
+     * Completes with the state machine's result once the entry is durable on a majority and applied here. Entries
+     * proposed in one term commit in the order proposed.
+     */
+    CompletableFuture<@Nullable Object> propose(byte[] entry);
+
+    /** Completes once this leader has applied every entry committed before the call. Waiting calls share a round. */
+    CompletableFuture<Void> readBarrier();
+
+    /**
+     * An upper bound on how long ago this replica had applied everything then committed, or {@code Long.MAX_VALUE} if
+     * it cannot tell. Holds through pauses and late messages.
+     */
+    long stalenessMillis();
+
+    /** Whether there are three voters, on the wanted nodes and their present disks, and no change is under way. */
+    boolean isSettled();
+
+    /**
+     * Asks this leader to move the replicas to these three nodes, one safe step at a time. It is forgotten with the
+     * leadership, so the caller repeats it. A forgetful disk is replaced in place without being asked.
+     */
+    void moveTo(List<String> nodes);
+
+    /** Asks this leader to hand over to another voter, if no other change is under way. */
+    void transferLeadership(String node);
+}

@@ -1,0 +1,33 @@
+package io.idgraph.replication;
+
+import java.util.Collection;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The Raft groups that have a replica on this node. A replica also appears when a group's leader invites this node. */
+public interface Replicas {
+    /** Who this node is, or null while it cannot yet trust its disk. Changes if the disk proves to be forgetful. */
+    @Nullable
+    Member self();
+
+    /** The replica here, if it has its state and may answer. */
+    @Nullable
+    Group group(int id);
+
+    /** The same, for every group, in order of ID. */
+    Collection<Group> groups();
+
+    /**
+     * Starts a new group's replica. Does nothing unless {@link #self} is a founder and has never held the group, so it
+     * is safe to repeat, and an empty disk never founds a group twice.
+     */
+    void found(int id, List<Member> founders);
+
+    /** False while the disk is too full or failing to take writes. */
+    boolean canWrite();
+
+    /** Makes an empty state machine for a group. */
+    interface StateMachineFactory {
+        StateMachine create(int groupId);
+    }
+}

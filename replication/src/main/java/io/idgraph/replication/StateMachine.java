@@ -1,0 +1,33 @@
+package io.idgraph.replication;
+
+import org.jspecify.annotations.Nullable;
+
+/** The state that a group's log builds. Every method runs on the loop and must return quickly. */
+public interface StateMachine {
+    /** Takes the next committed entry, which it may keep. The result goes to the proposer, if that is this node. */
+    @Nullable
+    Object apply(byte[] entry);
+
+    /** The state as of the entries applied so far. Later entries are applied while it is being read. */
+    Snapshot snapshot();
+
+    /** Takes the next chunk of a snapshot. Called only on a new machine, before {@link #start}. */
+    void restore(byte[] chunk);
+
+    /** Called once, after any restoring and before the first entry. */
+    void start(Group group);
+
+    /** This node became, or stopped being, the group's leader. */
+    void leadershipChanged(boolean leading);
+
+    /** The replica is leaving this node, or a new machine is replacing this one. Frees its memory. */
+    void close();
+
+    /** A state at one instant, read a little at a time. */
+    interface Snapshot {
+        /** The next chunk, of about a megabyte at most unless one record is larger, or null at the end. */
+        byte @Nullable [] next();
+
+        void close();
+    }
+}

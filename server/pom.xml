@@ -1,0 +1,51 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.idgraph</groupId>
+    <artifactId>idgraph-parent</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>idgraph-server</artifactId>
+  <description>The HTTP API and the node process</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.idgraph</groupId>
+      <artifactId>idgraph-wire</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.idgraph</groupId>
+      <artifactId>idgraph-platform</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.idgraph</groupId>
+      <artifactId>idgraph-replication</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.idgraph</groupId>
+      <artifactId>idgraph-graph</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.idgraph</groupId>
+      <artifactId>idgraph-cluster</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.netty</groupId>
+      <artifactId>netty-codec-http</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>com.fasterxml.jackson.core</groupId>
+      <artifactId>jackson-databind</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.micrometer</groupId>
+      <artifactId>micrometer-registry-prometheus</artifactId>
+    </dependency>
+  </dependencies>
+</project>

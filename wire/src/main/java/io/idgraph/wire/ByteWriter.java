@@ -1,0 +1,118 @@
+package io.idgraph.wire;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.function.BiConsumer;
+
+/** A growing buffer. {@link ByteReader} has the matching method for each one here. */
+public final class ByteWriter {
+    private byte[] bytes;
+    private int size;
+
+    public ByteWriter() {
+        this(64);
+    }
+
+    public ByteWriter(int capacity) {
+        bytes = new byte[capacity];
+    }
+
+    public ByteWriter u8(int value) {
+        reserve(1);
+        bytes[size++] = (byte) value;
+        return this;
+    }
+
+    public ByteWriter bool(boolean value) {
+        return u8(value ? 1 : 0);
+    }
+
+    /** Writes the ordinal, so a stored enum may only ever gain constants at its end. */
+    public ByteWriter constant(Enum<?> value) {
+        return u8(value.ordinal());
+    }
+
+    public ByteWriter i32(int value) {
+        reserve(Integer.BYTES);
+        LittleEndian.putInt(bytes, size, value);
+        size += Integer.BYTES;
+        return this;
+    }
+
+    public ByteWriter i64(long value) {
+        reserve(Long.BYTES);
+        LittleEndian.putLong(bytes, size, value);
+        size += Long.BYTES;
+        return this;
+    }
+
+    /** Seven bits a byte, low bits first. A negative value takes ten bytes. */
+    public ByteWriter varint(long value) {
+        reserve(10);
+        long rest = value;
+        while ((rest & ~0x7FL) != 0) {
+            bytes[size++] = (byte) (rest | 0x80);
+            rest >>>= 7;
+        }
+        bytes[size++] = (byte) rest;
+        return this;
+    }
+
+    /** A varint that is short for values near zero on either side. */
+    public ByteWriter zigzag(long value) {
+        return varint((value << 1) ^ (value >> 63));
+    }
+
+    /** The bytes alone, with no length. */
+    public ByteWriter raw(byte[] source, int offset, int length) {
+        reserve(length);
+        System.arraycopy(source, offset, bytes, size, length);
+        size += length;
+        return this;
+    }
+
+    public ByteWriter raw(byte[] source) {
+        return raw(source, 0, source.length);
+    }
+
+    /** A length, then the bytes. */
+    public ByteWriter blob(byte[] source) {
+        return varint(source.length).raw(source);
+    }
+
+    public ByteWriter string(String value) {
+        return blob(value.getBytes(UTF_8));
+    }
+
+    public <T> ByteWriter list(Collection<T> items, BiConsumer<T, ByteWriter> writeItem) {
+        varint(items.size());
+        items.forEach(item -> writeItem.accept(item, this));
+        return this;
+    }
+
+    public int size() {
+        return size;
+    }
+
+    /** The backing array, valid until the next write. Only the first {@link #size} bytes count. */
+    public byte[] array() {
+        return bytes;
+    }
+
+    /** Cuts the content back, or takes in bytes written straight into {@link #array} after {@link #reserve}. */
+    public void resize(int newSize) {
+        size = newSize;
+    }
+
+    public void reserve(int moreBytes) {
+        if (moreBytes > bytes.length - size) {
+            bytes = Arrays.copyOf(bytes, Math.max(size + moreBytes, bytes.length * 2));
+        }
+    }
+
+    public byte[] toBytes() {
+        return Arrays.copyOf(bytes, size);
+    }
+}
