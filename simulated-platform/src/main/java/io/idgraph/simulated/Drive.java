@@ -1,0 +1,194 @@
+package io.idgraph.simulated;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** A machine's storage, which outlives its processes, and the faults it can have. */
+public final class Drive {
+    private static final long CAPACITY_BYTES = 8L << 30;
+
+    private final World world;
+    private SortedMap<String, Inode> files = new TreeMap<>();
+
+    /** The durable directory, then the directory after each unsynced change. A power loss keeps any one of them. */
+    private final List<SortedMap<String, Inode>> directoryHistory = new ArrayList<>();
+
+    private long directoryChanges;
+    private long capacityBytes = CAPACITY_BYTES;
+    private double syncFailureChance;
+    private int syncMicrosMin = 300;
+    private int syncMicrosMax = 2_000;
+    private long syncs;
+
+    Drive(World world) {
+        this.world = world;
+        replaceFiles(new TreeMap<>());
+    }
+
+    /** Writes that need more than this many further bytes fail, having written what fits. */
+    public void fill(long bytesLeft) {
+        capacityBytes = usedBytes() + bytesLeft;
+    }
+
+    public void makeRoom() {
+        capacityBytes = CAPACITY_BYTES;
+    }
+
+    /** As on Linux, the writes of a failed sync stay readable but never become durable. */
+    public void failSyncs(double chance) {
+        syncFailureChance = chance;
+    }
+
+    public void setSyncMicros(int min, int max) {
+        syncMicrosMin = min;
+        syncMicrosMax = max;
+    }
+
+    /** Flips one bit of one file, and returns its name, or null if all files are empty. */
+    public @Nullable String corrupt() {
+        List<String> names =
+                fileNames().stream().filter(name -> file(name).size() > 0).toList();
+        if (names.isEmpty()) {
+            return null;
+        }
+        String name = world.pick(names);
+        corrupt(name, world.random().nextInt(file(name).size()));
+        return name;
+    }
+
+    public void corrupt(String name, int position) {
+        file(name).flipBit(position, world.random().nextInt(Byte.SIZE));
+    }
+
+    /** For a machine that is not running. */
+    public void wipe() {
+        replaceFiles(new TreeMap<>());
+    }
+
+    /** The files as a process would read them now. */
+    public Image copy() {
+        return new Image(copyOf(files, true));
+    }
+
+    /**
+     * Puts an old copy back, on a machine that is not running.
+     *
+     * @param sameIdentities true for a restored volume snapshot, false for copied files
+     */
+    public void restore(Image image, boolean sameIdentities) {
+        replaceFiles(copyOf(image.files, sameIdentities));
+    }
+
+    public List<String> fileNames() {
+        return new ArrayList<>(files.keySet());
+    }
+
+    public long usedBytes() {
+        long used = 0;
+        for (Inode file : files.values()) {
+            used += file.size();
+        }
+        return used;
+    }
+
+    /** How many syncs have been asked for, of files and of the directory. */
+    public long syncs() {
+        return syncs;
+    }
+
+    /** A copy of a drive at one moment. */
+    public static final class Image {
+        private final SortedMap<String, Inode> files;
+
+        private Image(SortedMap<String, Inode> files) {
+            this.files = files;
+        }
+    }
+
+    long freeBytes() {
+        return Math.max(0, capacityBytes - usedBytes());
+    }
+
+    @Nullable
+    Inode find(String name) {
+        return files.get(name);
+    }
+
+    Inode newInode() {
+        return new Inode(world, world.random().nextLong());
+    }
+
+    /** Removes one name and gives the file another, in one step. */
+    void changeDirectory(@Nullable String removed, @Nullable String added, Inode file) {
+        files = new TreeMap<>(files);
+        if (removed != null) {
+            files.remove(removed);
+        }
+        if (added != null) {
+            files.put(added, file);
+        }
+        directoryHistory.add(files);
+        directoryChanges++;
+    }
+
+    long directoryChanges() {
+        return directoryChanges;
+    }
+
+    void persistDirectory(long throughChange) {
+        int statesKept = (int) (directoryChanges - throughChange) + 1;
+        directoryHistory
+                .subList(0, Math.max(0, directoryHistory.size() - statesKept))
+                .clear();
+    }
+
+    void afterSyncDelay(SyncOutcome outcome) {
+        syncs++;
+        long delayNanos = world.random().nextLong(syncMicrosMin, syncMicrosMax + 1L) * 1_000;
+        world.at(
+                world.nanos() + delayNanos,
+                () -> outcome.finish(world.chance(syncFailureChance) ? new IOException("Input/output error") : null));
+    }
+
+    interface SyncOutcome {
+        void finish(@Nullable IOException failure);
+    }
+
+    void losePower() {
+        replaceFiles(world.pick(directoryHistory));
+        files.values().forEach(Inode::losePower);
+    }
+
+    private Inode file(String name) {
+        Inode file = files.get(name);
+        if (file == null) {
+            throw new IllegalArgumentException("no file is named " + name);
+        }
+        return file;
+    }
+
+    private void replaceFiles(SortedMap<String, Inode> replacement) {
+        files = replacement;
+        directoryHistory.clear();
+        directoryHistory.add(files);
+    }
+
+    private SortedMap<String, Inode> copyOf(SortedMap<String, Inode> originals, boolean sameIdentities) {
+        SortedMap<String, Inode> copies = new TreeMap<>();
+        for (Map.Entry<String, Inode> entry : originals.entrySet()) {
+            Inode original = entry.getValue();
+            copies.put(
+                    entry.getKey(),
+                    original.copy(
+                            sameIdentities
+                                    ? original.identity()
+                                    : world.random().nextLong()));
+        }
+        return copies;
+    }
+}

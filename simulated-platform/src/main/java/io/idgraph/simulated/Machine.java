@@ -1,0 +1,114 @@
+package io.idgraph.simulated;
+
+import io.idgraph.platform.Platform;
+import org.jspecify.annotations.Nullable;
+
+/** A disk and clocks, and at most one process at a time. Faults may be injected from inside that process's tasks. */
+public final class Machine {
+    private static final long WALL_START_MILLIS = 1_767_225_600_000L;
+
+    private final World world;
+    private final String name;
+    private final Drive drive;
+    private long wallOffsetMillis;
+    private double clockRate = 1;
+    private boolean powered = true;
+    private @Nullable SimulatedLoop loop;
+    private @Nullable Endpoint endpoint;
+
+    Machine(World world, String name) {
+        this.world = world;
+        this.name = name;
+        this.drive = new Drive(world);
+    }
+
+    public String name() {
+        return name;
+    }
+
+    /** What to pass to {@code Network.learn}. */
+    public String address() {
+        return name + ":7400";
+    }
+
+    public Drive drive() {
+        return drive;
+    }
+
+    /** Starts a new process. Nothing of an earlier one's platform has any effect again. */
+    public Platform start() {
+        if (isRunning()) {
+            throw new IllegalStateException(name + " is already running");
+        }
+        powered = true;
+        loop = new SimulatedLoop(world, this, clockRate);
+        endpoint = new Endpoint(world.network(), name, loop);
+        return new Platform(loop, endpoint, new SimulatedDisk(drive, loop));
+    }
+
+    public boolean isRunning() {
+        return loop != null;
+    }
+
+    public boolean isPaused() {
+        return loop != null && loop.isPaused();
+    }
+
+    /** Ends the process. Its unsynced writes stay in the page cache, and its peers see their connections break. */
+    public void kill() {
+        if (isRunning()) {
+            stopProcess();
+            world.network().breakConnectionsTo(name);
+        }
+    }
+
+    /** Ends any process without a word to its peers, and drops or tears whatever was not synced. */
+    public void losePower() {
+        stopProcess();
+        powered = false;
+        drive.losePower();
+    }
+
+    /** Freezes the process. Its clocks go on and its input queues up. */
+    public void pause() {
+        if (loop != null) {
+            loop.pause();
+        }
+    }
+
+    public void resume() {
+        if (loop != null) {
+            loop.resume();
+        }
+    }
+
+    public void jumpWallClock(long millis) {
+        wallOffsetMillis += millis;
+    }
+
+    /** How fast the monotonic clock of later processes runs; 1 is true time. */
+    public void setClockRate(double rate) {
+        clockRate = rate;
+    }
+
+    public long wallMillis() {
+        return WALL_START_MILLIS + world.millis() + wallOffsetMillis;
+    }
+
+    boolean isPowered() {
+        return powered;
+    }
+
+    @Nullable
+    Endpoint endpoint() {
+        return endpoint;
+    }
+
+    private void stopProcess() {
+        if (loop != null) {
+            loop.stop();
+        }
+        loop = null;
+        endpoint = null;
+    }
+}

@@ -1,0 +1,159 @@
+package io.idgraph.simulated;
+
+import io.idgraph.platform.Disk;
+import io.idgraph.platform.DiskFile;
+import java.io.EOFException;
+import java.io.IOException;
+import java.nio.channels.ClosedChannelException;
+import java.nio.file.NoSuchFileException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/** One process's view of a {@link Drive}. A process that is ended in mid-task runs on, but changes nothing more. */
+final class SimulatedDisk implements Disk {
+    private final Drive drive;
+    private final SimulatedLoop loop;
+
+    SimulatedDisk(Drive drive, SimulatedLoop loop) {
+        this.drive = drive;
+        this.loop = loop;
+    }
+
+    @Override
+    public List<String> list() {
+        return drive.fileNames();
+    }
+
+    @Override
+    public DiskFile open(String name) throws IOException {
+        requireRunning();
+        Inode inode = drive.find(name);
+        if (inode == null) {
+            inode = drive.newInode();
+            drive.changeDirectory(null, name, inode);
+        }
+        return new OpenFile(inode);
+    }
+
+    @Override
+    public void rename(String from, String to) throws IOException {
+        requireRunning();
+        drive.changeDirectory(from, to, existing(from));
+    }
+
+    @Override
+    public void delete(String name) throws IOException {
+        requireRunning();
+        Inode inode = drive.find(name);
+        if (inode != null) {
+            drive.changeDirectory(name, null, inode);
+        }
+    }
+
+    @Override
+    public CompletableFuture<Void> syncDirectory() {
+        long throughChange = drive.directoryChanges();
+        return startSync(persisted -> {
+            if (persisted) {
+                drive.persistDirectory(throughChange);
+            }
+        });
+    }
+
+    @Override
+    public long freeBytes() {
+        return drive.freeBytes();
+    }
+
+    @Override
+    public long identity(String name) throws IOException {
+        return existing(name).identity();
+    }
+
+    private Inode existing(String name) throws IOException {
+        Inode inode = drive.find(name);
+        if (inode == null) {
+            throw new NoSuchFileException(name);
+        }
+        return inode;
+    }
+
+    private void requireRunning() throws IOException {
+        if (loop.isStopped()) {
+            throw new IOException("the process has ended");
+        }
+    }
+
+    private CompletableFuture<Void> startSync(Consumer<Boolean> settle) {
+        CompletableFuture<Void> done = new CompletableFuture<>();
+        drive.afterSyncDelay(failure -> {
+            if (!loop.isStopped()) {
+                settle.accept(failure == null);
+                loop.execute(failure == null ? () -> done.complete(null) : () -> done.completeExceptionally(failure));
+            }
+        });
+        return done;
+    }
+
+    private final class OpenFile implements DiskFile {
+        private final Inode inode;
+        private boolean closed;
+
+        OpenFile(Inode inode) {
+            this.inode = inode;
+        }
+
+        @Override
+        public long size() throws IOException {
+            requireOpen();
+            return inode.size();
+        }
+
+        @Override
+        public void write(long position, byte[] source, int offset, int length) throws IOException {
+            requireOpen();
+            int fitting = Math.clamp(inode.size() + drive.freeBytes() - position, 0, length);
+            inode.write(Math.toIntExact(position), Arrays.copyOfRange(source, offset, offset + fitting));
+            if (fitting < length) {
+                throw new IOException("No space left on device");
+            }
+        }
+
+        @Override
+        public void read(long position, byte[] target, int offset, int length) throws IOException {
+            if (position + length > size()) {
+                throw new EOFException();
+            }
+            inode.read((int) position, target, offset, length);
+        }
+
+        @Override
+        public void truncate(long size) throws IOException {
+            requireOpen();
+            inode.truncate(Math.toIntExact(size));
+        }
+
+        @Override
+        public CompletableFuture<Void> sync() {
+            if (closed) {
+                return CompletableFuture.failedFuture(new ClosedChannelException());
+            }
+            long throughChange = inode.changes();
+            return startSync(persisted -> inode.settle(throughChange, persisted));
+        }
+
+        @Override
+        public void close() {
+            closed = true;
+        }
+
+        private void requireOpen() throws IOException {
+            requireRunning();
+            if (closed) {
+                throw new ClosedChannelException();
+            }
+        }
+    }
+}

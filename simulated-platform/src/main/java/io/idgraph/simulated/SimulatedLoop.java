@@ -1,0 +1,123 @@
+package io.idgraph.simulated;
+
+import io.idgraph.platform.Loop;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** The loop of one process. Every task takes a little time, so that a chain of tasks cannot stop the clock. */
+final class SimulatedLoop implements Loop {
+    private static final long TASK_NANOS = 5_000;
+
+    private final World world;
+    private final Machine machine;
+    private final double clockRate;
+    private final long clockOrigin;
+    private final RandomGenerator random;
+    private final Queue<Runnable> ready = new ArrayDeque<>();
+    private boolean turnScheduled;
+    private boolean paused;
+    private boolean stopped;
+
+    SimulatedLoop(World world, Machine machine, double clockRate) {
+        this.world = world;
+        this.machine = machine;
+        this.clockRate = clockRate;
+        this.clockOrigin = world.random().nextLong(1L << 50);
+        this.random = new SplittableRandom(world.random().nextLong());
+    }
+
+    @Override
+    public void execute(Runnable task) {
+        if (!stopped) {
+            ready.add(task);
+            scheduleTurn();
+        }
+    }
+
+    @Override
+    public Timer schedule(long delayMillis, Runnable task) {
+        ScheduledTask timer = new ScheduledTask(task);
+        long delayNanos = (long) Math.ceil((double) (delayMillis * World.NANOS_PER_MILLI) / clockRate);
+        world.at(world.nanos() + delayNanos, () -> {
+            if (timer.task != null) {
+                execute(timer);
+            }
+        });
+        return timer;
+    }
+
+    @Override
+    public long nanoTime() {
+        return clockOrigin + (long) ((double) world.nanos() * clockRate);
+    }
+
+    @Override
+    public long wallMillis() {
+        return machine.wallMillis();
+    }
+
+    @Override
+    public RandomGenerator random() {
+        return random;
+    }
+
+    boolean isStopped() {
+        return stopped;
+    }
+
+    boolean isPaused() {
+        return paused;
+    }
+
+    void pause() {
+        paused = true;
+    }
+
+    void resume() {
+        paused = false;
+        scheduleTurn();
+    }
+
+    void stop() {
+        stopped = true;
+        ready.clear();
+    }
+
+    private void scheduleTurn() {
+        if (!turnScheduled && !paused && !ready.isEmpty()) {
+            turnScheduled = true;
+            world.at(world.nanos() + TASK_NANOS, this::takeTurn);
+        }
+    }
+
+    private void takeTurn() {
+        if (!paused && !ready.isEmpty()) {
+            world.runOn(machine, ready.remove());
+        }
+        turnScheduled = false;
+        scheduleTurn();
+    }
+
+    private static final class ScheduledTask implements Timer, Runnable {
+        private @Nullable Runnable task;
+
+        ScheduledTask(Runnable task) {
+            this.task = task;
+        }
+
+        @Override
+        public void cancel() {
+            task = null;
+        }
+
+        @Override
+        public void run() {
+            if (task != null) {
+                task.run();
+            }
+        }
+    }
+}

@@ -1,0 +1,135 @@
+package io.idgraph.simulated;
+
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Predicate;
+
+/** The links between machines, and their faults. */
+public final class SimulatedNetwork {
+    private final World world;
+    private final Map<Route, Link> links = new HashMap<>();
+    private NetworkConditions conditions = NetworkConditions.HEALTHY;
+    private Predicate<Message> filter = message -> true;
+    private boolean requiresAddresses;
+    private long messagesSent;
+    private long bytesSent;
+
+    SimulatedNetwork(World world) {
+        this.world = world;
+    }
+
+    public void setConditions(NetworkConditions conditions) {
+        this.conditions = conditions;
+    }
+
+    /** Sees every message as it is sent, and drops those it answers false for. */
+    public void setFilter(Predicate<Message> filter) {
+        this.filter = filter;
+    }
+
+    /** As on a real network, a process can then only reach nodes that it has learned of or heard from. */
+    public void requireAddresses() {
+        requiresAddresses = true;
+    }
+
+    /** Drops what one machine sends to another, including what is on its way. */
+    public void cutOneWay(String from, String to) {
+        link(from, to).cut = true;
+    }
+
+    public void cut(String one, String other) {
+        cutOneWay(one, other);
+        cutOneWay(other, one);
+    }
+
+    /** Cuts these machines off from all others, both ways. */
+    public void isolate(Collection<String> side) {
+        for (Machine machine : world.machines()) {
+            if (!side.contains(machine.name())) {
+                side.forEach(name -> cut(name, machine.name()));
+            }
+        }
+    }
+
+    /** Ends all cuts. The conditions stay. */
+    public void heal() {
+        links.values().forEach(link -> link.cut = false);
+    }
+
+    public long messagesSent() {
+        return messagesSent;
+    }
+
+    public long bytesSent() {
+        return bytesSent;
+    }
+
+    boolean requiresAddresses() {
+        return requiresAddresses;
+    }
+
+    void carry(Message message) {
+        messagesSent++;
+        bytesSent += message.bytes().length;
+        world.trace(Arrays.hashCode(message.bytes()));
+        Link link = link(message.from(), message.to());
+        if (!filter.test(message) || link.cut || world.chance(conditions.loss())) {
+            return;
+        }
+        if (world.chance(conditions.straggle())) {
+            world.at(lateArrival(), () -> deliver(link, message));
+        } else {
+            link.lastArrival = Math.max(link.lastArrival, arrival());
+            world.at(link.lastArrival, () -> deliver(link, message));
+        }
+        if (world.chance(conditions.duplication())) {
+            world.at(lateArrival(), () -> deliver(link, message));
+        }
+    }
+
+    void breakConnectionsTo(String node) {
+        world.machines().forEach(machine -> reportUnreachable(node, machine.name()));
+    }
+
+    private void deliver(Link link, Message message) {
+        Machine target = world.find(message.to());
+        if (link.cut || target == null) {
+            return;
+        }
+        Endpoint endpoint = target.endpoint();
+        if (endpoint != null) {
+            endpoint.receive(message.from(), message.lane(), message.bytes().clone());
+        } else if (target.isPowered()) {
+            reportUnreachable(message.to(), message.from());
+        }
+    }
+
+    private void reportUnreachable(String node, String observer) {
+        Endpoint endpoint = world.machine(observer).endpoint();
+        if (endpoint != null && !link(node, observer).cut) {
+            world.at(arrival(), () -> endpoint.reportUnreachable(node));
+        }
+    }
+
+    private long arrival() {
+        return world.nanos()
+                + world.random().nextLong(conditions.delayMicrosMin(), conditions.delayMicrosMax() + 1L) * 1_000;
+    }
+
+    private long lateArrival() {
+        return arrival() + world.random().nextLong(conditions.straggleMillisMax() * World.NANOS_PER_MILLI + 1);
+    }
+
+    private Link link(String from, String to) {
+        return links.computeIfAbsent(new Route(from, to), route -> new Link());
+    }
+
+    private record Route(String from, String to) {}
+
+    private static final class Link {
+        boolean cut;
+        long lastArrival;
+    }
+}
