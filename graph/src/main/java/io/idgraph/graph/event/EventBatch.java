@@ -1,0 +1,178 @@
+package io.idgraph.graph.event;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.idgraph.graph.identifier.Identifier;
+import io.idgraph.graph.identifier.PackedText;
+import io.idgraph.wire.ByteReader;
+import io.idgraph.wire.ByteWriter;
+import io.idgraph.wire.LittleEndian;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Valid, normalised events as immutable bytes, in the form in which they are sent between nodes and logged. This is a
+ * stored format:
+ *
+ * <pre>
+ * batch    4 bytes: the number of events times 2, plus 1 if any is a link; then the events
+ * event    a header byte: 1 bit "has an ID", 3 bits op, 4 bits identifiers less one
+ *          ts, as a zigzag varint
+ *          the ID if there is one: an encoding byte and {@link PackedText}
+ *          the packed identifiers, strongest first
+ * </pre>
+ */
+public final class EventBatch {
+    static final int HAS_ID = 0x80;
+    static final int OP_SHIFT = 4;
+    static final int OP_MASK = 7;
+    static final int COUNT_MASK = 15;
+
+    private static final int HEADER_BYTES = Integer.BYTES;
+
+    private final byte[] bytes;
+    private final int offset;
+    private final int length;
+
+    private EventBatch(byte[] bytes, int offset, int length) {
+        this.bytes = bytes;
+        this.offset = offset;
+        this.length = length;
+    }
+
+    /** Wraps what {@link #toBytes} gave, without copying. */
+    public static EventBatch of(byte[] bytes) {
+        return new EventBatch(bytes, 0, bytes.length);
+    }
+
+    /** Reads what {@link #writeTo} wrote. The batch shares the reader's array. */
+    public static EventBatch of(ByteReader in) {
+        int length = in.count();
+        return new EventBatch(in.array(), in.skip(length), length);
+    }
+
+    public static EventBatch of(List<Event> events) {
+        Builder builder = new Builder();
+        events.forEach(event -> builder.add(event.op(), event.id(), event.ts(), event.identifiers()));
+        return builder.build();
+    }
+
+    public void writeTo(ByteWriter out) {
+        out.varint(length).raw(bytes, offset, length);
+    }
+
+    public byte[] toBytes() {
+        return Arrays.copyOfRange(bytes, offset, offset + length);
+    }
+
+    public int count() {
+        return LittleEndian.getInt(bytes, offset) >>> 1;
+    }
+
+    public int byteSize() {
+        return length;
+    }
+
+    public boolean hasLinks() {
+        return (bytes[offset] & 1) != 0;
+    }
+
+    public EventCursor cursor() {
+        return new EventCursor(new ByteReader(bytes, offset + HEADER_BYTES, length - HEADER_BYTES));
+    }
+
+    /** A cursor whose first {@code next()} gives this event. It has to walk past the earlier ones. */
+    public EventCursor cursor(int firstEvent) {
+        EventCursor cursor = cursor();
+        for (int i = 0; i < firstEvent; i++) {
+            cursor.next();
+        }
+        return cursor;
+    }
+
+    /** A copy of the events from {@code from} up to, but without, {@code to}. */
+    public EventBatch slice(int from, int to) {
+        Objects.checkFromToIndex(from, to, count());
+        EventCursor cursor = cursor(from);
+        int start = cursor.nextOffset();
+        boolean links = false;
+        for (int i = from; i < to; i++) {
+            cursor.next();
+            links |= cursor.op() == Op.LINK;
+        }
+        int size = cursor.nextOffset() - start;
+        return of(new ByteWriter(HEADER_BYTES + size)
+                .i32(header(to - from, links))
+                .raw(bytes, start, size)
+                .array());
+    }
+
+    public List<Event> events() {
+        List<Event> events = new ArrayList<>(count());
+        for (EventCursor cursor = cursor(); cursor.next(); ) {
+            events.add(cursor.event());
+        }
+        return events;
+    }
+
+    private static int header(int count, boolean hasLinks) {
+        return count << 1 | (hasLinks ? 1 : 0);
+    }
+
+    /** Packs events one after another. It may be used again after {@link #build}. */
+    public static final class Builder {
+        private final ByteWriter out = new ByteWriter(256).i32(0);
+        private int count;
+        private boolean hasLinks;
+
+        /** The identifiers may come in any order and may repeat. */
+        public Builder add(Op op, @Nullable String id, long ts, List<Identifier> identifiers) {
+            IdentifierSet set = new IdentifierSet();
+            identifiers.forEach(identifier -> set.add(identifier.packed(), 0));
+            byte[] idBytes = id == null ? new byte[0] : id.getBytes(UTF_8);
+            return add(op, idBytes, 0, idBytes.length, ts, set);
+        }
+
+        /** Does not allocate. The ID is UTF-8; a length of 0 means there is none. */
+        public Builder add(Op op, byte[] id, int idStart, int idLength, long ts, IdentifierSet identifiers) {
+            if (identifiers.overflowed() || identifiers.size() < op.fewestIdentifiers()) {
+                throw new IllegalArgumentException("wrong number of identifiers for " + op.text());
+            }
+            if (idLength > PackedText.MAX_BYTES || (idLength == 0 && op != Op.LINK)) {
+                throw new IllegalArgumentException("missing or overlong id for " + op.text());
+            }
+            out.u8((idLength > 0 ? HAS_ID : 0) | op.ordinal() << OP_SHIFT | identifiers.size() - 1);
+            out.zigzag(ts);
+            if (idLength > 0) {
+                int encodingAt = out.size();
+                int encoding = PackedText.write(id, idStart, idLength, out.u8(0));
+                out.array()[encodingAt] = (byte) encoding;
+            }
+            identifiers.writeTo(out);
+            count++;
+            hasLinks |= op == Op.LINK;
+            return this;
+        }
+
+        public int count() {
+            return count;
+        }
+
+        /** Hands over the events added so far, and starts afresh. */
+        public EventBatch build() {
+            LittleEndian.putInt(out.array(), 0, header(count, hasLinks));
+            EventBatch batch = of(out.toBytes());
+            clear();
+            return batch;
+        }
+
+        public void clear() {
+            out.resize(HEADER_BYTES);
+            count = 0;
+            hasLinks = false;
+        }
+    }
+}

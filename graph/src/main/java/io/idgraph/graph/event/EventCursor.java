@@ -1,0 +1,106 @@
+package io.idgraph.graph.event;
+
+import io.idgraph.graph.identifier.Identifier;
+import io.idgraph.graph.identifier.PackedIdentifier;
+import io.idgraph.graph.identifier.PackedText;
+import io.idgraph.wire.ByteReader;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Walks a batch's events in place, without allocating. It starts before the first event. */
+public final class EventCursor {
+    private static final Op[] OPS = Op.values();
+
+    private final ByteReader in;
+    private final int[] offsets = new int[Event.MAX_IDENTIFIERS + 1];
+    private int index = -1;
+    private int header;
+    private long ts;
+    private int idOffset;
+
+    EventCursor(ByteReader in) {
+        this.in = in;
+    }
+
+    public boolean next() {
+        if (!in.hasMore()) {
+            return false;
+        }
+        byte[] bytes = in.array();
+        index++;
+        header = in.u8();
+        ts = in.zigzag();
+        idOffset = in.position();
+        if (hasId()) {
+            int encoding = in.u8();
+            in.skip(PackedText.length(encoding, bytes, in.position()));
+        }
+        int count = identifierCount();
+        int at = in.position();
+        for (int i = 0; i < count; i++) {
+            offsets[i] = at;
+            at += PackedIdentifier.length(bytes, at);
+        }
+        offsets[count] = at;
+        in.skip(at - offsets[0]);
+        return true;
+    }
+
+    /** The event's place in its batch, from 0. */
+    public int index() {
+        return index;
+    }
+
+    public Op op() {
+        return OPS[header >> EventBatch.OP_SHIFT & EventBatch.OP_MASK];
+    }
+
+    public long ts() {
+        return ts;
+    }
+
+    /** Allocates. Only a link can be without one. */
+    public @Nullable String id() {
+        return hasId() ? PackedText.read(array()[idOffset], array(), idOffset + 1) : null;
+    }
+
+    public int identifierCount() {
+        return (header & EventBatch.COUNT_MASK) + 1;
+    }
+
+    /** The array in which {@link #identifierOffset} points. */
+    public byte[] array() {
+        return in.array();
+    }
+
+    /** The identifiers lie end to end; {@code identifierOffset(identifierCount())} is where the last one ends. */
+    public int identifierOffset(int i) {
+        return offsets[i];
+    }
+
+    public int identifierLength(int i) {
+        return offsets[i + 1] - offsets[i];
+    }
+
+    public Identifier identifier(int i) {
+        return Identifier.at(array(), offsets[i]);
+    }
+
+    public Event event() {
+        List<Identifier> identifiers = new ArrayList<>(identifierCount());
+        for (int i = 0; i < identifierCount(); i++) {
+            identifiers.add(identifier(i));
+        }
+        return new Event(op(), id(), ts, identifiers);
+    }
+
+    /** Where in {@link #array} the next event starts. */
+    int nextOffset() {
+        return in.position();
+    }
+
+    private boolean hasId() {
+        return (header & EventBatch.HAS_ID) != 0;
+    }
+}

@@ -1,0 +1,57 @@
+package io.idgraph.graph.event;
+
+import io.idgraph.graph.identifier.PackedIdentifier;
+import io.idgraph.wire.ByteWriter;
+
+/** Gathers one event's identifiers, strongest first and each once. It is reused from event to event. */
+public final class IdentifierSet {
+    private final ByteWriter packed = new ByteWriter(256);
+    private final int[] offsets = new int[Event.MAX_IDENTIFIERS];
+    private int size;
+    private boolean overflowed;
+
+    /** Adds a copy of the packed identifier at {@code offset}. */
+    public void add(byte[] bytes, int offset) {
+        int place = size;
+        while (place > 0) {
+            int order = PackedIdentifier.compare(packed.array(), offsets[place - 1], bytes, offset);
+            if (order == 0) {
+                return;
+            }
+            if (order < 0) {
+                break;
+            }
+            place--;
+        }
+        if (size == offsets.length) {
+            overflowed = true;
+            return;
+        }
+        for (int i = size++; i > place; i--) {
+            offsets[i] = offsets[i - 1];
+        }
+        offsets[place] = packed.size();
+        packed.raw(bytes, offset, PackedIdentifier.length(bytes, offset));
+    }
+
+    public int size() {
+        return size;
+    }
+
+    /** Whether more distinct identifiers were added than an event may have. */
+    public boolean overflowed() {
+        return overflowed;
+    }
+
+    public void clear() {
+        packed.resize(0);
+        size = 0;
+        overflowed = false;
+    }
+
+    void writeTo(ByteWriter out) {
+        for (int i = 0; i < size; i++) {
+            out.raw(packed.array(), offsets[i], PackedIdentifier.length(packed.array(), offsets[i]));
+        }
+    }
+}

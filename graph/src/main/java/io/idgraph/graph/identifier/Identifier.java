@@ -1,0 +1,80 @@
+package io.idgraph.graph.identifier;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.idgraph.wire.ByteReader;
+import io.idgraph.wire.ByteWriter;
+import io.idgraph.wire.MalformedException;
+import java.util.Arrays;
+
+/** One normalised identifier, as a value. The natural order is strongest first. */
+public final class Identifier implements Comparable<Identifier> {
+    private final byte[] packed;
+
+    private Identifier(byte[] packed) {
+        this.packed = packed;
+    }
+
+    /** Packs {@code type:value} as it stands. Text from outside must go through the normaliser instead. */
+    public static Identifier of(String normalised) {
+        int colon = normalised.indexOf(':');
+        if (colon < 1 || colon > PackedIdentifier.MAX_TYPE_LENGTH) {
+            throw new IllegalArgumentException("an identifier is type:value");
+        }
+        byte[] text = normalised.getBytes(UTF_8);
+        ByteWriter out = new ByteWriter();
+        PackedIdentifier.write(Kind.of(normalised.substring(0, colon)), text, 0, colon, colon + 1, text.length, out);
+        return new Identifier(out.toBytes());
+    }
+
+    /** Copies the packed identifier that starts at {@code offset}. */
+    public static Identifier at(byte[] bytes, int offset) {
+        return new Identifier(Arrays.copyOfRange(bytes, offset, offset + PackedIdentifier.length(bytes, offset)));
+    }
+
+    public static Identifier read(ByteReader in) {
+        try {
+            return new Identifier(in.raw(PackedIdentifier.length(in.array(), in.position())));
+        } catch (IndexOutOfBoundsException e) {
+            throw new MalformedException("identifier is cut short");
+        }
+    }
+
+    /** Writes the packed bytes alone, since they tell their own length. */
+    public void writeTo(ByteWriter out) {
+        out.raw(packed);
+    }
+
+    /** Shared, not copied: do not change it. */
+    public byte[] packed() {
+        return packed;
+    }
+
+    public Kind kind() {
+        return PackedIdentifier.kind(packed, 0);
+    }
+
+    public String type() {
+        return PackedIdentifier.type(packed, 0);
+    }
+
+    @Override
+    public int compareTo(Identifier other) {
+        return PackedIdentifier.compare(packed, 0, other.packed, 0);
+    }
+
+    @Override
+    public boolean equals(Object other) {
+        return other instanceof Identifier that && Arrays.equals(packed, that.packed);
+    }
+
+    @Override
+    public int hashCode() {
+        return Arrays.hashCode(packed);
+    }
+
+    @Override
+    public String toString() {
+        return PackedIdentifier.text(packed, 0);
+    }
+}

@@ -1,0 +1,108 @@
+package io.idgraph.graph.identifier;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import io.idgraph.wire.ByteWriter;
+import java.util.Arrays;
+
+/**
+ * Works on identifiers where they lie in a byte array. Equal identifiers have equal bytes, and no identifier is a
+ * prefix of another. This is a stored format:
+ *
+ * <pre>
+ * header   one byte, below 64: the {@link Kind} times 8, plus the value's encoding
+ * type     only for {@link Kind#OTHER}: a length byte and the name
+ * value    {@link PackedText}
+ * </pre>
+ */
+public final class PackedIdentifier {
+    static final int MAX_TYPE_LENGTH = 32;
+    /** The most bytes that one packed identifier can take. */
+    public static final int MAX_LENGTH = 2 + MAX_TYPE_LENGTH + 2 + PackedText.MAX_BYTES;
+
+    private static final int KIND_SHIFT = 3;
+    private static final int ENCODING_MASK = 7;
+    private static final int OTHER = Kind.OTHER.ordinal();
+
+    private PackedIdentifier() {}
+
+    /** Appends a normalised identifier whose type and value are both in {@code text}. */
+    static void write(
+            Kind kind, byte[] text, int typeStart, int typeEnd, int valueStart, int valueEnd, ByteWriter out) {
+        int header = out.size();
+        out.u8(0);
+        if (kind == Kind.OTHER) {
+            out.u8(typeEnd - typeStart).raw(text, typeStart, typeEnd - typeStart);
+        }
+        int encoding = PackedText.write(text, valueStart, valueEnd - valueStart, out);
+        out.array()[header] = (byte) (kind.ordinal() << KIND_SHIFT | encoding);
+    }
+
+    public static int length(byte[] bytes, int offset) {
+        int value = valueOffset(bytes, offset);
+        return value - offset + PackedText.length(encoding(bytes, offset), bytes, value);
+    }
+
+    public static Kind kind(byte[] bytes, int offset) {
+        return Kind.at(rank(bytes, offset));
+    }
+
+    /** Allocates only for a type that is not built in. */
+    public static String type(byte[] bytes, int offset) {
+        Kind kind = kind(bytes, offset);
+        return kind == Kind.OTHER ? new String(bytes, offset + 2, bytes[offset + 1], US_ASCII) : kind.type();
+    }
+
+    public static String value(byte[] bytes, int offset) {
+        return PackedText.read(encoding(bytes, offset), bytes, valueOffset(bytes, offset));
+    }
+
+    /** The identifier as {@code type:value}. */
+    public static String text(byte[] bytes, int offset) {
+        return type(bytes, offset) + ':' + value(bytes, offset);
+    }
+
+    public static boolean sameType(byte[] a, int offsetA, byte[] b, int offsetB) {
+        return compareTypes(a, offsetA, b, offsetB) == 0;
+    }
+
+    public static boolean equal(byte[] a, int offsetA, byte[] b, int offsetB) {
+        if (a[offsetA] != b[offsetB]) {
+            return false;
+        }
+        int length = length(a, offsetA);
+        return length <= b.length - offsetB
+                && Arrays.equals(a, offsetA, offsetA + length, b, offsetB, offsetB + length);
+    }
+
+    /** Strongest first: by kind, then by the type's name, then by the value's UTF-8 bytes. */
+    public static int compare(byte[] a, int offsetA, byte[] b, int offsetB) {
+        int byType = compareTypes(a, offsetA, b, offsetB);
+        if (byType != 0) {
+            return byType;
+        }
+        return PackedText.compare(
+                encoding(a, offsetA), a, valueOffset(a, offsetA), encoding(b, offsetB), b, valueOffset(b, offsetB));
+    }
+
+    private static int compareTypes(byte[] a, int offsetA, byte[] b, int offsetB) {
+        int rank = rank(a, offsetA);
+        int byKind = rank - rank(b, offsetB);
+        if (byKind != 0 || rank != OTHER) {
+            return byKind;
+        }
+        return Arrays.compare(a, offsetA + 2, valueOffset(a, offsetA), b, offsetB + 2, valueOffset(b, offsetB));
+    }
+
+    private static int rank(byte[] bytes, int offset) {
+        return bytes[offset] >> KIND_SHIFT;
+    }
+
+    private static int encoding(byte[] bytes, int offset) {
+        return bytes[offset] & ENCODING_MASK;
+    }
+
+    private static int valueOffset(byte[] bytes, int offset) {
+        return rank(bytes, offset) == OTHER ? offset + 2 + bytes[offset + 1] : offset + 1;
+    }
+}

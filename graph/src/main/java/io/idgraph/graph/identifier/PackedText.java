@@ -1,0 +1,231 @@
+package io.idgraph.graph.identifier;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.idgraph.wire.ByteWriter;
+import java.util.Arrays;
+
+/**
+ * Short UTF-8 text in the tightest of a few encodings. The encoding follows from the text alone, so equal texts have
+ * equal bytes. This is a stored format.
+ *
+ * <p>The caller keeps the encoding's code. The packed form is the text's length as a varint, which a UUID goes
+ * without, and then the payload.
+ */
+public final class PackedText {
+    public static final int MAX_BYTES = 512;
+
+    private static final int PLAIN = 0;
+    /** A lower-case UUID, as 16 bytes. */
+    private static final int UUID = 1;
+    /** Lower-case hex digits, two to a byte. */
+    private static final int HEX = 2;
+    /** A plus sign, which is left out, and then hex digits: in practice a phone number. */
+    private static final int PLUS_HEX = 3;
+    /** The 40 characters of most emails and user names, three to two bytes. */
+    private static final int BASE_40 = 4;
+
+    private static final int UUID_LENGTH = 36;
+    private static final int UUID_BYTES = 16;
+    private static final int[] UUID_DIGIT_PLACES = {
+        0, 1, 2, 3, 4, 5, 6, 7, 9, 10, 11, 12, 14, 15, 16, 17, 19, 20, 21, 22, 24, 25, 26, 27, 28, 29, 30, 31, 32, 33,
+        34, 35
+    };
+    private static final byte[] HEX_DIGITS = "0123456789abcdef".getBytes(US_ASCII);
+    private static final byte[] BASE_40_DIGITS = "-.0123456789@_abcdefghijklmnopqrstuvwxyz".getBytes(US_ASCII);
+    private static final byte[] HEX_VALUES = valuesOf(HEX_DIGITS);
+    private static final byte[] BASE_40_VALUES = valuesOf(BASE_40_DIGITS);
+
+    private PackedText() {}
+
+    /** Appends 1 to {@link #MAX_BYTES} bytes of text, and returns the code of the encoding it chose, 0 to 7. */
+    public static int write(byte[] text, int start, int length, ByteWriter out) {
+        if (length < 1 || length > MAX_BYTES) {
+            throw new IllegalArgumentException("text must have 1 to " + MAX_BYTES + " bytes");
+        }
+        out.reserve(length + 16);
+        if (length == UUID_LENGTH && writeUuid(text, start, out)) {
+            return UUID;
+        }
+        out.varint(length);
+        if (writeHex(text, start, length, out)) {
+            return HEX;
+        }
+        if (text[start] == '+' && writeHex(text, start + 1, length - 1, out)) {
+            return PLUS_HEX;
+        }
+        if (writeBase40(text, start, length, out)) {
+            return BASE_40;
+        }
+        out.raw(text, start, length);
+        return PLAIN;
+    }
+
+    /** The number of bytes that the packed form takes. */
+    public static int length(int encoding, byte[] bytes, int offset) {
+        if (encoding == UUID) {
+            return UUID_BYTES;
+        }
+        int length = textLength(bytes, offset);
+        return lengthBytes(length)
+                + switch (encoding) {
+                    case HEX -> (length + 1) / 2;
+                    case PLUS_HEX -> length / 2;
+                    case BASE_40 -> (2 * length + 2) / 3;
+                    default -> length;
+                };
+    }
+
+    public static String read(int encoding, byte[] bytes, int offset) {
+        return new String(unpack(encoding, bytes, offset), UTF_8);
+    }
+
+    /** Orders two texts by their UTF-8 bytes. */
+    static int compare(int encodingA, byte[] a, int offsetA, int encodingB, byte[] b, int offsetB) {
+        if (encodingA == encodingB && (encodingA == UUID || textLength(a, offsetA) == textLength(b, offsetB))) {
+            // Every alphabet is in byte order and every payload is big-endian, so like payloads sort as their texts.
+            int length = length(encodingA, a, offsetA);
+            return Arrays.compareUnsigned(a, offsetA, offsetA + length, b, offsetB, offsetB + length);
+        }
+        return Arrays.compareUnsigned(unpack(encodingA, a, offsetA), unpack(encodingB, b, offsetB));
+    }
+
+    private static byte[] unpack(int encoding, byte[] bytes, int offset) {
+        if (encoding == UUID) {
+            byte[] text = new byte[UUID_LENGTH];
+            Arrays.fill(text, (byte) '-');
+            for (int i = 0; i < UUID_DIGIT_PLACES.length; i++) {
+                text[UUID_DIGIT_PLACES[i]] = hexDigit(bytes, offset, i);
+            }
+            return text;
+        }
+        byte[] text = new byte[textLength(bytes, offset)];
+        int payload = offset + lengthBytes(text.length);
+        switch (encoding) {
+            case HEX -> unpackHex(bytes, payload, text, 0);
+            case PLUS_HEX -> {
+                text[0] = '+';
+                unpackHex(bytes, payload, text, 1);
+            }
+            case BASE_40 -> unpackBase40(bytes, payload, text);
+            default -> System.arraycopy(bytes, payload, text, 0, text.length);
+        }
+        return text;
+    }
+
+    // Each writer fills reserved room and keeps it only if the whole text fits its alphabet.
+
+    private static boolean writeUuid(byte[] text, int start, ByteWriter out) {
+        if (text[start + 8] != '-' || text[start + 13] != '-' || text[start + 18] != '-' || text[start + 23] != '-') {
+            return false;
+        }
+        byte[] packed = out.array();
+        int at = out.size();
+        int seen = 0;
+        for (int i = 0; i < UUID_BYTES; i++) {
+            int pair = hexPair(text, start + UUID_DIGIT_PLACES[2 * i]);
+            seen |= pair;
+            packed[at + i] = (byte) pair;
+        }
+        return keep(seen, out, at + UUID_BYTES);
+    }
+
+    private static boolean writeHex(byte[] text, int start, int length, ByteWriter out) {
+        byte[] packed = out.array();
+        int at = out.size();
+        for (int i = 0; i + 1 < length; i += 2) {
+            int pair = hexPair(text, start + i);
+            if (pair < 0) {
+                return false;
+            }
+            packed[at++] = (byte) pair;
+        }
+        int odd = 0;
+        if (length % 2 == 1) {
+            odd = HEX_VALUES[text[start + length - 1] & 0xFF];
+            packed[at++] = (byte) (odd << 4);
+        }
+        return keep(odd, out, at);
+    }
+
+    private static boolean writeBase40(byte[] text, int start, int length, ByteWriter out) {
+        byte[] packed = out.array();
+        int at = out.size();
+        int seen = 0;
+        int end = start + length;
+        int i = start;
+        for (; i + 1 < end; i += 3) {
+            int first = BASE_40_VALUES[text[i] & 0xFF];
+            int second = BASE_40_VALUES[text[i + 1] & 0xFF];
+            int third = i + 2 < end ? BASE_40_VALUES[text[i + 2] & 0xFF] : 0;
+            seen |= first | second | third;
+            int group = (first * 40 + second) * 40 + third;
+            packed[at++] = (byte) (group >> 8);
+            packed[at++] = (byte) group;
+        }
+        if (i < end) {
+            byte last = BASE_40_VALUES[text[i] & 0xFF];
+            seen |= last;
+            packed[at++] = last;
+        }
+        return keep(seen, out, at);
+    }
+
+    private static boolean keep(int digitValues, ByteWriter out, int newSize) {
+        if (digitValues < 0) {
+            return false;
+        }
+        out.resize(newSize);
+        return true;
+    }
+
+    /** Negative unless both bytes are lower-case hex digits. */
+    private static int hexPair(byte[] text, int at) {
+        return HEX_VALUES[text[at] & 0xFF] << 4 | HEX_VALUES[text[at + 1] & 0xFF];
+    }
+
+    private static void unpackHex(byte[] bytes, int payload, byte[] text, int start) {
+        for (int i = start; i < text.length; i++) {
+            text[i] = hexDigit(bytes, payload, i - start);
+        }
+    }
+
+    private static byte hexDigit(byte[] bytes, int payload, int index) {
+        return HEX_DIGITS[bytes[payload + index / 2] >> (index % 2 == 0 ? 4 : 0) & 0xF];
+    }
+
+    private static void unpackBase40(byte[] bytes, int payload, byte[] text) {
+        int at = payload;
+        int i = 0;
+        for (; i + 1 < text.length; i += 3, at += 2) {
+            int group = (bytes[at] & 0xFF) << 8 | bytes[at + 1] & 0xFF;
+            text[i] = BASE_40_DIGITS[group / 1600];
+            text[i + 1] = BASE_40_DIGITS[group / 40 % 40];
+            if (i + 2 < text.length) {
+                text[i + 2] = BASE_40_DIGITS[group % 40];
+            }
+        }
+        if (i < text.length) {
+            text[i] = BASE_40_DIGITS[bytes[at]];
+        }
+    }
+
+    private static int textLength(byte[] bytes, int offset) {
+        int first = bytes[offset];
+        return first >= 0 ? first : first & 0x7F | bytes[offset + 1] << 7;
+    }
+
+    private static int lengthBytes(int textLength) {
+        return textLength < 0x80 ? 1 : 2;
+    }
+
+    private static byte[] valuesOf(byte[] digits) {
+        byte[] values = new byte[256];
+        Arrays.fill(values, (byte) -1);
+        for (int value = 0; value < digits.length; value++) {
+            values[digits[value]] = (byte) value;
+        }
+        return values;
+    }
+}
