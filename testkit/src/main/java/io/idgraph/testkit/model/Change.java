@@ -1,0 +1,19 @@
+package io.idgraph.testkit.model;
+
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * An event's net effect on one group of profiles.
+ *
+ * @param <I> the type of profile IDs: numbers in the model, strings in the system's answers
+ */
+public record Change<I>(long position, Kind kind, Set<I> from, Set<I> to, Map<String, I> moved) {
+    /** How many profiles became how many. */
+    public enum Kind {
+        CREATED,
+        GROWN,
+        MERGED,
+        SPLIT
+    }
+}

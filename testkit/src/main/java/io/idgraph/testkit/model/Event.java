@@ -1,0 +1,46 @@
+package io.idgraph.testkit.model;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/** An event. Its identifiers are kept strongest first and without repeats, however they were given. */
+public record Event(Op op, @Nullable String id, long ts, List<String> identifiers) implements Entry {
+    /** The {@code ts} of an event sent without one. */
+    public static final long NO_TS = Long.MIN_VALUE;
+
+    public Event {
+        var sorted = new TreeSet<>(Identifiers.STRONGEST_FIRST);
+        sorted.addAll(identifiers);
+        identifiers = List.copyOf(sorted);
+    }
+
+    public static Event link(long ts, String... identifiers) {
+        return new Event(Op.LINK, null, ts, List.of(identifiers));
+    }
+
+    public static Event unlink(String id, long ts, String... identifiers) {
+        return new Event(Op.UNLINK, id, ts, List.of(identifiers));
+    }
+
+    /** An event without a time. */
+    public static Event of(Op op, String id, String... identifiers) {
+        return new Event(op, id, NO_TS, List.of(identifiers));
+    }
+
+    /** Every pair of the identifiers, in the order in which they are handled. */
+    public List<Pair> pairs() {
+        var pairs = new ArrayList<Pair>();
+        for (int i = 0; i < identifiers.size(); i++) {
+            for (int j = i + 1; j < identifiers.size(); j++) {
+                pairs.add(new Pair(identifiers.get(i), identifiers.get(j)));
+            }
+        }
+        return pairs;
+    }
+
+    public Event withoutTs() {
+        return ts == NO_TS ? this : new Event(op, id, NO_TS, identifiers);
+    }
+}

@@ -1,0 +1,11 @@
+package io.idgraph.testkit.model;
+
+/** What an event asks for. */
+public enum Op {
+    LINK,
+    UNLINK,
+    RELEASE,
+    RETRY,
+    BLOCK,
+    UNBLOCK
+}

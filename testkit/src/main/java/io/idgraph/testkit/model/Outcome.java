@@ -1,0 +1,10 @@
+package io.idgraph.testkit.model;
+
+import java.util.Map;
+
+/** An event's result, apart from its position. */
+public record Outcome(Status status, Map<Pair, HoldReason> held, boolean stillConnected) {
+    public static Outcome of(Status status) {
+        return new Outcome(status, Map.of(), false);
+    }
+}

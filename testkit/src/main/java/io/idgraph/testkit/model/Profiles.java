@@ -1,0 +1,169 @@
+package io.idgraph.testkit.model;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** The linked pairs and their components, with owners, IDs, redirects and versions. It judges nothing. */
+final class Profiles {
+    private static final class Vertex {
+        final long age;
+        final List<String> neighbours = new ArrayList<>(2);
+        Profile profile;
+
+        Vertex(long age, Profile profile) {
+            this.age = age;
+            this.profile = profile;
+        }
+    }
+
+    private final Map<String, Vertex> vertices = new HashMap<>();
+    private final Map<Long, Profile> live = new HashMap<>();
+    private final Map<Long, String> ownersWhenMergedAway = new HashMap<>();
+    private final Comparator<String> ownerFirst =
+            Comparator.comparing(Identifiers::ownsOnlyAsLastResort).thenComparingLong(name -> vertex(name).age);
+    private long nextId = 1;
+
+    private long position;
+    private long firstIdOfEvent;
+    private NetEffect effect = new NetEffect();
+
+    void beginEvent(long eventPosition) {
+        position = eventPosition;
+        firstIdOfEvent = nextId;
+        effect = new NetEffect();
+    }
+
+    List<Change<Long>> changesOfEvent() {
+        return effect.changes(position, name -> of(name).id);
+    }
+
+    @Nullable
+    Profile find(String identifier) {
+        Vertex vertex = vertices.get(identifier);
+        return vertex == null ? null : vertex.profile;
+    }
+
+    @Nullable
+    Profile findById(long id) {
+        String owner = ownersWhenMergedAway.get(id);
+        return owner == null ? live.get(id) : of(owner);
+    }
+
+    Profile of(String identifier) {
+        return vertex(identifier).profile;
+    }
+
+    Collection<Profile> all() {
+        return live.values();
+    }
+
+    int identifierCount() {
+        return vertices.size();
+    }
+
+    List<String> neighbours(String identifier) {
+        return vertices.containsKey(identifier) ? List.copyOf(vertex(identifier).neighbours) : List.of();
+    }
+
+    void createIfNew(String identifier) {
+        if (vertices.containsKey(identifier)) return;
+        var profile = new Profile(nextId++, identifier, position);
+        profile.add(identifier);
+        live.put(profile.id, profile);
+        vertices.put(identifier, new Vertex(vertices.size(), profile));
+        effect.created(identifier, profile.id);
+    }
+
+    void connect(Pair pair) {
+        vertex(pair.stronger()).neighbours.add(pair.weaker());
+        vertex(pair.weaker()).neighbours.add(pair.stronger());
+        Profile a = of(pair.stronger());
+        Profile b = of(pair.weaker());
+        a.linkedPairs++;
+        if (a.id == b.id) return;
+        if (survives(a, b)) merge(a, b);
+        else merge(b, a);
+    }
+
+    /** Removes the pairs, then works out from nothing what is left of each profile that lost one. */
+    void disconnect(List<Pair> pairs) {
+        var damaged = new LinkedHashSet<Profile>();
+        for (Pair pair : pairs) {
+            vertex(pair.stronger()).neighbours.remove(pair.weaker());
+            vertex(pair.weaker()).neighbours.remove(pair.stronger());
+            damaged.add(of(pair.stronger()));
+        }
+        damaged.forEach(this::rebuild);
+    }
+
+    /** Flood fill: everything that linked pairs lead to, with its distance in pairs. */
+    Map<String, Integer> reachableFrom(String start) {
+        var distances = new LinkedHashMap<String, Integer>();
+        distances.put(start, 0);
+        var frontier = new ArrayDeque<>(List.of(start));
+        for (String next = frontier.poll(); next != null; next = frontier.poll()) {
+            int distance = distances.getOrDefault(next, 0) + 1;
+            for (String neighbour : vertex(next).neighbours) {
+                if (distances.putIfAbsent(neighbour, distance) == null) frontier.add(neighbour);
+            }
+        }
+        return distances;
+    }
+
+    private boolean survives(Profile a, Profile b) {
+        boolean aIsNewborn = a.id >= firstIdOfEvent;
+        boolean bIsNewborn = b.id >= firstIdOfEvent;
+        return aIsNewborn == bIsNewborn ? ownerFirst.compare(a.owner, b.owner) < 0 : bIsNewborn;
+    }
+
+    private void merge(Profile survivor, Profile absorbed) {
+        effect.mergedAway(absorbed.members, absorbed.id);
+        for (String member : absorbed.members) {
+            survivor.add(member);
+            vertex(member).profile = survivor;
+        }
+        if (ownerFirst.compare(absorbed.owner, survivor.owner) < 0) survivor.owner = absorbed.owner;
+        survivor.linkedPairs += absorbed.linkedPairs;
+        survivor.version = position;
+        live.remove(absorbed.id);
+        // Nobody can have seen the ID of a profile that lasted less than one event.
+        if (absorbed.id < firstIdOfEvent) ownersWhenMergedAway.put(absorbed.id, absorbed.owner);
+    }
+
+    private void rebuild(Profile old) {
+        Set<String> kept = reachableFrom(old.owner).keySet();
+        install(old.id, kept, kept.size() == old.members.size() ? old.version : position);
+        for (String member : old.members) {
+            if (kept.contains(member) || of(member).id != old.id) continue;
+            Set<String> piece = reachableFrom(member).keySet();
+            install(nextId++, piece, position);
+            effect.splitOff(piece, old.id);
+        }
+    }
+
+    private void install(long id, Set<String> members, long version) {
+        var profile = new Profile(id, members.stream().min(ownerFirst).orElseThrow(), version);
+        int pairEnds = 0;
+        for (String member : members) {
+            profile.add(member);
+            vertex(member).profile = profile;
+            pairEnds += vertex(member).neighbours.size();
+        }
+        profile.linkedPairs = pairEnds / 2;
+        live.put(id, profile);
+    }
+
+    private Vertex vertex(String identifier) {
+        return Objects.requireNonNull(vertices.get(identifier), identifier);
+    }
+}

@@ -1,0 +1,10 @@
+package io.idgraph.testkit.model;
+
+/** What became of an event. */
+public enum Status {
+    APPLIED,
+    HELD,
+    STALE,
+    DUPLICATE,
+    REFUSED
+}
