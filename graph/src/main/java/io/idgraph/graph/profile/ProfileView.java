@@ -1,0 +1,27 @@
+package io.idgraph.graph.profile;
+
+import io.idgraph.graph.identifier.Identifier;
+import io.idgraph.wire.ByteReader;
+import io.idgraph.wire.ByteWriter;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A profile as users see it.
+ *
+ * @param members null unless they were asked for
+ */
+public record ProfileView(
+        String id, long version, int size, @Nullable List<Identifier> members) {
+    public static ProfileView read(ByteReader in) {
+        return new ProfileView(
+                in.string(), in.varint(), in.smallVarint(), in.bool() ? in.list(Identifier::read) : null);
+    }
+
+    public void writeTo(ByteWriter out) {
+        out.string(id).varint(version).varint(size).bool(members != null);
+        if (members != null) {
+            out.list(members, Identifier::writeTo);
+        }
+    }
+}

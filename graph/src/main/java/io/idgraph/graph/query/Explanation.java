@@ -1,0 +1,27 @@
+package io.idgraph.graph.query;
+
+import io.idgraph.graph.identifier.Identifier;
+import io.idgraph.wire.ByteReader;
+import io.idgraph.wire.ByteWriter;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A shortest chain of linked pairs between two identifiers.
+ *
+ * @param path both ends included; null if they are not in one profile, or one is unknown
+ * @param links one for each step of the path, in its direction
+ */
+public record Explanation(long asOf, @Nullable List<Identifier> path, List<Link> links) {
+    public static Explanation read(ByteReader in) {
+        return new Explanation(in.varint(), in.bool() ? in.list(Identifier::read) : null, in.list(Link::read));
+    }
+
+    public void writeTo(ByteWriter out) {
+        out.varint(asOf).bool(path != null);
+        if (path != null) {
+            out.list(path, Identifier::writeTo);
+        }
+        out.list(links, Link::writeTo);
+    }
+}

@@ -1,0 +1,154 @@
+package io.idgraph.graph.rules;
+
+import com.google.i18n.phonenumbers.PhoneNumberUtil;
+import io.idgraph.wire.ByteReader;
+import io.idgraph.wire.ByteWriter;
+import java.util.Collections;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The policy fields that one request names. A null field keeps its value. Bad values raise an
+ * {@link IllegalArgumentException} whose message is meant for the user.
+ *
+ * @param limits a null value removes that type's limit
+ * @param phoneRegion {@link #NO_REGION} removes the region
+ */
+public record PolicyChange(
+        @Nullable Integer maxProfileSize,
+        @Nullable Map<String, @Nullable Integer> limits,
+        @Nullable List<String> weakTypes,
+        @Nullable Boolean autoRepair,
+        @Nullable String phoneRegion,
+        @Nullable Integer partitions) {
+
+    public static final PolicyChange NONE = new PolicyChange(null, null, null, null, null, null);
+    public static final String NO_REGION = "";
+    public static final int MAX_PROFILE_SIZE = 250_000;
+    public static final int MAX_PARTITIONS = 1024;
+    /** The most types in {@code limits}, and in {@code weak_types}. */
+    public static final int MAX_TYPES = 64;
+
+    private static final Pattern TYPE = Pattern.compile("[a-z][a-z0-9_]{0,31}");
+    private static final int REMOVED = 0;
+
+    public PolicyChange {
+        checkRange("max_profile_size", maxProfileSize, MAX_PROFILE_SIZE);
+        checkRange("partitions", partitions, MAX_PARTITIONS);
+        if (limits != null) {
+            limits = checkedLimits(limits);
+        }
+        if (weakTypes != null) {
+            weakTypes = checkedWeakTypes(weakTypes);
+        }
+        if (phoneRegion != null) {
+            phoneRegion = checkedRegion(phoneRegion);
+        }
+    }
+
+    /** The result may name more than {@link #MAX_TYPES} limits; {@link Home#changePolicy} turns that down. */
+    public Policy applyTo(Policy old) {
+        Map<String, Integer> newLimits = new TreeMap<>(old.limits());
+        if (limits != null) {
+            limits.forEach((type, limit) -> newLimits.compute(type, (_, _) -> limit));
+        }
+        String region = phoneRegion == null ? old.phoneRegion() : phoneRegion;
+        return new Policy(
+                maxProfileSize == null ? old.maxProfileSize() : maxProfileSize,
+                newLimits,
+                weakTypes == null ? old.weakTypes() : weakTypes,
+                autoRepair == null ? old.autoRepair() : autoRepair,
+                NO_REGION.equals(region) ? null : region,
+                partitions == null ? old.partitions() : partitions);
+    }
+
+    public static PolicyChange read(ByteReader in) {
+        return new PolicyChange(
+                in.bool() ? in.smallVarint() : null,
+                in.bool() ? readLimits(in) : null,
+                in.bool() ? in.list(ByteReader::string) : null,
+                in.bool() ? in.bool() : null,
+                in.bool() ? in.string() : null,
+                in.bool() ? in.smallVarint() : null);
+    }
+
+    public void writeTo(ByteWriter out) {
+        writeField(out, maxProfileSize, (writer, size) -> writer.varint(size));
+        writeField(out, limits, PolicyChange::writeLimits);
+        writeField(out, weakTypes, (writer, types) -> writer.list(types, (type, _) -> writer.string(type)));
+        writeField(out, autoRepair, ByteWriter::bool);
+        writeField(out, phoneRegion, ByteWriter::string);
+        writeField(out, partitions, (writer, count) -> writer.varint(count));
+    }
+
+    private static <T> void writeField(ByteWriter out, @Nullable T value, BiConsumer<ByteWriter, T> write) {
+        out.bool(value != null);
+        if (value != null) {
+            write.accept(out, value);
+        }
+    }
+
+    private static void writeLimits(ByteWriter out, Map<String, @Nullable Integer> limits) {
+        out.varint(limits.size());
+        limits.forEach((type, limit) -> out.string(type).varint(limit == null ? REMOVED : limit));
+    }
+
+    private static Map<String, @Nullable Integer> readLimits(ByteReader in) {
+        Map<String, @Nullable Integer> limits = new TreeMap<>();
+        for (int left = in.count(); left > 0; left--) {
+            String type = in.string();
+            int limit = in.smallVarint();
+            limits.put(type, limit == REMOVED ? null : limit);
+        }
+        return limits;
+    }
+
+    private static Map<String, @Nullable Integer> checkedLimits(Map<String, @Nullable Integer> limits) {
+        check(limits.size() <= MAX_TYPES, "limits may name at most " + MAX_TYPES + " types");
+        Map<String, @Nullable Integer> checked = new TreeMap<>();
+        limits.forEach((type, limit) -> {
+            String name = checkedType("limits", type);
+            checkRange("limits." + name, limit, Integer.MAX_VALUE);
+            checked.put(name, limit);
+        });
+        return Collections.unmodifiableMap(checked);
+    }
+
+    private static List<String> checkedWeakTypes(List<String> types) {
+        check(types.size() <= MAX_TYPES, "weak_types may name at most " + MAX_TYPES + " types");
+        return types.stream()
+                .map(type -> checkedType("weak_types", type))
+                .distinct()
+                .toList();
+    }
+
+    private static String checkedType(String field, String type) {
+        String name = type.strip().toLowerCase(Locale.ROOT);
+        check(TYPE.matcher(name).matches(), "each type in " + field + " must match " + TYPE);
+        return name;
+    }
+
+    private static String checkedRegion(String region) {
+        String code = region.strip().toUpperCase(Locale.ROOT);
+        check(
+                code.equals(NO_REGION)
+                        || PhoneNumberUtil.getInstance().getSupportedRegions().contains(code),
+                "phone_region must be a two-letter region code, such as US");
+        return code;
+    }
+
+    private static void checkRange(String field, @Nullable Integer value, int max) {
+        check(value == null || (value >= 1 && value <= max), field + " must be from 1 to " + max);
+    }
+
+    private static void check(boolean valid, String message) {
+        if (!valid) {
+            throw new IllegalArgumentException(message);
+        }
+    }
+}
