@@ -25,6 +25,9 @@ public interface Disk {
 
     long freeBytes();
 
-    /** Differs between a file and a copy of it, and is the same across restarts and renames. */
+    /**
+     * Differs between a file and a copy of it, and is the same across restarts and renames. On a file system that keeps
+     * no time of birth it also changes with each write, so ask it of a file that is written once.
+     */
     long identity(String name) throws IOException;
 }

@@ -1,0 +1,184 @@
+package io.idgraph.platform.system;
+
+import io.idgraph.platform.Network;
+import io.idgraph.wire.MalformedException;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** One TCP connection to another node, used in both directions: its handshake, its input, and its signs of life. */
+final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
+    private static final int HANDSHAKE_BYTES_MAX = 1024;
+
+    private final Channel channel;
+    private final Handshake handshake;
+    private final @Nullable String dialedNode;
+    private final PeerTimeouts timeouts;
+    private final Events events;
+    private final FrameReader reader = new FrameReader();
+    private final CompletableFuture<Void> handshakeEnded = new CompletableFuture<>();
+    private Handshake.@Nullable Identity claimed;
+    private State state = State.HANDSHAKING;
+    private boolean owesReceipt;
+    private boolean awaitsReceipt;
+    private int silentTicks;
+    private int idleTicks;
+
+    private enum State {
+        HANDSHAKING,
+        OPEN,
+        RETIRING
+    }
+
+    /** What a connection tells its network. */
+    interface Events {
+        void authenticated(Connection connection, Handshake.Identity peer);
+
+        void received(String node, Frame message);
+
+        void writable(String node);
+
+        void refused(Connection connection, String reason);
+    }
+
+    /** @param dialedNode who must answer, or null for a connection that the other side opened */
+    Connection(
+            Channel channel, Handshake handshake, @Nullable String dialedNode, PeerTimeouts timeouts, Events events) {
+        this.channel = channel;
+        this.handshake = handshake;
+        this.dialedNode = dialedNode;
+        this.timeouts = timeouts;
+        this.events = events;
+        channel.closeFuture().addListener(closed -> handshakeEnded.complete(null));
+    }
+
+    /** Completes when the peer is authenticated, or the connection has closed short of that. */
+    CompletableFuture<Void> handshakeEnded() {
+        return handshakeEnded;
+    }
+
+    Channel channel() {
+        return channel;
+    }
+
+    boolean isOpen() {
+        return state == State.OPEN && channel.isActive();
+    }
+
+    boolean isRetiring() {
+        return state == State.RETIRING;
+    }
+
+    void write(ByteBuf messages) {
+        awaitsReceipt = true;
+        owesReceipt = false;
+        idleTicks = 0;
+        channel.writeAndFlush(messages).addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
+    }
+
+    void tick() {
+        idleTicks++;
+        if (awaitsReceipt) {
+            silentTicks++;
+        }
+        if (silentTicks > timeouts.silenceTicks()
+                || (state == State.HANDSHAKING && idleTicks > timeouts.handshakeTicks())) {
+            abort();
+        } else if (state == State.OPEN && owesReceipt) {
+            owesReceipt = false;
+            send(Frame.signal(Frame.RECEIPT));
+        } else if (state == State.OPEN && idleTicks > timeouts.idleTicks()) {
+            // The other side closes, so that what it has already sent still arrives.
+            state = State.RETIRING;
+            awaitsReceipt = true;
+            send(Frame.signal(Frame.GOODBYE));
+        }
+    }
+
+    @Override
+    public void channelActive(ChannelHandlerContext context) {
+        send(new Frame(Frame.HELLO, handshake.hello()));
+    }
+
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, ByteBuf in) {
+        awaitsReceipt = state == State.RETIRING;
+        silentTicks = 0;
+        while (in.isReadable() && channel.isActive()) {
+            Frame frame = reader.read(in, state == State.HANDSHAKING ? HANDSHAKE_BYTES_MAX : Network.MESSAGE_BYTES_MAX);
+            if (frame != null) {
+                take(frame);
+            }
+        }
+        if (state == State.OPEN && reader.isInMidFrame()) {
+            noteMessageBytes();
+        }
+    }
+
+    @Override
+    public void channelWritabilityChanged(ChannelHandlerContext context) {
+        if (claimed != null && state == State.OPEN && channel.isWritable()) {
+            events.writable(claimed.node());
+        }
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        if (!(cause instanceof IOException) && channel.isActive()) {
+            events.refused(this, String.valueOf(cause.getMessage()));
+        }
+        abort();
+    }
+
+    private void take(Frame frame) {
+        if (claimed == null) {
+            claimed = handshake.readHello(expect(Frame.HELLO, frame));
+            send(new Frame(Frame.PROOF, handshake.proof()));
+        } else if (state == State.HANDSHAKING) {
+            handshake.verify(expect(Frame.PROOF, frame));
+            if (dialedNode != null && !dialedNode.equals(claimed.node())) {
+                throw new MalformedException("it is " + claimed.node() + ", not " + dialedNode);
+            }
+            state = State.OPEN;
+            events.authenticated(this, claimed);
+            handshakeEnded.complete(null);
+        } else if (frame.kind() >= Frame.FIRST_LANE) {
+            noteMessageBytes();
+            events.received(claimed.node(), frame);
+        } else if (frame.kind() == Frame.GOODBYE) {
+            state = State.RETIRING;
+            awaitsReceipt = true;
+            channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
+        }
+    }
+
+    private void noteMessageBytes() {
+        owesReceipt = true;
+        idleTicks = 0;
+    }
+
+    private void send(Frame frame) {
+        channel.writeAndFlush(frame.writeTo(channel.alloc().ioBuffer(frame.size())));
+    }
+
+    /** Closes below any TLS handler, which would first wait to flush to a peer that may be gone. */
+    private void abort() {
+        ChannelHandlerContext first = channel.pipeline().firstContext();
+        if (first != null) {
+            first.close();
+        }
+    }
+
+    private static byte[] expect(int kind, Frame frame) {
+        if (frame.kind() != kind) {
+            throw new MalformedException("it does not speak the peer protocol");
+        }
+        return frame.body();
+    }
+}

@@ -1,0 +1,130 @@
+package io.idgraph.platform.system;
+
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.idgraph.platform.Disk;
+import io.idgraph.platform.DiskFile;
+import io.idgraph.platform.Loop;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+
+/** A data directory, locked against other processes for as long as it is open. */
+public final class FileDisk implements Disk, AutoCloseable {
+    private static final String LOCK_FILE = "lock";
+
+    private final Path directory;
+    private final FileChannel lock;
+    private final FileChannel directoryChannel;
+    private final DiskThreads threads;
+
+    /** Creates the directory, for its owner only, if there is none. */
+    public FileDisk(Path directory, Loop loop) throws IOException {
+        OwnerOnly.createDirectories(directory);
+        this.directory = directory;
+        this.lock = lock(directory);
+        this.directoryChannel = FileChannel.open(directory, READ);
+        this.threads = new DiskThreads(loop);
+    }
+
+    @Override
+    public List<String> list() throws IOException {
+        try (Stream<Path> paths = Files.list(directory)) {
+            return paths.filter(Files::isRegularFile)
+                    .map(path -> path.getFileName().toString())
+                    .filter(name -> !name.equals(LOCK_FILE))
+                    .sorted()
+                    .toList();
+        }
+    }
+
+    @Override
+    public DiskFile open(String name) throws IOException {
+        return new ChannelFile(OwnerOnly.open(path(name), CREATE, READ, WRITE), threads);
+    }
+
+    @Override
+    public void rename(String from, String to) throws IOException {
+        freeingOffLoop(path(to), () -> Files.move(path(from), path(to), ATOMIC_MOVE));
+    }
+
+    @Override
+    public void delete(String name) throws IOException {
+        freeingOffLoop(path(name), () -> Files.deleteIfExists(path(name)));
+    }
+
+    @Override
+    public CompletableFuture<Void> syncDirectory() {
+        return threads.run(() -> directoryChannel.force(true));
+    }
+
+    @Override
+    public long freeBytes() {
+        return directory.toFile().getUsableSpace();
+    }
+
+    /** Inode numbers are soon reused, so the time of birth counts too. */
+    @Override
+    public long identity(String name) throws IOException {
+        long inode = (Long) Files.getAttribute(path(name), "unix:ino");
+        long born = Files.readAttributes(path(name), BasicFileAttributes.class)
+                .creationTime()
+                .to(NANOSECONDS);
+        return born * 31 + inode;
+    }
+
+    /** Waits for syncs under way, then frees the directory for another process. */
+    @Override
+    public void close() throws IOException {
+        try (lock;
+                directoryChannel) {
+            threads.close();
+        }
+    }
+
+    /** A file's blocks are freed by its last close, which can take seconds, so a handle is kept to close elsewhere. */
+    private void freeingOffLoop(Path doomed, DiskThreads.Work unlink) throws IOException {
+        if (!Files.exists(doomed)) {
+            unlink.run();
+            return;
+        }
+        FileChannel lastHandle = FileChannel.open(doomed, READ);
+        try {
+            unlink.run();
+        } finally {
+            threads.closeLater(lastHandle);
+        }
+    }
+
+    private Path path(String name) {
+        if (name.isEmpty() || name.contains("/") || name.equals(LOCK_FILE)) {
+            throw new IllegalArgumentException("not a name for a data file: " + name);
+        }
+        return directory.resolve(name);
+    }
+
+    private static FileChannel lock(Path directory) throws IOException {
+        FileChannel channel = OwnerOnly.open(directory.resolve(LOCK_FILE), CREATE, WRITE);
+        boolean locked;
+        try {
+            locked = channel.tryLock() != null;
+        } catch (OverlappingFileLockException heldByThisProcess) {
+            locked = false;
+        }
+        if (!locked) {
+            channel.close();
+            throw new IOException(directory + " is in use by another node");
+        }
+        return channel;
+    }
+}

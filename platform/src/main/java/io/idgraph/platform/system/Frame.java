@@ -1,0 +1,37 @@
+package io.idgraph.platform.system;
+
+import io.idgraph.platform.Network.Lane;
+import io.netty.buffer.ByteBuf;
+
+/** What travels between nodes: a four-byte length, a one-byte kind, and the body. */
+record Frame(int kind, byte[] body) {
+    static final int HEADER_BYTES = 5;
+
+    static final int HELLO = 0;
+    static final int PROOF = 1;
+
+    /** Tells a sender that its bytes arrive, when there is nothing else to say. */
+    static final int RECEIPT = 2;
+
+    /** The sender will write nothing more on this connection, and nothing is wrong. */
+    static final int GOODBYE = 3;
+
+    /** A message's kind is this plus its lane. */
+    static final int FIRST_LANE = 8;
+
+    static Frame signal(int kind) {
+        return new Frame(kind, new byte[0]);
+    }
+
+    static Frame message(Lane lane, byte[] body) {
+        return new Frame(FIRST_LANE + lane.ordinal(), body);
+    }
+
+    int size() {
+        return HEADER_BYTES + body.length;
+    }
+
+    ByteBuf writeTo(ByteBuf out) {
+        return out.writeInt(body.length).writeByte(kind).writeBytes(body);
+    }
+}

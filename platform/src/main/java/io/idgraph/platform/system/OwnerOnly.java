@@ -1,0 +1,37 @@
+package io.idgraph.platform.system;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static java.nio.file.attribute.PosixFilePermissions.asFileAttribute;
+import static java.nio.file.attribute.PosixFilePermissions.fromString;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.OpenOption;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.Set;
+
+/** Creates files and directories that no other user can read, from their first moment. */
+final class OwnerOnly {
+    private OwnerOnly() {}
+
+    static void createDirectories(Path directory) throws IOException {
+        Files.createDirectories(directory, asFileAttribute(fromString("rwx------")));
+    }
+
+    static FileChannel open(Path file, OpenOption... options) throws IOException {
+        return FileChannel.open(file, Set.of(options), asFileAttribute(fromString("rw-------")));
+    }
+
+    /** A crash leaves the old file or the whole new one. */
+    static void write(Path directory, String name, String text) throws IOException {
+        Path draft = Files.createTempFile(directory, name, ".new", asFileAttribute(fromString("rw-------")));
+        Files.writeString(draft, text, UTF_8, StandardOpenOption.WRITE, StandardOpenOption.SYNC);
+        Files.move(draft, directory.resolve(name), ATOMIC_MOVE);
+        try (FileChannel names = FileChannel.open(directory)) {
+            names.force(true);
+        }
+    }
+}

@@ -1,0 +1,11 @@
+package io.idgraph.platform.system;
+
+/**
+ * How long a peer connection may wait for things, in ticks. Counting ticks instead of reading the clock means that a
+ * node which was itself paused does not blame its peers.
+ *
+ * @param silenceTicks how long sent bytes may go without any sign of life
+ */
+record PeerTimeouts(int tickMillis, int connectTicks, int handshakeTicks, int silenceTicks, int idleTicks) {
+    static final PeerTimeouts DEFAULT = new PeerTimeouts(500, 3, 20, 8, 240);
+}

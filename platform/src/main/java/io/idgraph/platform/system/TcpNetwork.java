@@ -1,0 +1,237 @@
+package io.idgraph.platform.system;
+
+import io.idgraph.platform.Network;
+import io.idgraph.wire.MalformedException;
+import io.netty.channel.Channel;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Messages over TCP. A connection is opened when there is something to send, and closed when it is idle or has gone
+ * silent. The network lives until its loop is closed.
+ */
+public final class TcpNetwork implements Network {
+    private static final Logger LOG = LoggerFactory.getLogger(TcpNetwork.class);
+    private static final Lane[] LANES = Lane.values();
+    private static final int REDIAL_MILLIS = 100;
+    private static final int WARNING_GAP_MILLIS = 10_000;
+
+    private final SystemLoop loop;
+    private final Handshake.Identity local;
+    private final byte[] secret;
+    private final PeerTimeouts timeouts;
+    private final PeerSockets sockets;
+    private final Map<String, Peer> peers = new HashMap<>();
+    private final Set<Connection> connections = new HashSet<>();
+    private final Map<Lane, Receiver> receivers = new EnumMap<>(Lane.class);
+    private final List<Consumer<String>> unreachableListeners = new ArrayList<>();
+    private final Connection.Events events = new ConnectionEvents();
+    private long nextWarningMillis;
+
+    private TcpNetwork(
+            SystemLoop loop,
+            Handshake.Identity local,
+            ClusterCredentials credentials,
+            boolean tls,
+            PeerTimeouts timeouts)
+            throws IOException {
+        this.loop = loop;
+        this.local = local;
+        this.secret = credentials.clusterSecret();
+        this.timeouts = timeouts;
+        this.sockets = new PeerSockets(loop, credentials, tls, timeouts);
+    }
+
+    /**
+     * Starts listening, with mutual TLS unless the address is on loopback. Not to be called from the loop.
+     *
+     * @param advertised the {@code host:port} at which other nodes reach this one
+     */
+    public static TcpNetwork start(
+            SystemLoop loop, String node, InetSocketAddress listen, String advertised, ClusterCredentials credentials)
+            throws IOException {
+        if (listen.isUnresolved()) {
+            throw new IOException("unknown host " + listen.getHostString());
+        }
+        boolean tls = !listen.getAddress().isLoopbackAddress();
+        if (tls && !credentials.hasCertificate()) {
+            throw new IOException("listening beyond loopback needs TLS, but the credentials have no certificate");
+        }
+        return start(loop, new Handshake.Identity(node, advertised), listen, credentials, tls, PeerTimeouts.DEFAULT);
+    }
+
+    static TcpNetwork start(
+            SystemLoop loop,
+            Handshake.Identity local,
+            InetSocketAddress listen,
+            ClusterCredentials credentials,
+            boolean tls,
+            PeerTimeouts timeouts)
+            throws IOException {
+        TcpNetwork network = new TcpNetwork(loop, local, credentials, tls, timeouts);
+        network.sockets.listen(listen, channel -> network.adopt(channel, null));
+        loop.execute(() -> loop.every(timeouts.tickMillis(), network::tick));
+        return network;
+    }
+
+    @Override
+    public String localNode() {
+        return local.node();
+    }
+
+    @Override
+    public void send(String node, Lane lane, byte[] message) {
+        if (message.length > MESSAGE_BYTES_MAX) {
+            warn("Dropped a message of " + message.length + " bytes for " + node);
+        } else if (node.equals(local.node())) {
+            loop.execute(() -> deliver(node, lane, message));
+        } else {
+            Peer peer = peer(node);
+            peer.offer(Frame.message(lane, message));
+            flushSoon(peer);
+        }
+    }
+
+    @Override
+    public void listen(Lane lane, Receiver receiver) {
+        receivers.put(lane, receiver);
+    }
+
+    @Override
+    public void learn(String node, String address) {
+        peer(node).address = address;
+    }
+
+    @Override
+    public void onUnreachable(Consumer<String> listener) {
+        unreachableListeners.add(listener);
+    }
+
+    int connectionCount() {
+        return connections.size();
+    }
+
+    private Peer peer(String node) {
+        return peers.computeIfAbsent(node, Peer::new);
+    }
+
+    private void flushSoon(Peer peer) {
+        if (!peer.flushDue) {
+            peer.flushDue = true;
+            loop.afterTurn(() -> {
+                peer.flushDue = false;
+                flush(peer);
+            });
+        }
+    }
+
+    private void flush(Peer peer) {
+        if (peer.isConnected()) {
+            peer.flush();
+        } else if (peer.address == null) {
+            peer.dropMessages();
+        } else if (peer.hasMessages() && !peer.dialing) {
+            peer.dialing = true;
+            sockets.dial(peer.address, channel -> adopt(channel, peer), reason -> {
+                warn("Cannot reach " + peer.node + ": " + reason);
+                dialEnded(peer);
+            });
+        }
+    }
+
+    private void adopt(Channel channel, @Nullable Peer dialed) {
+        Handshake handshake = new Handshake(secret, local, dialed != null);
+        Connection connection =
+                new Connection(channel, handshake, dialed == null ? null : dialed.node, timeouts, events);
+        channel.pipeline().addLast(connection);
+        connections.add(connection);
+        if (dialed != null) {
+            connection.handshakeEnded().thenRun(() -> dialEnded(dialed));
+        }
+        channel.closeFuture().addListener(closed -> connections.remove(connection));
+    }
+
+    private void dialEnded(Peer peer) {
+        if (peer.isConnected()) {
+            peer.dialing = false;
+            return;
+        }
+        reportUnreachable(peer);
+        loop.schedule(REDIAL_MILLIS, () -> {
+            peer.dialing = false;
+            flushSoon(peer);
+        });
+    }
+
+    private void reportUnreachable(Peer peer) {
+        peer.dropMessages();
+        loop.execute(() -> unreachableListeners.forEach(listener -> listener.accept(peer.node)));
+    }
+
+    private void tick() {
+        List.copyOf(connections).forEach(Connection::tick);
+    }
+
+    private void deliver(String fromNode, Lane lane, byte[] message) {
+        Receiver receiver = receivers.get(lane);
+        try {
+            if (receiver != null) {
+                receiver.receive(fromNode, message);
+            }
+        } catch (MalformedException malformed) {
+            warn("Dropped a malformed message from " + fromNode + ": " + malformed.getMessage());
+        }
+    }
+
+    /** Anyone who can reach the port can cause a warning, so they are rationed. */
+    private void warn(String message) {
+        if (loop.millis() >= nextWarningMillis) {
+            nextWarningMillis = loop.millis() + WARNING_GAP_MILLIS;
+            LOG.warn("{}", message);
+        }
+    }
+
+    private final class ConnectionEvents implements Connection.Events {
+        @Override
+        public void authenticated(Connection connection, Handshake.Identity identity) {
+            Peer peer = peer(identity.node());
+            peer.address = identity.address();
+            peer.connection = connection;
+            connection.channel().closeFuture().addListener(closed -> {
+                if (connection.equals(peer.connection) && !connection.isRetiring()) {
+                    reportUnreachable(peer);
+                }
+            });
+            flushSoon(peer);
+        }
+
+        @Override
+        public void received(String node, Frame message) {
+            int lane = message.kind() - Frame.FIRST_LANE;
+            if (lane < LANES.length) {
+                loop.runNow(() -> deliver(node, LANES[lane], message.body()));
+            }
+        }
+
+        @Override
+        public void writable(String node) {
+            flushSoon(peer(node));
+        }
+
+        @Override
+        public void refused(Connection connection, String reason) {
+            warn("Closed the peer connection with " + connection.channel().remoteAddress() + ": " + reason);
+        }
+    }
+}

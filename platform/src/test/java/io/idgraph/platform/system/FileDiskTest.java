@@ -1,0 +1,119 @@
+package io.idgraph.platform.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import io.idgraph.platform.DiskFile;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class FileDiskTest {
+    @AutoClose
+    private final SystemLoop loop = new SystemLoop(Throwable::printStackTrace);
+
+    @AutoClose
+    private FileDisk disk;
+
+    @TempDir
+    Path directory;
+
+    @BeforeEach
+    void openDisk() throws IOException {
+        disk = new FileDisk(directory, loop);
+    }
+
+    @Test
+    void readsBackALargeWriteAndRefusesToReadPastTheEnd() throws IOException {
+        byte[] written = new byte[3_000_001];
+        new SplittableRandom(1).nextBytes(written);
+        DiskFile file = disk.open("log");
+        file.write(7, written, 0, written.length);
+
+        byte[] read = new byte[written.length];
+        file.read(7, read, 0, read.length);
+
+        assertThat(read).isEqualTo(written);
+        assertThatIOException().isThrownBy(() -> file.read(8, read, 0, read.length));
+    }
+
+    @Test
+    void finishesASyncOnTheLoopEvenIfTheFileIsClosedMeanwhile() throws IOException {
+        DiskFile file = fileHolding("log", 1);
+
+        CompletableFuture<Boolean> onLoop = CompletableFuture.supplyAsync(
+                        () -> {
+                            CompletableFuture<Void> synced = file.sync();
+                            file.close();
+                            return synced.thenCompose(done -> disk.syncDirectory())
+                                    .thenApply(done -> loop.eventLoop().inEventLoop());
+                        },
+                        loop)
+                .join();
+
+        assertThat(onLoop.join()).isTrue();
+    }
+
+    @Test
+    void keepsHandlesReadableThroughRenameAndDelete() throws IOException {
+        DiskFile replaced = fileHolding("checkpoint", 1);
+        fileHolding("draft", 2);
+        DiskFile deleted = fileHolding("old", 3);
+
+        disk.rename("draft", "checkpoint");
+        disk.delete("old");
+        disk.delete("never-there");
+
+        assertThat(disk.list()).containsExactly("checkpoint");
+        assertThat(firstByte(disk.open("checkpoint"))).isEqualTo(2);
+        assertThat(firstByte(replaced)).isEqualTo(1);
+        assertThat(firstByte(deleted)).isEqualTo(3);
+    }
+
+    @Test
+    void tellsAFileFromItsCopyButNotFromItselfRenamed() throws IOException {
+        fileHolding("a", 1);
+        long identity = disk.identity("a");
+
+        disk.rename("a", "b");
+        Files.copy(directory.resolve("b"), directory.resolve("c"), StandardCopyOption.COPY_ATTRIBUTES);
+
+        assertThat(disk.identity("b")).isEqualTo(identity);
+        assertThat(disk.identity("c")).isNotEqualTo(identity);
+    }
+
+    @Test
+    void servesOneNodeAtATime() throws IOException {
+        assertThatIOException().isThrownBy(() -> new FileDisk(directory, loop)).withMessageContaining("in use");
+
+        disk.close();
+        disk = new FileDisk(directory, loop);
+
+        assertThat(disk.list()).isEmpty();
+    }
+
+    @Test
+    void staysInsideItsDirectory() {
+        assertThatIllegalArgumentException().isThrownBy(() -> disk.open("sub/file"));
+    }
+
+    private DiskFile fileHolding(String name, int value) throws IOException {
+        DiskFile file = disk.open(name);
+        file.write(0, new byte[] {(byte) value}, 0, 1);
+        return file;
+    }
+
+    private static int firstByte(DiskFile file) throws IOException {
+        byte[] one = new byte[1];
+        file.read(0, one, 0, 1);
+        return one[0];
+    }
+}
