@@ -1,0 +1,100 @@
+package io.idgraph.graph.slice;
+
+import io.idgraph.wire.ByteReader;
+import io.idgraph.wire.ByteWriter;
+import io.idgraph.wire.LittleEndian;
+import io.idgraph.wire.MalformedException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The one format for checkpoints, read sets, write sets and range moves. Each mutation is a byte for its kind and
+ * table, a six-byte key, and what the kind needs. Streams can be joined end to end.
+ */
+public final class Mutations {
+    private static final int KEY_BYTES = 6;
+    private static final int TABLE_BITS = 3;
+    private static final Kind[] KINDS = Kind.values();
+    private static final Table[] TABLES = Table.values();
+
+    /** The order is part of the stored format. */
+    private enum Kind {
+        ADD_TO_INDEX,
+        REMOVE_FROM_INDEX,
+        PUT,
+        DELETE,
+        PUT_ENTRY,
+        DELETE_ENTRY,
+        DROP_RANGE
+    }
+
+    private Mutations() {}
+
+    public static void writeKey(ByteWriter out, long key) {
+        out.i64(key).resize(out.size() - (Long.BYTES - KEY_BYTES));
+    }
+
+    public static long readKey(ByteReader in) {
+        int at = in.skip(KEY_BYTES);
+        long low = LittleEndian.getInt(in.array(), at) & 0xFFFFL;
+        return Integer.toUnsignedLong(LittleEndian.getInt(in.array(), at + 2)) << 16 | low;
+    }
+
+    public static void addToIndex(ByteWriter out, long key, long handle) {
+        start(out, Kind.ADD_TO_INDEX, Table.INDEX, key).varint(handle);
+    }
+
+    static void removeFromIndex(ByteWriter out, long key, long handle) {
+        start(out, Kind.REMOVE_FROM_INDEX, Table.INDEX, key).varint(handle);
+    }
+
+    static void put(ByteWriter out, Table table, long key, ByteWriter record) {
+        start(out, Kind.PUT, table, key).varint(record.size()).raw(record.array(), 0, record.size());
+    }
+
+    static void delete(ByteWriter out, Table table, long key) {
+        start(out, Kind.DELETE, table, key);
+    }
+
+    /** Sets one entry of a {@link Bucket}, or removes it if the value is null, without knowing the others. */
+    static void setEntry(ByteWriter out, Table table, long key, byte[] name, byte @Nullable [] value) {
+        start(out, value == null ? Kind.DELETE_ENTRY : Kind.PUT_ENTRY, table, key)
+                .blob(name);
+        if (value != null) {
+            out.blob(value);
+        }
+    }
+
+    /** Removes from every table the keys from {@code from} up to but not including {@code to}. */
+    public static void dropRange(ByteWriter out, long from, long to) {
+        start(out, Kind.DROP_RANGE, Table.INDEX, from).varint(to);
+    }
+
+    static void apply(ByteReader in, Store store) {
+        while (in.hasMore()) {
+            int head = in.u8();
+            int tableCode = head & ((1 << TABLE_BITS) - 1);
+            if (head >>> TABLE_BITS >= KINDS.length || tableCode >= TABLES.length) {
+                throw new MalformedException("unknown mutation " + head);
+            }
+            Table table = TABLES[tableCode];
+            long key = readKey(in);
+            switch (KINDS[head >>> TABLE_BITS]) {
+                case ADD_TO_INDEX -> store.addToIndex(key, in.varint());
+                case REMOVE_FROM_INDEX -> store.removeFromIndex(key, in.varint());
+                case PUT -> {
+                    int length = in.count();
+                    store.put(table, key, in.array(), in.skip(length), length);
+                }
+                case DELETE -> store.delete(table, key);
+                case PUT_ENTRY -> store.setEntry(table, key, in.blob(), in.blob());
+                case DELETE_ENTRY -> store.setEntry(table, key, in.blob(), null);
+                case DROP_RANGE -> store.dropRange(key, in.varint());
+            }
+        }
+    }
+
+    private static ByteWriter start(ByteWriter out, Kind kind, Table table, long key) {
+        writeKey(out.u8(kind.ordinal() << TABLE_BITS | table.ordinal()), key);
+        return out;
+    }
+}

@@ -1,0 +1,288 @@
+package io.idgraph.graph.slice;
+
+import io.idgraph.graph.table.Entries;
+import io.idgraph.graph.table.Keys;
+import io.idgraph.graph.table.LargeRecord;
+import io.idgraph.graph.table.Memory;
+import io.idgraph.graph.table.OpHash;
+import io.idgraph.graph.table.Prefetch;
+import io.idgraph.graph.table.RecordTable;
+import io.idgraph.wire.ByteReader;
+import io.idgraph.wire.ByteWriter;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** One tenant's records on one shard. */
+public sealed class Slice implements AutoCloseable permits ScratchSlice {
+    /** The most keys that {@link #touch} takes. */
+    public static final int TOUCH_KEYS = Prefetch.MOST_KEYS;
+
+    /** Tables smaller than this stay in the processor's cache by themselves. */
+    private static final int TOUCH_ABOVE_IDENTIFIERS = 1 << 10;
+
+    private static final byte[] NOTHING = {};
+
+    /** Receives held and retracted pairs. */
+    public interface PairVisitor {
+        void visit(long key, byte[] name, byte[] value);
+    }
+
+    final Store store;
+
+    private final Keys keys;
+    private final RecordTable profiles;
+    private final LongArrayList candidates = new LongArrayList(2);
+    private final ByteWriter idRecord = new ByteWriter(24);
+    private long[] profileKeysAhead = {};
+    private @Nullable Prefetch prefetch;
+
+    public Slice(Keys keys, Memory memory) {
+        this.keys = keys;
+        store = new Store(memory);
+        profiles = store.records(Table.PROFILES);
+    }
+
+    /** Whether the profile is kept at the tenant's home instead of in a slice. */
+    public static boolean isGiant(long handle) {
+        return (handle & 1) == 1;
+    }
+
+    public Keys keys() {
+        return keys;
+    }
+
+    /** Finds the profiles that may hold an identifier with this key, and returns how many there are. */
+    public int candidates(long key) {
+        store.index.getAll(key, candidates);
+        if (candidates.size() > 1) {
+            long[] distinct = candidates.longStream().sorted().distinct().toArray();
+            candidates.setElements(distinct);
+            candidates.size(distinct.length);
+        }
+        return candidates.size();
+    }
+
+    /** A handle found by the last call of {@link #candidates}. They are distinct and in rising order. */
+    public long candidate(int index) {
+        return candidates.getLong(index);
+    }
+
+    /** Call once for each member, even if two members of a profile have the same key. */
+    public void addToIndex(long key, long handle) {
+        store.addToIndex(key, handle);
+    }
+
+    public void removeFromIndex(long key, long handle) {
+        store.removeFromIndex(key, handle);
+    }
+
+    public void moveInIndex(long key, long fromHandle, long toHandle) {
+        store.beforeWrite(Table.INDEX, key);
+        if (!store.index.replace(key, fromHandle, toHandle)) {
+            store.index.add(key, toHandle);
+        }
+    }
+
+    /** Replaces the buffer's content with the profile's record. Returns false if there is none. */
+    public boolean readProfile(long handle, ByteWriter into) {
+        return readProfileAt(keys.profile(handle), into);
+    }
+
+    public boolean readProfileAt(long profileKey, ByteWriter into) {
+        into.resize(0);
+        return profiles.read(profileKey, into);
+    }
+
+    /** The profile as an object, if it is kept as one. */
+    public @Nullable LargeRecord liveProfile(long handle) {
+        return liveProfileAt(keys.profile(handle));
+    }
+
+    public @Nullable LargeRecord liveProfileAt(long profileKey) {
+        return profiles.live(profileKey);
+    }
+
+    public void putProfile(long handle, byte[] record, int offset, int length) {
+        store.put(Table.PROFILES, keys.profile(handle), record, offset, length);
+    }
+
+    /** Keeps a profile as an object. Call it again after changing the object, so that its size is counted. */
+    public void putProfile(long handle, LargeRecord live) {
+        beforeChange(handle);
+        keepLive(handle, live);
+    }
+
+    /** Swaps a record's bytes for the object they decode to. This is not a write. */
+    public void keepLive(long handle, LargeRecord live) {
+        profiles.put(keys.profile(handle), live);
+    }
+
+    /** Must come before any change to a live profile. */
+    public void beforeChange(long handle) {
+        store.beforeWrite(Table.PROFILES, keys.profile(handle));
+    }
+
+    /** Takes the place of {@link #beforeChange} when only marks will change. */
+    public void beforeMarksChange(long handle) {
+        store.beforeMarksChange(keys.profile(handle));
+    }
+
+    /** Overwrites marks in a profile that is not live. */
+    public void patchProfile(long handle, int at, byte[] source, int offset, int length) {
+        long key = keys.profile(handle);
+        store.beforeMarksChange(key);
+        profiles.patch(key, at, source, offset, length);
+    }
+
+    public void deleteProfile(long handle) {
+        store.delete(Table.PROFILES, keys.profile(handle));
+    }
+
+    public void putId(long counter, long ownerKey, long ownerAge) {
+        idRecord.resize(0);
+        Mutations.writeKey(idRecord, ownerKey);
+        idRecord.varint(ownerAge);
+        store.put(Table.IDS, keys.id(counter), idRecord.array(), 0, idRecord.size());
+    }
+
+    public @Nullable Owner owner(long counter) {
+        ByteReader record = store.read(Table.IDS, keys.id(counter));
+        return record.hasMore() ? new Owner(Mutations.readKey(record), record.varint()) : null;
+    }
+
+    /** False if {@link #pair} would return null for every pair. */
+    public boolean hasPairs() {
+        return store.size(Table.PAIRS) > 0;
+    }
+
+    /** False if {@link #pair} would return null for every name under this key, which saves building the name. */
+    public boolean hasPairAt(long pairKey) {
+        return store.records(Table.PAIRS).contains(pairKey);
+    }
+
+    public byte @Nullable [] pair(long pairKey, byte[] name) {
+        return Bucket.get(store.read(Table.PAIRS, pairKey), name);
+    }
+
+    public void putPair(long pairKey, byte[] name, byte[] value) {
+        setEntry(Table.PAIRS, pairKey, name, value);
+    }
+
+    public void deletePair(long pairKey, byte[] name) {
+        setEntry(Table.PAIRS, pairKey, name, null);
+    }
+
+    public boolean hasOp(OpHash op) {
+        return Bucket.get(store.read(Table.OPS, op.key()), nameOf(op)) != null;
+    }
+
+    public void addOp(OpHash op) {
+        setEntry(Table.OPS, op.key(), nameOf(op), NOTHING);
+    }
+
+    /** Visits pairs as {@link #walk} visits keys. Pairs with one key come in order of name. */
+    public long walkPairs(long fromKey, int aboutCount, PairVisitor visitor) {
+        return walk(Table.PAIRS, fromKey, aboutCount, key -> {
+            ByteReader bucket = store.read(Table.PAIRS, key);
+            Bucket.forEach(
+                    new ByteReader(bucket.raw(bucket.remaining())), (name, value) -> visitor.visit(key, name, value));
+        });
+    }
+
+    /**
+     * Visits, in order, a table's keys from {@code fromKey} up to the returned key, which is {@link Keys#END} at the
+     * end. A call may visit none and still not be at the end.
+     */
+    public long walk(Table table, long fromKey, int aboutCount, LongConsumer visitor) {
+        Entries entries = new Entries();
+        long next = store.collect(table, fromKey, Keys.END, aboutCount, entries);
+        entries.sort();
+        for (int i = 0; i < entries.size(); i++) {
+            if (i == 0 || entries.key(i) != entries.key(i - 1)) {
+                visitor.accept(entries.key(i));
+            }
+        }
+        return next;
+    }
+
+    /** Loads the index entries of these identifier keys, and the profiles they lead to, into the processor's cache. */
+    public void touch(long[] indexKeys, int count) {
+        if (store.index.size() > TOUCH_ABOVE_IDENTIFIERS) {
+            store.index.touch(indexKeys, count, prefetch());
+            int found = 0;
+            for (int i = 0; i < count; i++) {
+                long handle = store.index.get(indexKeys[i]);
+                if (handle >= 0) {
+                    profileKeysAhead[found++] = keys.profile(handle);
+                }
+            }
+            profiles.touch(profileKeysAhead, found, prefetch());
+        }
+    }
+
+    /** Loads what one table has under these keys into the processor's cache. */
+    public void touch(Table table, long[] tableKeys, int count) {
+        if (table == Table.INDEX) {
+            store.index.touch(tableKeys, count, prefetch());
+        } else {
+            store.records(table).touch(tableKeys, count, prefetch());
+        }
+    }
+
+    /** Writes the mutations that would restore what a table has under this key. */
+    public void copyTo(ByteWriter out, Table table, long key) {
+        store.copyTo(out, table, key);
+    }
+
+    public void apply(byte[] mutations) {
+        apply(new ByteReader(mutations));
+    }
+
+    public void apply(ByteReader mutations) {
+        Mutations.apply(mutations, store);
+    }
+
+    public Scan scan() {
+        return new SliceScan(store);
+    }
+
+    public void watch(WriteWatcher watcher) {
+        store.watchers.add(watcher);
+    }
+
+    public void unwatch(WriteWatcher watcher) {
+        store.watchers.remove(watcher);
+    }
+
+    /** The number of index entries, profiles or IDs, or of distinct keys of pairs or ops. */
+    public long size(Table table) {
+        return store.size(table);
+    }
+
+    public long bytes() {
+        return store.bytes();
+    }
+
+    /** Gives all pages back to the pool, which leaves the slice empty. Open scans fail. */
+    @Override
+    public void close() {
+        store.clear();
+    }
+
+    void setEntry(Table table, long key, byte[] name, byte @Nullable [] value) {
+        store.setEntry(table, key, name, value);
+    }
+
+    private Prefetch prefetch() {
+        if (prefetch == null) {
+            prefetch = new Prefetch();
+            profileKeysAhead = new long[TOUCH_KEYS];
+        }
+        return prefetch;
+    }
+
+    private static byte[] nameOf(OpHash op) {
+        return new ByteWriter(16).i64(op.high()).i64(op.low()).toBytes();
+    }
+}

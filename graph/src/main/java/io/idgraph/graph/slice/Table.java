@@ -1,0 +1,10 @@
+package io.idgraph.graph.slice;
+
+/** A slice's tables. The order is part of the stored format. */
+public enum Table {
+    INDEX,
+    PROFILES,
+    IDS,
+    PAIRS,
+    OPS
+}

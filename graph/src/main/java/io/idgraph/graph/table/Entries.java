@@ -1,0 +1,45 @@
+package io.idgraph.graph.table;
+
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.Arrays;
+
+/** A reusable list of keys with their values. */
+public final class Entries {
+    private long[] keys = new long[4];
+    private long[] values = new long[4];
+    private int size;
+
+    public int size() {
+        return size;
+    }
+
+    public long key(int index) {
+        return keys[index];
+    }
+
+    public long value(int index) {
+        return values[index];
+    }
+
+    public void add(long key, long value) {
+        if (size == keys.length) {
+            keys = Arrays.copyOf(keys, size * 2);
+            values = Arrays.copyOf(values, size * 2);
+        }
+        keys[size] = key;
+        values[size++] = value;
+    }
+
+    void truncate(int newSize) {
+        size = newSize;
+    }
+
+    public void clear() {
+        size = 0;
+    }
+
+    /** Sorts by key, then by value. */
+    public void sort() {
+        LongArrays.radixSort(keys, values, 0, size);
+    }
+}

@@ -1,0 +1,99 @@
+package io.idgraph.graph.table;
+
+import com.dynatrace.hash4j.hashing.HashValue128;
+import com.dynatrace.hash4j.hashing.Hasher128;
+import com.dynatrace.hash4j.hashing.Hasher64;
+import com.dynatrace.hash4j.hashing.Hashing;
+
+/**
+ * A tenant's keyed hashes. Every record has a key of 48 bits, whose top 32 are its <i>point</i> and decide its shard.
+ * These functions are part of the stored format.
+ */
+public final class Keys {
+    public static final int BITS = 48;
+    /** One past the largest key. */
+    public static final long END = 1L << BITS;
+    /** One past the largest point. */
+    public static final long POINTS = 1L << 32;
+
+    private static final long MASK = END - 1;
+    private static final int BITS_BELOW_POINT = BITS - 32;
+
+    private final long seed;
+    private final int identifierBits;
+    private final Hasher64 shortHash;
+    private final Hasher128 longHash;
+    private final long profileSalt;
+    private final long idSalt;
+
+    public Keys(long seed) {
+        this(seed, BITS);
+    }
+
+    private Keys(long seed, int identifierBits) {
+        this.seed = seed;
+        this.identifierBits = identifierBits;
+        shortHash = Hashing.komihash5_0(seed);
+        longHash = Hashing.xxh3_128(seed);
+        profileSalt = shortHash.hashLongToLong(1);
+        idSalt = shortHash.hashLongToLong(2);
+    }
+
+    /** Keys under which identifiers and pairs have only {@code 2^bits} hashes, to show that collisions are harmless. */
+    public static Keys colliding(long seed, int bits) {
+        return new Keys(seed, bits);
+    }
+
+    public static long point(long key) {
+        return key >>> BITS_BELOW_POINT;
+    }
+
+    public static long firstKeyOf(long point) {
+        return point << BITS_BELOW_POINT;
+    }
+
+    public long seed() {
+        return seed;
+    }
+
+    public long identifier(byte[] packed, int offset, int length) {
+        return shorten(shortHash.hashBytesToLong(packed, offset, length));
+    }
+
+    public long identifier(byte[] packed) {
+        return identifier(packed, 0, packed.length);
+    }
+
+    /** The key of a pair, from the keys of its ends in either order. */
+    public long pair(long keyA, long keyB) {
+        return shorten(shortHash.hashLongLongToLong(Math.min(keyA, keyB), Math.max(keyA, keyB)));
+    }
+
+    /** No two handles have the same key. */
+    public long profile(long handle) {
+        return permute(handle ^ profileSalt);
+    }
+
+    /** No two ID counters have the same key. */
+    public long id(long counter) {
+        return permute(counter ^ idSalt);
+    }
+
+    public OpHash op(byte[] bytes, int offset, int length) {
+        HashValue128 hash = longHash.hashBytesTo128Bits(bytes, offset, length);
+        return new OpHash(hash.getMostSignificantBits(), hash.getLeastSignificantBits());
+    }
+
+    private long shorten(long hash) {
+        long kept = hash >>> (Long.SIZE - identifierBits);
+        return identifierBits == BITS ? kept : permute(kept ^ profileSalt);
+    }
+
+    /** Scatters 48-bit values one to one: each step can be undone. */
+    private static long permute(long value) {
+        long mixed = value * 0x9E3779B97F4BL & MASK;
+        mixed = (mixed ^ mixed >>> 24) * 0xC2B2AE3D27D5L & MASK;
+        mixed = (mixed ^ mixed >>> 23) * 0x165667B19E37L & MASK;
+        return mixed ^ mixed >>> 24;
+    }
+}

@@ -1,0 +1,94 @@
+package io.idgraph.graph.table;
+
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.lang.ref.Cleaner;
+import java.util.Arrays;
+
+/**
+ * A node's pool of pages, shared by all its tables and used by one thread.
+ *
+ * <p>Besides whole pages it hands out halves, quarters and so on, so that a nearly empty table costs little. The pool
+ * goes back to the system once nothing refers to it, which means that no table can outlive its pages.
+ */
+public final class Memory {
+    static final int SMALLEST_BLOCK_BYTES = 192;
+    static final int BLOCK_SIZES = 7;
+    public static final int PAGE_BYTES = SMALLEST_BLOCK_BYTES << (BLOCK_SIZES - 1);
+
+    private static final int FIRST_CHUNK_BYTES = 64 << 10;
+    private static final int LARGEST_CHUNK_BYTES = 64 << 20;
+    private static final Cleaner CLEANER = Cleaner.create();
+
+    private final LongArrayList[] freeBlocks = new LongArrayList[BLOCK_SIZES];
+    private long nextPage;
+    private long chunkEnd;
+    private int nextChunkBytes = FIRST_CHUNK_BYTES;
+    private long usedBytes;
+    private long pooledBytes;
+
+    public Memory() {
+        Arrays.setAll(freeBlocks, unused -> new LongArrayList());
+    }
+
+    /** What the tables hold now, including the large records that they keep on the Java heap. */
+    public long usedBytes() {
+        return usedBytes;
+    }
+
+    /** All pages ever handed out. Free ones are used again, and stay resident until then. */
+    public long pooledBytes() {
+        return pooledBytes;
+    }
+
+    /** The size of the smallest block that holds this much, or of a page if none does. */
+    static int blockBytesFor(long bytes) {
+        int size = SMALLEST_BLOCK_BYTES;
+        while (size < bytes && size < PAGE_BYTES) {
+            size *= 2;
+        }
+        return size;
+    }
+
+    long allocate(int blockBytes) {
+        LongArrayList free = freeBlocksOf(blockBytes);
+        usedBytes += blockBytes;
+        if (free.isEmpty()) {
+            long page = blockBytes == PAGE_BYTES ? newPage() : anyPage();
+            for (int offset = PAGE_BYTES - blockBytes; offset >= 0; offset -= blockBytes) {
+                free.add(page + offset);
+            }
+        }
+        return free.popLong();
+    }
+
+    void free(long address, int blockBytes) {
+        usedBytes -= blockBytes;
+        freeBlocksOf(blockBytes).add(address);
+    }
+
+    void countHeapBytes(long change) {
+        usedBytes += change;
+    }
+
+    private LongArrayList freeBlocksOf(int blockBytes) {
+        return freeBlocks[Integer.numberOfTrailingZeros(blockBytes / SMALLEST_BLOCK_BYTES)];
+    }
+
+    private long anyPage() {
+        LongArrayList freePages = freeBlocksOf(PAGE_BYTES);
+        return freePages.isEmpty() ? newPage() : freePages.popLong();
+    }
+
+    private long newPage() {
+        if (nextPage + PAGE_BYTES + Prefetch.REACH_BYTES > chunkEnd) {
+            long chunk = Native.allocate(nextChunkBytes);
+            CLEANER.register(this, () -> Native.free(chunk));
+            nextPage = chunk;
+            chunkEnd = chunk + nextChunkBytes;
+            nextChunkBytes = Math.min(nextChunkBytes * 2, LARGEST_CHUNK_BYTES);
+        }
+        pooledBytes += PAGE_BYTES;
+        nextPage += PAGE_BYTES;
+        return nextPage - PAGE_BYTES;
+    }
+}

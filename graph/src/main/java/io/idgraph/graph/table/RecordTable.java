@@ -1,0 +1,213 @@
+package io.idgraph.graph.table;
+
+import io.idgraph.wire.ByteWriter;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.Arrays;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A map from hashed 48-bit keys to records of any length.
+ *
+ * <p>A {@link SlotTable} gives the address of a record's cell, which holds its key, its length and its bytes. A freed
+ * cell is filled at once with the last cell of its size. So pages have no holes, even when all records grow together
+ * as they do in a backfill. The few records too large for a cell are kept on the Java heap.
+ */
+public final class RecordTable {
+    private static final int HEADER_BYTES = Long.BYTES;
+    private static final int LENGTH_BITS = Long.SIZE - Keys.BITS;
+    private static final int ALIGNMENT_BITS = 2;
+    private static final long ON_HEAP = 0;
+    private static final int HEAP_OVERHEAD_BYTES = 64;
+
+    private record Packed(byte[] content) implements LargeRecord {
+        @Override
+        public void writeTo(ByteWriter out) {
+            out.raw(content);
+        }
+
+        @Override
+        public long bytes() {
+            return content.length;
+        }
+    }
+
+    /** Remembers the size that was counted, since a live record can change. */
+    private record Counted(LargeRecord record, long bytes) {}
+
+    private final Memory memory;
+    private final SlotTable slots;
+    private final Long2ObjectOpenHashMap<Counted> large = new Long2ObjectOpenHashMap<>(0);
+    private @Nullable Cells[] cellsBySize = new Cells[0];
+    private long heapBytes;
+
+    public RecordTable(Memory memory) {
+        this.memory = memory;
+        slots = new SlotTable(memory);
+    }
+
+    public long size() {
+        return slots.size();
+    }
+
+    public long bytes() {
+        long bytes = slots.bytes() + heapBytes;
+        for (Cells cells : cellsBySize) {
+            bytes += cells == null ? 0 : cells.bytes();
+        }
+        return bytes;
+    }
+
+    public boolean contains(long key) {
+        return slots.get(key) != SlotTable.ABSENT;
+    }
+
+    /** Appends the record's bytes. Returns false if there is no such record. */
+    public boolean read(long key, ByteWriter out) {
+        long value = slots.get(key);
+        if (value == ON_HEAP) {
+            largeRecord(key).writeTo(out);
+        } else if (value != SlotTable.ABSENT) {
+            long cell = value << ALIGNMENT_BITS;
+            int length = lengthAt(cell);
+            out.reserve(length);
+            Native.read(cell + HEADER_BYTES, out.array(), out.size(), length);
+            out.resize(out.size() + length);
+        }
+        return value != SlotTable.ABSENT;
+    }
+
+    /** The object that was put under this key, or null if the record is absent or is plain bytes. */
+    public @Nullable LargeRecord live(long key) {
+        Counted counted = large.isEmpty() ? null : large.get(key);
+        return counted == null || counted.record instanceof Packed ? null : counted.record;
+    }
+
+    public void put(long key, byte[] source, int offset, int length) {
+        int recordBytes = HEADER_BYTES + length;
+        if (recordBytes > Cells.LARGEST_BYTES) {
+            put(key, new Packed(Arrays.copyOfRange(source, offset, offset + length)));
+            return;
+        }
+        long old = slots.get(key);
+        Cells cells = cellsFor(recordBytes);
+        boolean fits = old > ON_HEAP && cellsAt(old << ALIGNMENT_BITS) == cells;
+        long cell = fits ? old << ALIGNMENT_BITS : cells.push();
+        Native.putLong(cell, key << LENGTH_BITS | length);
+        Native.write(cell + HEADER_BYTES, source, offset, length);
+        if (!fits) {
+            repoint(key, old, cell >>> ALIGNMENT_BITS);
+        }
+    }
+
+    public void put(long key, LargeRecord record) {
+        repoint(key, slots.get(key), ON_HEAP);
+        Counted counted = new Counted(record, record.bytes() + HEAP_OVERHEAD_BYTES);
+        large.put(key, counted);
+        countHeapBytes(counted.bytes);
+    }
+
+    /** Overwrites part of a record that exists and is not {@link #live}. */
+    public void patch(long key, int at, byte[] source, int offset, int length) {
+        long value = slots.get(key);
+        if (value > ON_HEAP) {
+            long cell = value << ALIGNMENT_BITS;
+            Objects.checkFromIndexSize(at, length, lengthAt(cell));
+            Native.write(cell + HEADER_BYTES + at, source, offset, length);
+        } else if (value == ON_HEAP && largeRecord(key) instanceof Packed packed) {
+            System.arraycopy(source, offset, packed.content, at, length);
+        } else {
+            throw new IllegalStateException("no packed record to patch");
+        }
+    }
+
+    public void delete(long key) {
+        long old = slots.get(key);
+        if (old != SlotTable.ABSENT) {
+            slots.remove(key, old);
+            release(key, old);
+        }
+    }
+
+    /** Lists keys as {@link SlotTable#collect} does. The values mean nothing to the caller. */
+    public long collect(long from, long to, int count, Entries out) {
+        return slots.collect(from, to, count, out);
+    }
+
+    /** Starts to load these records into the processor's cache. */
+    public void touch(long[] keys, int count, Prefetch prefetch) {
+        slots.touch(keys, count, prefetch);
+        for (int i = 0; i < count; i++) {
+            long value = slots.get(keys[i]);
+            if (value > ON_HEAP) {
+                prefetch.add(value << ALIGNMENT_BITS);
+            }
+        }
+        prefetch.load(Prefetch.REACH_BYTES / Native.CACHE_LINE_BYTES);
+    }
+
+    public void clear() {
+        slots.clear();
+        for (Cells cells : cellsBySize) {
+            if (cells != null) {
+                cells.clear();
+            }
+        }
+        large.clear();
+        countHeapBytes(-heapBytes);
+    }
+
+    private void repoint(long key, long old, long value) {
+        if (old == SlotTable.ABSENT) {
+            slots.add(key, value);
+        } else {
+            slots.replace(key, old, value);
+            release(key, old);
+        }
+    }
+
+    private void release(long key, long value) {
+        if (value == ON_HEAP) {
+            countHeapBytes(-Objects.requireNonNull(large.remove(key)).bytes);
+            return;
+        }
+        long hole = value << ALIGNMENT_BITS;
+        Cells cells = cellsAt(hole);
+        long last = cells.top();
+        if (last != hole) {
+            Native.copy(last, hole, cells.cellBytes);
+            slots.replace(Native.getLong(hole) >>> LENGTH_BITS, last >>> ALIGNMENT_BITS, value);
+        }
+        cells.pop();
+    }
+
+    private Cells cellsAt(long cell) {
+        return cellsFor(HEADER_BYTES + lengthAt(cell));
+    }
+
+    private Cells cellsFor(int recordBytes) {
+        int sizeClass = Cells.sizeClassOf(recordBytes);
+        if (sizeClass >= cellsBySize.length) {
+            cellsBySize = Arrays.copyOf(cellsBySize, sizeClass + 1);
+        }
+        Cells cells = cellsBySize[sizeClass];
+        if (cells == null) {
+            cells = new Cells(memory, recordBytes);
+            cellsBySize[sizeClass] = cells;
+        }
+        return cells;
+    }
+
+    private LargeRecord largeRecord(long key) {
+        return Objects.requireNonNull(large.get(key)).record;
+    }
+
+    private void countHeapBytes(long change) {
+        heapBytes += change;
+        memory.countHeapBytes(change);
+    }
+
+    private static int lengthAt(long cell) {
+        return Native.getInt(cell) & ((1 << LENGTH_BITS) - 1);
+    }
+}
