@@ -9,6 +9,11 @@
   <artifactId>idgraph-client</artifactId>
   <description>The Java client library</description>
 
+  <properties>
+    <!-- Applications on older JDKs use this library too. -->
+    <maven.compiler.release>17</maven.compiler.release>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>com.fasterxml.jackson.core</groupId>

@@ -1,0 +1,12 @@
+package io.idgraph.client;
+
+import java.util.List;
+import java.util.Map;
+
+/**
+ * An event's net effect on profiles.
+ *
+ * @param kind {@code created}, {@code grown}, {@code merged} or {@code split}
+ * @param moved the new profile ID of each identifier that is new or whose ID changed
+ */
+public record Change(long position, String kind, List<String> from, List<String> to, Map<String, String> moved) {}

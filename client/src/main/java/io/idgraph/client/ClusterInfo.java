@@ -1,0 +1,29 @@
+package io.idgraph.client;
+
+import java.net.URI;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** A cluster's nodes and shards. */
+public record ClusterInfo(List<Node> nodes, List<Shard> shards) {
+    public record Node(String id, @Nullable URI url, String state) {
+        public boolean isUp() {
+            return state.equals("up");
+        }
+    }
+
+    public record Shard(String id, @Nullable String leader, List<String> replicas) {}
+
+    public Optional<Node> node(String id) {
+        return nodes.stream().filter(node -> node.id().equals(id)).findFirst();
+    }
+
+    public Optional<Node> leaderOf(String shardId) {
+        return shards.stream()
+                .filter(shard -> shard.id().equals(shardId))
+                .findFirst()
+                .map(Shard::leader)
+                .flatMap(this::node);
+    }
+}

@@ -1,0 +1,50 @@
+package io.idgraph.client;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An event to save. Identifiers are {@code type:value}, and times are epoch milliseconds.
+ *
+ * <p>The {@code id} of anything but a link is what makes a repeat harmless: use a new one for each decision, and the
+ * same one whenever that decision is sent again.
+ */
+public record Event(
+        String op, @Nullable String id, @Nullable Long ts, List<String> identifiers) {
+    public Event {
+        identifiers = List.copyOf(identifiers);
+    }
+
+    /** Says that the identifiers were seen together. Give the event's own time, not the time of sending. */
+    public static Event link(long ts, String... identifiers) {
+        return new Event("link", null, ts, List.of(identifiers));
+    }
+
+    /** Retracts every pair among the identifiers, as of the time the cluster receives it. */
+    public static Event unlink(String id, String... identifiers) {
+        return new Event("unlink", id, null, List.of(identifiers));
+    }
+
+    /** Links the identifiers whatever the type limits and the rule for shared identifiers say. */
+    public static Event release(String id, String... identifiers) {
+        return new Event("release", id, null, List.of(identifiers));
+    }
+
+    /** Tries the held pairs among the identifiers again. */
+    public static Event retry(String id, String... identifiers) {
+        return new Event("retry", id, null, List.of(identifiers));
+    }
+
+    public static Event block(String id, String... identifiers) {
+        return new Event("block", id, null, List.of(identifiers));
+    }
+
+    public static Event unblock(String id, String... identifiers) {
+        return new Event("unblock", id, null, List.of(identifiers));
+    }
+
+    /** This event with another time. */
+    public Event at(long millis) {
+        return new Event(op, id, millis, identifiers);
+    }
+}

@@ -1,0 +1,45 @@
+package io.idgraph.client;
+
+import org.jspecify.annotations.Nullable;
+
+/** A call that the cluster rejected, or that got no answer before the client stopped retrying. */
+public final class IdgraphException extends RuntimeException {
+    /** The status of a call that got no usable answer. */
+    public static final int NO_ANSWER = 0;
+
+    private static final long serialVersionUID = 1;
+
+    private final int status;
+    private final String code;
+
+    IdgraphException(int status, String code, String message, @Nullable Throwable cause) {
+        super(message, cause);
+        this.status = status;
+        this.code = code;
+    }
+
+    static IdgraphException unreadable(Throwable cause) {
+        return new IdgraphException(NO_ANSWER, "bad_answer", "the answer is cut short or is not idgraph's", cause);
+    }
+
+    /** Keeps the thread's interrupt flag set, for its owner to see. */
+    static IdgraphException interrupted(InterruptedException cause) {
+        Thread.currentThread().interrupt();
+        return new IdgraphException(NO_ANSWER, "interrupted", "interrupted while waiting", cause);
+    }
+
+    /** The HTTP status, or {@link #NO_ANSWER}. */
+    public int status() {
+        return status;
+    }
+
+    /** The API's {@code error} code. */
+    public String code() {
+        return code;
+    }
+
+    /** Whether the same call may succeed later. Sending an event again is always safe. */
+    public boolean isTemporary() {
+        return code.equals(Http.UNREACHABLE) || status == 429 || (status >= 502 && status <= 504);
+    }
+}

@@ -1,0 +1,19 @@
+package io.idgraph.client;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One person, as far as the links show.
+ *
+ * @param version the position of the last event that changed its members
+ * @param identifiers its members; empty unless they were asked for
+ * @param redirectedFrom the merged-away ID that was asked for
+ */
+public record Profile(
+        String profileId,
+        long version,
+        long asOf,
+        int size,
+        List<String> identifiers,
+        @Nullable String redirectedFrom) {}

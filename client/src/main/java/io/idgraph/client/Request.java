@@ -1,0 +1,59 @@
+package io.idgraph.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.net.URLEncoder;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A call of the HTTP API, for what has no method of its own.
+ *
+ * @param target the encoded path and query, relative to whatever the call is made on
+ * @param longPoll how long the cluster has been asked to wait before it answers
+ */
+public record Request(String method, String target, byte[] body, Duration longPoll) {
+    public static Request get(String... path) {
+        return of("GET", path);
+    }
+
+    /** Each element of the path is one segment, and may hold any text. */
+    public static Request of(String method, String... path) {
+        StringBuilder target = new StringBuilder();
+        for (String segment : path) {
+            target.append('/').append(encode(segment));
+        }
+        return new Request(method, target.toString(), new byte[0], Duration.ZERO);
+    }
+
+    /** Adds a query parameter, unless the value is null. */
+    public Request with(String name, @Nullable Object value) {
+        if (value == null) {
+            return this;
+        }
+        String separator = target.contains("?") ? "&" : "?";
+        return new Request(method, target + separator + name + "=" + encode(value.toString()), body, longPoll);
+    }
+
+    /** Sets the body to the JSON form of the value. */
+    public Request withJson(Object value) {
+        return withBody(Json.write(value));
+    }
+
+    /** Asks the cluster to wait this long, in whole seconds, for something to report. */
+    public Request waiting(Duration wait) {
+        return new Request(method, target, body, wait).with("wait", wait.toSeconds());
+    }
+
+    Request withBody(byte[] bytes) {
+        return new Request(method, target, bytes, longPoll);
+    }
+
+    Request under(Request parent) {
+        return new Request(method, parent.target + target, body, longPoll);
+    }
+
+    private static String encode(String text) {
+        return URLEncoder.encode(text, UTF_8).replace("+", "%20");
+    }
+}

@@ -1,0 +1,50 @@
+package io.idgraph.client;
+
+import com.fasterxml.jackson.annotation.JsonValue;
+import java.util.List;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What became of one event.
+ *
+ * @param position its place in the tenant's log; 0 if it was refused
+ * @param reason why it was refused
+ * @param ignored the identifiers that were left out of a link
+ * @param stillConnected for an unlink, whether other links keep its ends in one profile
+ */
+public record Result(
+        Status status,
+        long position,
+        @Nullable String reason,
+        List<HeldPair> held,
+        List<Ignored> ignored,
+        boolean stillConnected) {
+
+    /** All but {@link #REFUSED} mean that the event is saved. A write key sees only that and {@link #SAVED}. */
+    public enum Status {
+        APPLIED,
+        HELD,
+        STALE,
+        DUPLICATE,
+        SAVED,
+        REFUSED;
+
+        @JsonValue
+        public String label() {
+            return name().toLowerCase(Locale.ROOT);
+        }
+    }
+
+    public record HeldPair(List<String> pair, String reason) {}
+
+    public record Ignored(@Nullable String identifier, String reason) {}
+
+    public static Result refused(String reason) {
+        return new Result(Status.REFUSED, 0, reason, List.of(), List.of(), false);
+    }
+
+    public boolean isSaved() {
+        return status != Status.REFUSED;
+    }
+}

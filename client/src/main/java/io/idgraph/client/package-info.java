@@ -1,0 +1,2 @@
+/** The Java client. Start at {@link io.idgraph.client.IdgraphClient}. */
+package io.idgraph.client;

@@ -1,0 +1,81 @@
+package io.idgraph.connectors.file;
+
+import java.io.BufferedReader;
+import java.io.FilterReader;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.InputStreamReader;
+import java.io.Reader;
+import java.nio.charset.Charset;
+import org.apache.commons.io.ByteOrderMark;
+import org.apache.commons.io.IOUtils;
+import org.apache.commons.io.input.BOMInputStream;
+
+/** A file as text, with a bound on the length of a row so that a missing quote cannot fill the memory. */
+public final class TextFile {
+    static final int MAX_ROW_CHARS = 1 << 20;
+    static final String WRONG_ENCODING = "the text is not in the expected encoding; name it with --encoding";
+
+    /** What the decoder puts in place of bytes that it cannot read. */
+    private static final char UNDECODABLE = '\uFFFD';
+
+    private final BufferedReader reader;
+    private long rowLine = 1;
+    private int rowChars;
+
+    /** A byte-order mark overrides the encoding given. The caller closes the stream. */
+    public TextFile(InputStream bytes, Charset encoding) throws IOException {
+        BOMInputStream marked = BOMInputStream.builder()
+                .setInputStream(bytes)
+                .setByteOrderMarks(ByteOrderMark.UTF_8, ByteOrderMark.UTF_16LE, ByteOrderMark.UTF_16BE)
+                .get();
+        Charset charset = Charset.forName(marked.getBOMCharsetName(), encoding);
+        this.reader = new BufferedReader(new Metered(new InputStreamReader(marked, charset)), 1 << 16);
+    }
+
+    /** Whether the file starts as JSON does. Consumes nothing. */
+    public boolean looksLikeJson() throws IOException {
+        String start = head().stripLeading();
+        return start.startsWith("{") || start.startsWith("[");
+    }
+
+    /** The first 64K characters. Consumes nothing. */
+    String head() throws IOException {
+        char[] head = new char[1 << 16];
+        reader.mark(head.length + 1);
+        int length = IOUtils.read(reader, head);
+        reader.reset();
+        return new String(head, 0, length);
+    }
+
+    BufferedReader reader() {
+        return reader;
+    }
+
+    void rowStarts(long line) {
+        rowLine = line;
+        rowChars = 0;
+    }
+
+    /** Two different values that are garbled alike would be taken for one identifier. */
+    static boolean isGarbled(String text) {
+        return text.indexOf(UNDECODABLE) >= 0 || text.indexOf('\0') >= 0;
+    }
+
+    private final class Metered extends FilterReader {
+        Metered(Reader source) {
+            super(source);
+        }
+
+        @Override
+        public int read(char[] buffer, int offset, int length) throws IOException {
+            if (rowChars > MAX_ROW_CHARS) {
+                throw new BadFileException(
+                        rowLine, "the row is over a million characters long; is a quote or a line break missing?");
+            }
+            int count = super.read(buffer, offset, length);
+            rowChars += count;
+            return count;
+        }
+    }
+}

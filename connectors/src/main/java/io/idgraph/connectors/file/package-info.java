@@ -1,0 +1,2 @@
+/** Loads CSV and JSON Lines files into a tenant. */
+package io.idgraph.connectors.file;

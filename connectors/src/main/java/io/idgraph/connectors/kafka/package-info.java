@@ -1,0 +1,2 @@
+/** Feeds a tenant from Kafka topics. */
+package io.idgraph.connectors.kafka;
