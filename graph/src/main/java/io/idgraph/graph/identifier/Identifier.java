@@ -23,7 +23,8 @@ public final class Identifier implements Comparable<Identifier> {
         }
         byte[] text = normalised.getBytes(UTF_8);
         ByteWriter out = new ByteWriter();
-        PackedIdentifier.write(Kind.of(normalised.substring(0, colon)), text, 0, colon, colon + 1, text.length, out);
+        Kind kind = Kind.of(normalised.substring(0, colon));
+        PackedIdentifier.write(kind, text, colon, text, colon + 1, text.length - colon - 1, out);
         return new Identifier(out.toBytes());
     }
 

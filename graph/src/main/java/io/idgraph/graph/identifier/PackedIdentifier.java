@@ -26,16 +26,20 @@ public final class PackedIdentifier {
 
     private PackedIdentifier() {}
 
-    /** Appends a normalised identifier whose type and value are both in {@code text}. */
-    static void write(
-            Kind kind, byte[] text, int typeStart, int typeEnd, int valueStart, int valueEnd, ByteWriter out) {
+    /** Appends a normalised identifier. The type is read only for {@link Kind#OTHER}. */
+    static void write(Kind kind, byte[] type, int typeLength, byte[] value, int start, int length, ByteWriter out) {
         int header = out.size();
         out.u8(0);
         if (kind == Kind.OTHER) {
-            out.u8(typeEnd - typeStart).raw(text, typeStart, typeEnd - typeStart);
+            out.u8(typeLength).raw(type, 0, typeLength);
         }
-        int encoding = PackedText.write(text, valueStart, valueEnd - valueStart, out);
+        int encoding = PackedText.write(value, start, length, out);
         out.array()[header] = (byte) (kind.ordinal() << KIND_SHIFT | encoding);
+    }
+
+    /** True if the value's encoding has no room for capitals. */
+    static boolean isKnownLowerCase(byte[] bytes, int offset) {
+        return encoding(bytes, offset) != PackedText.PLAIN;
     }
 
     public static int length(byte[] bytes, int offset) {

@@ -16,7 +16,7 @@ import java.util.Arrays;
 public final class PackedText {
     public static final int MAX_BYTES = 512;
 
-    private static final int PLAIN = 0;
+    static final int PLAIN = 0;
     /** A lower-case UUID, as 16 bytes. */
     private static final int UUID = 1;
     /** Lower-case hex digits, two to a byte. */

@@ -1,0 +1,31 @@
+package io.idgraph.graph.identifier;
+
+import java.util.Locale;
+
+/** Why a piece of text is not an identifier. */
+public enum Flaw {
+    INVALID_TYPE("an identifier is type:value, and the type matches [a-z][a-z0-9_]{0,31}"),
+    EMPTY("the value is empty"),
+    TOO_LONG("the value is longer than 512 bytes"),
+    INVALID_UNICODE("the text is not valid Unicode"),
+    INVALID_EMAIL("an email needs a name, an @ and a domain with a dot"),
+    INVALID_PHONE("a phone needs a + and a country code, or the tenant needs a phone_region in which it is a number"),
+    PLACEHOLDER("the value is a placeholder that names nobody"),
+    NOT_A_STRING("an identifier is a JSON string");
+
+    private final String code = name().toLowerCase(Locale.ROOT);
+    private final String explanation;
+
+    Flaw(String explanation) {
+        this.explanation = explanation;
+    }
+
+    /** The reason as the API spells it. */
+    public String code() {
+        return code;
+    }
+
+    public String explanation() {
+        return explanation;
+    }
+}

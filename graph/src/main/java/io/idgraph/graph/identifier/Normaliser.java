@@ -1,0 +1,228 @@
+package io.idgraph.graph.identifier;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.idgraph.wire.ByteWriter;
+import java.text.Normalizer;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Turns outside text into packed identifiers. These rules are part of the stored format: were they to change, a
+ * redelivered event could name new identifiers. ASCII input costs no allocation. One instance serves one thread.
+ */
+public final class Normaliser {
+    private static final Kind[] BUILT_IN = {Kind.COOKIE, Kind.LOGIN, Kind.EMAIL, Kind.DEVICE, Kind.PHONE};
+    private static final byte[][] BUILT_IN_NAMES = new byte[BUILT_IN.length][];
+    private static final int UUID_LENGTH = 36;
+    /** NFC makes no text less than a third of its size, so anything longer is refused without being decoded. */
+    private static final int LONGEST_INPUT = 8 * PackedText.MAX_BYTES;
+
+    static {
+        for (int i = 0; i < BUILT_IN.length; i++) {
+            BUILT_IN_NAMES[i] = BUILT_IN[i].type().getBytes(US_ASCII);
+        }
+    }
+
+    private final @Nullable String phoneRegion;
+    private final byte[] type = new byte[PackedIdentifier.MAX_TYPE_LENGTH];
+    private final byte[] lowered = new byte[PackedText.MAX_BYTES];
+    private final ByteWriter packed = new ByteWriter(128);
+    private Kind kind = Kind.OTHER;
+    private int typeLength;
+
+    /** The region, such as {@code US}, is the tenant's: it serves numbers without a country code. */
+    public Normaliser(@Nullable String phoneRegion) {
+        this.phoneRegion = phoneRegion;
+    }
+
+    /** Throws {@link InvalidIdentifierException} if the text is invalid or a placeholder. */
+    public Identifier parse(String text) {
+        // getBytes would turn a lone surrogate into a question mark, and so two texts into one.
+        if (!UTF_8.newEncoder().canEncode(text)) {
+            throw new InvalidIdentifierException(Flaw.INVALID_UNICODE);
+        }
+        byte[] bytes = text.getBytes(UTF_8);
+        return parse(bytes, 0, bytes.length);
+    }
+
+    /** The same for UTF-8. */
+    public Identifier parse(byte[] text, int start, int end) {
+        Flaw flaw = normalise(text, start, end);
+        if (flaw != null) {
+            throw new InvalidIdentifierException(flaw);
+        }
+        return Identifier.at(packed(), 0);
+    }
+
+    /** Normalises UTF-8 {@code type:value}. Null means that the identifier is now in {@link #packed}. */
+    public @Nullable Flaw normalise(byte[] text, int start, int end) {
+        int colon = start;
+        while (colon < end && text[colon] != ':') {
+            colon++;
+        }
+        return colon == end ? Flaw.INVALID_TYPE : normalise(text, start, colon, text, colon + 1, end);
+    }
+
+    /** The same for a type and a value that lie apart. */
+    public @Nullable Flaw normalise(byte[] typeText, int typeStart, int typeEnd, byte[] text, int start, int end) {
+        if (!readType(typeText, typeStart, typeEnd)) {
+            return Flaw.INVALID_TYPE;
+        }
+        int from = start;
+        int to = end;
+        while (from < to && Ascii.isSpace(text[from])) {
+            from++;
+        }
+        while (from < to && Ascii.isSpace(text[to - 1])) {
+            to--;
+        }
+        return Ascii.isAscii(text, from, to) ? checkAndPack(text, from, to) : normaliseUnicode(text, from, to);
+    }
+
+    /** The last good identifier, at offset 0, until the next call. */
+    public byte[] packed() {
+        return packed.array();
+    }
+
+    private boolean readType(byte[] text, int start, int end) {
+        for (int i = 0; i < BUILT_IN.length; i++) {
+            if (BUILT_IN_NAMES[i].length == end - start
+                    && Ascii.startsWithIgnoringCase(text, start, BUILT_IN_NAMES[i])) {
+                kind = BUILT_IN[i];
+                return true;
+            }
+        }
+        return readOtherType(text, start, end) || readPaddedType(text, start, end);
+    }
+
+    private boolean readOtherType(byte[] text, int start, int end) {
+        kind = Kind.OTHER;
+        typeLength = end - start;
+        if (typeLength < 1 || typeLength > type.length) {
+            return false;
+        }
+        for (int i = 0; i < typeLength; i++) {
+            byte c = Ascii.lower(text[start + i]);
+            if (!(c >= 'a' && c <= 'z') && (i == 0 || !(Ascii.isDigit(c) || c == '_'))) {
+                return false;
+            }
+            type[i] = c;
+        }
+        return true;
+    }
+
+    private boolean readPaddedType(byte[] text, int start, int end) {
+        String decoded = Utf8.decode(text, start, end);
+        if (decoded == null) {
+            return false;
+        }
+        byte[] trimmed = trim(decoded).getBytes(UTF_8);
+        return trimmed.length < end - start && readType(trimmed, 0, trimmed.length);
+    }
+
+    private @Nullable Flaw normaliseUnicode(byte[] text, int start, int end) {
+        if (end - start > LONGEST_INPUT) {
+            return Flaw.TOO_LONG;
+        }
+        String decoded = Utf8.decode(text, start, end);
+        if (decoded == null) {
+            return Flaw.INVALID_UNICODE;
+        }
+        String trimmed = trim(decoded);
+        String cased = kind == Kind.EMAIL ? trimmed.toLowerCase(Locale.ROOT) : trimmed;
+        byte[] composed = Normalizer.normalize(cased, Normalizer.Form.NFC).getBytes(UTF_8);
+        return checkAndPack(composed, 0, composed.length);
+    }
+
+    /** Takes a value that is trimmed and in NFC, and whose letters beyond ASCII already have their final case. */
+    private @Nullable Flaw checkAndPack(byte[] text, int start, int end) {
+        int length = end - start;
+        if (length == 0) {
+            return Flaw.EMPTY;
+        }
+        if (length > PackedText.MAX_BYTES) {
+            return Flaw.TOO_LONG;
+        }
+        if (Placeholders.matches(text, start, end)) {
+            return Flaw.PLACEHOLDER;
+        }
+        if (kind == Kind.PHONE && !Phones.isE164(text, start, end)) {
+            return convertPhone(new String(text, start, length, UTF_8));
+        }
+        if (kind == Kind.EMAIL && !isEmail(text, start, end)) {
+            return Flaw.INVALID_EMAIL;
+        }
+        // Most values come in lower case already, and packing one into a lower-case alphabet proves it for free.
+        pack(text, start, length);
+        if (!PackedIdentifier.isKnownLowerCase(packed(), 0) && (kind == Kind.EMAIL || isHexId(text, start, length))) {
+            for (int i = 0; i < length; i++) {
+                lowered[i] = Ascii.lower(text[start + i]);
+            }
+            pack(lowered, 0, length);
+        }
+        return null;
+    }
+
+    private @Nullable Flaw convertPhone(String spelling) {
+        String converted = Phones.toE164(spelling, phoneRegion);
+        byte[] text = converted == null ? new byte[0] : converted.getBytes(US_ASCII);
+        if (!Phones.isE164(text, 0, text.length)) {
+            return Flaw.INVALID_PHONE;
+        }
+        if (spelling.chars().noneMatch(c -> Character.digit(c, 10) > 0)) {
+            return Flaw.PLACEHOLDER;
+        }
+        pack(text, 0, text.length);
+        return null;
+    }
+
+    private void pack(byte[] text, int start, int length) {
+        packed.resize(0);
+        PackedIdentifier.write(kind, type, typeLength, text, start, length, packed);
+    }
+
+    private static boolean isEmail(byte[] text, int start, int end) {
+        boolean dotted = false;
+        for (int i = end - 1; i > start; i--) {
+            if (text[i] == '@') {
+                return dotted;
+            }
+            dotted |= text[i] == '.' && i < end - 1 && text[i - 1] != '@';
+        }
+        return false;
+    }
+
+    /** A UUID, or a digest of 32, 40 or 64 hex digits, in any case. */
+    private static boolean isHexId(byte[] text, int start, int length) {
+        if (length != UUID_LENGTH && length != 32 && length != 40 && length != 64) {
+            return false;
+        }
+        for (int i = 0; i < length; i++) {
+            byte c = Ascii.lower(text[start + i]);
+            boolean dash = length == UUID_LENGTH && (i == 8 || i == 13 || i == 18 || i == 23);
+            if (dash ? c != '-' : !(Ascii.isDigit(c) || (c >= 'a' && c <= 'f'))) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private static String trim(String text) {
+        int from = 0;
+        int to = text.length();
+        while (from < to && isWhiteSpace(text.charAt(from))) {
+            from++;
+        }
+        while (from < to && isWhiteSpace(text.charAt(to - 1))) {
+            to--;
+        }
+        return text.substring(from, to);
+    }
+
+    /** Unicode's White_Space property. {@link String#strip} differs: it keeps no-break spaces. */
+    private static boolean isWhiteSpace(char c) {
+        return Ascii.isSpace(c) || c == 0x85 || Character.isSpaceChar(c);
+    }
+}

@@ -1,0 +1,347 @@
+package io.idgraph.server.intake;
+
+import io.idgraph.wire.ByteWriter;
+import io.idgraph.wire.LittleEndian;
+import java.util.Arrays;
+
+/**
+ * Pulls JSON out of a byte array without decoding or copying it. Intake uses this instead of Jackson because text that
+ * stays UTF-8 is much cheaper to pack, and because a bad byte must spoil one identifier and not its whole request. It
+ * checks all of JSON's syntax, but leaves the validity of UTF-8 to whoever uses a string.
+ *
+ * <pre>
+ * for (boolean more = json.enterObject(); more; more = json.nextField()) {
+ *     if (json.textIs(NAME)) { json.readString(); ... } else { json.skipValue(); }
+ * }
+ * </pre>
+ */
+final class JsonScanner {
+    static final int END = -1;
+
+    private static final int MAX_DEPTH = 64;
+    private static final long ONES = 0x0101010101010101L;
+    private static final long HIGH_BITS = 0x8080808080808080L;
+
+    private final byte[] bytes;
+    private int position;
+    private int end;
+    private byte[] text;
+    private int textStart;
+    private int textEnd;
+    private final ByteWriter unescaped = new ByteWriter();
+
+    /** Starts at the beginning of a request's body, past any byte-order mark. */
+    JsonScanner(byte[] body, int length) {
+        bytes = body;
+        text = body;
+        end = length;
+        if (length >= 3 && body[0] == (byte) 0xEF && body[1] == (byte) 0xBB && body[2] == (byte) 0xBF) {
+            position = 3;
+        }
+        if (length >= 2 && (body[0] == 0 || body[1] == 0 || (body[0] & 0xFE) == 0xFE)) {
+            throw new MalformedJsonException("the body must be UTF-8, but looks like UTF-16 or binary data");
+        }
+        if (length >= 2 && body[0] == 0x1F && body[1] == (byte) 0x8B) {
+            throw new MalformedJsonException("the body is gzipped, so it needs the header Content-Encoding: gzip");
+        }
+    }
+
+    /** Goes on with another part of the same body. */
+    void restrictTo(int start, int newEnd) {
+        position = start;
+        end = newEnd;
+    }
+
+    /** Goes to a place that {@link #position} gave. */
+    void seek(int newPosition) {
+        position = newPosition;
+    }
+
+    int position() {
+        return position;
+    }
+
+    /** The first byte of the next token, or {@link #END}. */
+    int peek() {
+        for (; position < end; position++) {
+            int c = bytes[position] & 0xFF;
+            if (c > ' ' || (c != ' ' && c != '\n' && c != '\r' && c != '\t')) {
+                return c;
+            }
+        }
+        return END;
+    }
+
+    boolean atNumber() {
+        int c = peek();
+        return c == '-' || isDigit(c);
+    }
+
+    void expectEnd() {
+        if (peek() != END) {
+            throw malformed("nothing more");
+        }
+    }
+
+    /** True if the object has a field. Its name is then the text, and its value comes next. */
+    boolean enterObject() {
+        expect('{');
+        return !accept('}') && readName();
+    }
+
+    boolean nextField() {
+        if (accept(',')) {
+            return readName();
+        }
+        expect('}');
+        return false;
+    }
+
+    /** True if an element comes next. */
+    boolean enterArray() {
+        expect('[');
+        return !accept(']');
+    }
+
+    boolean nextElement() {
+        if (accept(',')) {
+            return true;
+        }
+        expect(']');
+        return false;
+    }
+
+    /** Makes the next string the text. */
+    void readString() {
+        expect('"');
+        int start = position;
+        int stop = nextSpecial(start);
+        if (stop < end && bytes[stop] == '"') {
+            setText(bytes, start, stop);
+            position = stop + 1;
+        } else {
+            readEscapedString(stop);
+        }
+    }
+
+    /** Makes the next number's spelling the text, and returns whether it is a plain integer. */
+    boolean readNumber() {
+        peek();
+        int start = position;
+        acceptHere('-');
+        if (!acceptHere('0')) {
+            skipDigits();
+        }
+        int integerEnd = position;
+        if (acceptHere('.')) {
+            skipDigits();
+        }
+        if (acceptHere('e') || acceptHere('E')) {
+            if (!acceptHere('+')) {
+                acceptHere('-');
+            }
+            skipDigits();
+        }
+        setText(bytes, start, position);
+        return position == integerEnd;
+    }
+
+    /** Passes over the next value, and makes its JSON the text. */
+    void readRaw() {
+        peek();
+        int start = position;
+        skipValue();
+        setText(bytes, start, position);
+    }
+
+    void skipValue() {
+        skipValue(0);
+    }
+
+    /** The array that holds the text, which lasts until the next token is read. */
+    byte[] text() {
+        return text;
+    }
+
+    int textStart() {
+        return textStart;
+    }
+
+    int textEnd() {
+        return textEnd;
+    }
+
+    int textLength() {
+        return textEnd - textStart;
+    }
+
+    boolean textIs(byte[] expected) {
+        return expected.length == textEnd - textStart
+                && Arrays.equals(text, textStart, textEnd, expected, 0, expected.length);
+    }
+
+    private void skipValue(int depth) {
+        if (depth == MAX_DEPTH) {
+            throw malformed("no more than " + MAX_DEPTH + " levels of nesting");
+        }
+        switch (peek()) {
+            case '"' -> readString();
+            case '{' -> {
+                for (boolean more = enterObject(); more; more = nextField()) {
+                    skipValue(depth + 1);
+                }
+            }
+            case '[' -> {
+                for (boolean more = enterArray(); more; more = nextElement()) {
+                    skipValue(depth + 1);
+                }
+            }
+            case 't' -> skipWord("true");
+            case 'f' -> skipWord("false");
+            case 'n' -> skipWord("null");
+            default -> {
+                if (!atNumber()) {
+                    throw malformed("a value");
+                }
+                readNumber();
+            }
+        }
+    }
+
+    private boolean readName() {
+        readString();
+        expect(':');
+        return true;
+    }
+
+    /** Finds the next quote, backslash or control character, eight bytes at a time. */
+    private int nextSpecial(int from) {
+        int i = from;
+        for (; i + Long.BYTES <= end; i += Long.BYTES) {
+            long word = LittleEndian.getLong(bytes, i);
+            // A subtraction sets a byte's high bit where it borrows; only the lowest such byte is trusted.
+            long borrows = ((word ^ (ONES * '"')) - ONES) | ((word ^ (ONES * '\\')) - ONES) | (word - ONES * ' ');
+            long found = borrows & ~word & HIGH_BITS;
+            if (found != 0) {
+                return i + (Long.numberOfTrailingZeros(found) >>> 3);
+            }
+        }
+        while (i < end && bytes[i] != '"' && bytes[i] != '\\' && (bytes[i] & 0xFF) >= ' ') {
+            i++;
+        }
+        return i;
+    }
+
+    private void readEscapedString(int firstStop) {
+        unescaped.resize(0);
+        for (int stop = firstStop; ; stop = nextSpecial(position)) {
+            unescaped.raw(bytes, position, stop - position);
+            position = stop;
+            if (acceptHere('"')) {
+                setText(unescaped.array(), 0, unescaped.size());
+                return;
+            }
+            if (!acceptHere('\\')) {
+                throw malformed("the string's closing quote");
+            }
+            if (acceptHere('u')) {
+                appendUtf8(readCodeUnit());
+                continue;
+            }
+            int escape = position < end ? "\"\\/bfnrt".indexOf(bytes[position]) : -1;
+            if (escape < 0) {
+                throw malformed("an escape");
+            }
+            unescaped.u8("\"\\/\b\f\n\r\t".charAt(escape));
+            position++;
+        }
+    }
+
+    /** A lone surrogate is written as its three bytes. They are not valid UTF-8, so nobody takes them for text. */
+    private void appendUtf8(char unit) {
+        int point = unit;
+        int mark = position;
+        if (Character.isHighSurrogate(unit) && acceptHere('\\') && acceptHere('u')) {
+            char low = readCodeUnit();
+            point = Character.isLowSurrogate(low) ? Character.toCodePoint(unit, low) : unit;
+        }
+        if (point == unit) {
+            position = mark;
+        }
+        int following = point < 0x80 ? 0 : point < 0x800 ? 1 : point < 0x10000 ? 2 : 3;
+        unescaped.u8(following == 0 ? point : (0xFF80 >> following) | (point >> (6 * following)));
+        while (following-- > 0) {
+            unescaped.u8(0x80 | ((point >> (6 * following)) & 0x3F));
+        }
+    }
+
+    private char readCodeUnit() {
+        int unit = 0;
+        for (int i = 0; i < 4; i++, position++) {
+            int digit = position < end ? Character.digit(bytes[position], 16) : -1;
+            if (digit < 0) {
+                throw malformed("a hex digit");
+            }
+            unit = unit * 16 + digit;
+        }
+        return (char) unit;
+    }
+
+    private void skipDigits() {
+        int i = position;
+        while (i < end && isDigit(bytes[i])) {
+            i++;
+        }
+        if (i == position) {
+            throw malformed("a digit");
+        }
+        position = i;
+    }
+
+    private void skipWord(String word) {
+        for (int i = 0; i < word.length(); i++) {
+            if (!acceptHere(word.charAt(i))) {
+                throw malformed("a value");
+            }
+        }
+    }
+
+    private void expect(char c) {
+        if (!accept(c)) {
+            throw malformed("'" + c + "'");
+        }
+    }
+
+    private boolean accept(char c) {
+        if (peek() != c) {
+            return false;
+        }
+        position++;
+        return true;
+    }
+
+    private boolean acceptHere(char c) {
+        if (position == end || bytes[position] != c) {
+            return false;
+        }
+        position++;
+        return true;
+    }
+
+    private void setText(byte[] array, int start, int stop) {
+        // The comparison saves the collector's write barrier on nearly every token.
+        if (text != array) {
+            text = array;
+        }
+        textStart = start;
+        textEnd = stop;
+    }
+
+    private MalformedJsonException malformed(String expected) {
+        return new MalformedJsonException("malformed JSON: expected " + expected + " at byte " + (position + 1));
+    }
+
+    private static boolean isDigit(int c) {
+        return c >= '0' && c <= '9';
+    }
+}

@@ -1,0 +1,89 @@
+package io.idgraph.server.intake;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import io.idgraph.graph.event.Op;
+import io.idgraph.graph.identifier.Flaw;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** idgraph's own events. */
+final class NativeFormat implements EventFormat {
+    private static final byte[] OP = "op".getBytes(US_ASCII);
+    private static final byte[] ID = "id".getBytes(US_ASCII);
+    private static final byte[] TS = "ts".getBytes(US_ASCII);
+    private static final byte[] IDENTIFIERS = "identifiers".getBytes(US_ASCII);
+    private static final Op[] OPS = Op.values();
+    private static final byte[][] OP_NAMES =
+            Arrays.stream(OPS).map(op -> op.text().getBytes(US_ASCII)).toArray(byte[][]::new);
+
+    private final boolean linksOnly;
+    private @Nullable Op op;
+    private long ts;
+
+    NativeFormat(boolean linksOnly) {
+        this.linksOnly = linksOnly;
+    }
+
+    @Override
+    public void scan(JsonScanner json, SubmissionBuilder events) {
+        op = Op.LINK;
+        ts = Timestamps.ABSENT;
+        for (boolean more = json.enterObject(); more; more = json.nextField()) {
+            if (json.textIs(IDENTIFIERS)) {
+                readIdentifiers(json, events);
+            } else if (json.textIs(TS)) {
+                ts = Timestamps.read(json);
+            } else if (json.textIs(ID)) {
+                events.readId(json);
+            } else if (json.textIs(OP)) {
+                op = readOp(json);
+            } else {
+                json.skipValue();
+            }
+        }
+    }
+
+    @Override
+    public void finish(JsonScanner json, SubmissionBuilder events) {
+        if (op == null) {
+            events.refuse(Refusal.UNKNOWN_OP);
+        } else if (linksOnly && op != Op.LINK) {
+            events.refuse(Refusal.FORBIDDEN_OP);
+        } else {
+            events.accept(op, ts);
+        }
+    }
+
+    private static @Nullable Op readOp(JsonScanner json) {
+        int first = json.peek();
+        if (first != '"') {
+            json.skipValue();
+            return first == 'n' ? Op.LINK : null;
+        }
+        json.readString();
+        for (int i = 0; i < OPS.length; i++) {
+            if (json.textIs(OP_NAMES[i])) {
+                return OPS[i];
+            }
+        }
+        return null;
+    }
+
+    private static void readIdentifiers(JsonScanner json, SubmissionBuilder events) {
+        events.clearIdentifiers();
+        if (json.peek() != '[') {
+            json.skipValue();
+            return;
+        }
+        for (boolean more = json.enterArray(); more; more = json.nextElement()) {
+            if (json.peek() == '"') {
+                json.readString();
+                events.addIdentifier(json);
+            } else {
+                json.readRaw();
+                events.ignore(json, Flaw.NOT_A_STRING);
+            }
+        }
+    }
+}

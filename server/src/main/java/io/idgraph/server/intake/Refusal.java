@@ -1,0 +1,36 @@
+package io.idgraph.server.intake;
+
+import java.util.Locale;
+
+/** Why an event was not saved. */
+public enum Refusal {
+    MALFORMED_JSON("the line is not JSON"),
+    NOT_AN_OBJECT("an event is a JSON object"),
+    UNKNOWN_OP("op is one of link, unlink, release, retry, block and unblock"),
+    FORBIDDEN_OP("a write key may only send links"),
+    MISSING_ID("every op but link needs an id"),
+    INVALID_ID("an id is valid Unicode text of at most 512 bytes"),
+    MISSING_TS("a link needs a ts"),
+    INVALID_TS("a time is epoch milliseconds, or RFC 3339 with a zone, such as 2026-01-01T00:00:00Z"),
+    FUTURE_TS("the time is more than 24 hours ahead"),
+    NO_IDENTIFIERS("identifiers must be an array with at least one valid identifier"),
+    INVALID_IDENTIFIER("only a link may have an invalid identifier"),
+    TOO_FEW_IDENTIFIERS("this op needs two different identifiers"),
+    TOO_MANY_IDENTIFIERS("an event has at most 16 identifiers");
+
+    private final String code = name().toLowerCase(Locale.ROOT);
+    private final String explanation;
+
+    Refusal(String explanation) {
+        this.explanation = explanation;
+    }
+
+    /** The reason as the API spells it. */
+    public String code() {
+        return code;
+    }
+
+    public String explanation() {
+        return explanation;
+    }
+}

@@ -1,0 +1,188 @@
+package io.idgraph.server.intake;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.idgraph.graph.event.Event;
+import io.idgraph.graph.event.EventBatch;
+import io.idgraph.graph.event.IdentifierSet;
+import io.idgraph.graph.event.Op;
+import io.idgraph.graph.identifier.Flaw;
+import io.idgraph.graph.identifier.Normaliser;
+import io.idgraph.graph.identifier.PackedText;
+import io.idgraph.graph.identifier.Utf8;
+import io.idgraph.wire.ByteWriter;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Judges events by the rules that hold whatever format they came in. A parser calls {@link #begin}, gives the event's
+ * parts in any order, and ends it with {@link #accept} or {@link #refuse}.
+ */
+final class SubmissionBuilder {
+    static final int MAX_EVENTS = 10_000;
+
+    private static final long MOST_AHEAD_MILLIS = Duration.ofHours(24).toMillis();
+    private static final int LONGEST_ECHO = 600;
+
+    private final Normaliser normaliser;
+    private final long nowMillis;
+    private final EventBatch.Builder batch = new EventBatch.Builder();
+    private final List<Remark> remarks = new ArrayList<>();
+    private int eventCount;
+
+    private final IdentifierSet identifiers = new IdentifierSet();
+    private final List<Remark.Ignored> ignored = new ArrayList<>();
+    private final ByteWriter id = new ByteWriter();
+    private boolean idInvalid;
+
+    SubmissionBuilder(@Nullable String phoneRegion, long nowMillis) {
+        this.normaliser = new Normaliser(phoneRegion);
+        this.nowMillis = nowMillis;
+    }
+
+    void begin() {
+        if (eventCount == MAX_EVENTS) {
+            throw new TooManyEventsException(MAX_EVENTS);
+        }
+        clearIdentifiers();
+        id.resize(0);
+        idInvalid = false;
+    }
+
+    /** Consumes the next value as the event's ID. A number counts as its spelling. */
+    void readId(JsonScanner json) {
+        id.resize(0);
+        int first = json.peek();
+        if (first == '"') {
+            json.readString();
+        } else if (json.atNumber()) {
+            json.readNumber();
+        } else {
+            json.skipValue();
+            idInvalid = first != 'n';
+            return;
+        }
+        idInvalid = json.textLength() > PackedText.MAX_BYTES
+                || !Utf8.isValid(json.text(), json.textStart(), json.textEnd());
+        if (!idInvalid) {
+            id.raw(json.text(), json.textStart(), json.textLength());
+        }
+    }
+
+    void clearIdentifiers() {
+        identifiers.clear();
+        ignored.clear();
+    }
+
+    /** Adds the scanner's text as {@code type:value}. */
+    void addIdentifier(JsonScanner json) {
+        if (!isOverfull()) {
+            note(normaliser.normalise(json.text(), json.textStart(), json.textEnd()), json);
+        }
+    }
+
+    /** Adds the scanner's text as a value of this type. */
+    void addIdentifier(byte[] type, JsonScanner json) {
+        if (isOverfull()) {
+            return;
+        }
+        Flaw flaw = normaliser.normalise(type, 0, type.length, json.text(), json.textStart(), json.textEnd());
+        if (flaw == null) {
+            identifiers.add(normaliser.packed(), 0);
+        } else {
+            ignore(type, json, flaw);
+        }
+    }
+
+    /** Notes that the scanner's text is no identifier. */
+    void ignore(JsonScanner json, Flaw flaw) {
+        ignore("", json, flaw);
+    }
+
+    void ignore(byte[] type, JsonScanner json, Flaw flaw) {
+        ignore(echo(type, 0, type.length) + ':', json, flaw);
+    }
+
+    /** Ends the event, which is saved unless it breaks a rule. */
+    void accept(Op op, long ts) {
+        Refusal refusal = judge(op, ts);
+        if (refusal == null) {
+            batch.add(op, id.array(), 0, id.size(), ts == Timestamps.ABSENT ? nowMillis : ts, identifiers);
+        }
+        end(refusal);
+    }
+
+    void refuse(Refusal refusal) {
+        end(refusal);
+    }
+
+    Submission build() {
+        return new Submission(batch.build(), eventCount, remarks);
+    }
+
+    private void note(@Nullable Flaw flaw, JsonScanner json) {
+        if (flaw == null) {
+            identifiers.add(normaliser.packed(), 0);
+        } else {
+            ignore(json, flaw);
+        }
+    }
+
+    private void ignore(String prefix, JsonScanner json, Flaw flaw) {
+        if (!isOverfull()) {
+            var entry = new Remark.Ignored(prefix + echo(json.text(), json.textStart(), json.textLength()), flaw);
+            if (!ignored.contains(entry)) {
+                ignored.add(entry);
+            }
+        }
+    }
+
+    /** Invalid identifiers are limited too, or an answer could be many times the size of its request. */
+    private boolean isOverfull() {
+        return identifiers.overflowed() || ignored.size() > Event.MAX_IDENTIFIERS;
+    }
+
+    private @Nullable Refusal judge(Op op, long ts) {
+        if (idInvalid) {
+            return Refusal.INVALID_ID;
+        }
+        if (op != Op.LINK && id.size() == 0) {
+            return Refusal.MISSING_ID;
+        }
+        if (op == Op.LINK && ts == Timestamps.ABSENT) {
+            return Refusal.MISSING_TS;
+        }
+        if (ts == Timestamps.INVALID) {
+            return Refusal.INVALID_TS;
+        }
+        if (ts > nowMillis + MOST_AHEAD_MILLIS) {
+            return Refusal.FUTURE_TS;
+        }
+        if (isOverfull()) {
+            return Refusal.TOO_MANY_IDENTIFIERS;
+        }
+        if (op != Op.LINK && !ignored.isEmpty()) {
+            return Refusal.INVALID_IDENTIFIER;
+        }
+        if (identifiers.size() < op.fewestIdentifiers()) {
+            return identifiers.size() == 0 ? Refusal.NO_IDENTIFIERS : Refusal.TOO_FEW_IDENTIFIERS;
+        }
+        return null;
+    }
+
+    private void end(@Nullable Refusal refusal) {
+        if (refusal != null || !ignored.isEmpty()) {
+            String eventId = id.size() == 0 ? null : new String(id.array(), 0, id.size(), UTF_8);
+            remarks.add(new Remark(eventCount, eventId, refusal, List.copyOf(ignored)));
+        }
+        eventCount++;
+    }
+
+    private static String echo(byte[] text, int start, int length) {
+        return length <= LONGEST_ECHO
+                ? new String(text, start, length, UTF_8)
+                : new String(text, start, LONGEST_ECHO, UTF_8) + "...";
+    }
+}
