@@ -20,6 +20,7 @@
     <module>simulator</module>
     <module>connectors</module>
     <module>cli</module>
+    <module>system-tests</module>
   </modules>
 
   <properties>

@@ -49,7 +49,7 @@ final class BatchSender {
             }
             // Nothing was saved. Halving finds the event at fault, so that it takes no others with it.
             if (events.size() == 1) {
-                results.add(Result.refused(e.code()));
+                results.add(Result.refused(e.code(), e.getMessage()));
             } else {
                 post(events.subList(0, events.size() / 2), results);
                 post(events.subList(events.size() / 2, events.size()), results);

@@ -68,7 +68,7 @@ public final class EventWriter implements AutoCloseable {
     public CompletableFuture<Result> addJson(byte[] event) {
         return Json.isOneObject(event)
                 ? enqueue(event)
-                : CompletableFuture.completedFuture(Result.refused("malformed_json"));
+                : CompletableFuture.completedFuture(Result.refused("malformed_json", "an event is one JSON object"));
     }
 
     /** Waits until every event added so far has its result. Throws if the writer has failed. */

@@ -9,7 +9,8 @@ import org.jspecify.annotations.Nullable;
  * What became of one event.
  *
  * @param position its place in the tenant's log; 0 if it was refused
- * @param reason why it was refused
+ * @param reason the code of the cause, if it was refused
+ * @param message that cause in words
  * @param ignored the identifiers that were left out of a link
  * @param stillConnected for an unlink, whether other links keep its ends in one profile
  */
@@ -17,6 +18,7 @@ public record Result(
         Status status,
         long position,
         @Nullable String reason,
+        @Nullable String message,
         List<HeldPair> held,
         List<Ignored> ignored,
         boolean stillConnected) {
@@ -40,8 +42,8 @@ public record Result(
 
     public record Ignored(@Nullable String identifier, String reason) {}
 
-    public static Result refused(String reason) {
-        return new Result(Status.REFUSED, 0, reason, List.of(), List.of(), false);
+    public static Result refused(String reason, @Nullable String message) {
+        return new Result(Status.REFUSED, 0, reason, message, List.of(), List.of(), false);
     }
 
     public boolean isSaved() {

@@ -48,7 +48,8 @@ public final class Importer {
         return switch (row) {
             case Row.Link link -> writer.add(link.event());
             case Row.Json json -> writer.addJson(json.event());
-            case Row.Unusable unusable -> CompletableFuture.completedFuture(Result.refused(unusable.reason()));
+            case Row.Unusable unusable ->
+                CompletableFuture.completedFuture(Result.refused("bad_row", unusable.reason()));
         };
     }
 

@@ -46,7 +46,8 @@ public final class Times {
         this.zone = zone;
     }
 
-    OptionalLong millis(String cell) {
+    /** Empty if the text is not a time. */
+    public OptionalLong millis(String cell) {
         if (custom == null && EPOCH_MILLIS.matcher(cell).matches()) {
             return OptionalLong.of(Long.parseLong(cell));
         }

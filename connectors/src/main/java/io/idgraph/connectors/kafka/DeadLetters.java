@@ -2,6 +2,7 @@ package io.idgraph.connectors.kafka;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.idgraph.client.Result;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Future;
@@ -30,11 +31,11 @@ final class DeadLetters implements AutoCloseable {
         try {
             producer.partitionsFor(topic);
         } catch (KafkaException e) {
-            throw new KafkaException("cannot find the dead-letter topic " + topic + ": " + e.getMessage(), e);
+            throw new KafkaException("cannot find the dead-letter topic " + topic, e);
         }
     }
 
-    void add(ConsumerRecord<byte[], byte[]> refused, String reason) {
+    void add(ConsumerRecord<byte[], byte[]> refused, Result result) {
         ProducerRecord<byte[], byte[]> letter = new ProducerRecord<>(
                 topic,
                 null,
@@ -42,7 +43,8 @@ final class DeadLetters implements AutoCloseable {
                 refused.value(),
                 List.of(refused.headers().toArray()));
         Headers headers = letter.headers();
-        headers.add("idgraph.reason", reason.getBytes(UTF_8));
+        headers.add("idgraph.reason", String.valueOf(result.reason()).getBytes(UTF_8));
+        headers.add("idgraph.message", String.valueOf(result.message()).getBytes(UTF_8));
         headers.add("idgraph.topic", refused.topic().getBytes(UTF_8));
         headers.add("idgraph.partition", Integer.toString(refused.partition()).getBytes(UTF_8));
         headers.add("idgraph.offset", Long.toString(refused.offset()).getBytes(UTF_8));
@@ -54,8 +56,7 @@ final class DeadLetters implements AutoCloseable {
         producer.flush();
         for (Future<RecordMetadata> letter : unconfirmed) {
             if (letter.state() != Future.State.SUCCESS) {
-                Throwable cause = letter.exceptionNow();
-                throw new KafkaException("cannot write to " + topic + ": " + cause.getMessage(), cause);
+                throw new KafkaException("cannot write to " + topic, letter.exceptionNow());
             }
         }
         unconfirmed.clear();

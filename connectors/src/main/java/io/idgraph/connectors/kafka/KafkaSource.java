@@ -75,7 +75,7 @@ public final class KafkaSource {
             Result result = event.result().resultNow();
             tally.add(result);
             if (!result.isSaved()) {
-                deadLetters.add(event.record(), String.valueOf(result.reason()));
+                deadLetters.add(event.record(), result);
             }
         }
         deadLetters.confirm();

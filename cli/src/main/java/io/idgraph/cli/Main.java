@@ -1,0 +1,95 @@
+package io.idgraph.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.idgraph.cli.data.ExportCommand;
+import io.idgraph.cli.data.FeedCommands;
+import io.idgraph.cli.data.ImportCommand;
+import io.idgraph.cli.data.KafkaCommand;
+import io.idgraph.cli.graph.EventCommands;
+import io.idgraph.cli.graph.KeysCommand;
+import io.idgraph.cli.graph.LookupCommands;
+import io.idgraph.cli.graph.ReviewCommands;
+import io.idgraph.cli.graph.TenantCommand;
+import io.idgraph.cli.local.DownCommand;
+import io.idgraph.cli.local.UpCommand;
+import io.idgraph.cli.operations.CredentialsCommand;
+import io.idgraph.cli.operations.DecommissionCommand;
+import io.idgraph.cli.operations.InitCommand;
+import io.idgraph.cli.operations.StatusCommand;
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
+import java.io.PrintWriter;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ScopeType;
+
+/** The {@code idgraph} command. */
+@Command(
+        name = "idgraph",
+        description = "A distributed identity graph. New here? Try: idgraph demo",
+        mixinStandardHelpOptions = true,
+        scope = ScopeType.INHERIT,
+        versionProvider = Main.Version.class,
+        usageHelpAutoWidth = true,
+        sortOptions = false,
+        abbreviateSynopsis = true,
+        subcommands = {
+            UpCommand.class,
+            DownCommand.class,
+            TenantCommand.class,
+            KeysCommand.class,
+            EventCommands.Link.class,
+            EventCommands.Unlink.class,
+            EventCommands.Release.class,
+            EventCommands.Retry.class,
+            EventCommands.Block.class,
+            EventCommands.Unblock.class,
+            LookupCommands.Resolve.class,
+            LookupCommands.ProfileById.class,
+            LookupCommands.Explain.class,
+            ReviewCommands.Held.class,
+            ReviewCommands.Blocked.class,
+            ReviewCommands.Hotspots.class,
+            ReviewCommands.Refusals.class,
+            ImportCommand.class,
+            KafkaCommand.class,
+            ExportCommand.class,
+            FeedCommands.Changes.class,
+            FeedCommands.Log.class,
+            CredentialsCommand.class,
+            InitCommand.class,
+            StatusCommand.class,
+            DecommissionCommand.class,
+        })
+public final class Main {
+    private Main() {}
+
+    public static void main(String[] args) {
+        // Not System.out, which would hide a closed pipe or a full disk from checkError.
+        PrintWriter out = new PrintWriter(new FileOutputStream(FileDescriptor.out), true, UTF_8);
+        PrintWriter err = new PrintWriter(System.err, true, UTF_8);
+        System.exit(run(out, err, args));
+    }
+
+    /** Runs one command and returns its exit code. */
+    public static int run(PrintWriter out, PrintWriter err, String... args) {
+        int exitCode = new CommandLine(new Main())
+                .setOut(out)
+                .setErr(err)
+                .setExpandAtFiles(false)
+                .setCaseInsensitiveEnumValuesAllowed(true)
+                .setParameterExceptionHandler(Errors::usage)
+                .setExecutionExceptionHandler(Errors::failure)
+                .execute(args);
+        err.flush();
+        return out.checkError() && exitCode == Exit.OK ? Exit.FAILED : exitCode;
+    }
+
+    static final class Version implements CommandLine.IVersionProvider {
+        @Override
+        public String[] getVersion() {
+            return new String[] {"idgraph " + Main.class.getPackage().getImplementationVersion()};
+        }
+    }
+}

@@ -1,0 +1,65 @@
+package io.idgraph.cli.data;
+
+import io.idgraph.cli.Terminal;
+import io.idgraph.client.Result;
+import io.idgraph.connectors.Tally;
+import io.idgraph.connectors.file.Importer;
+import java.time.Duration;
+import java.util.Locale;
+
+/** Tells the user how an import goes: every refused row, the first ignored values, progress, and a summary. */
+final class ImportReport implements Importer.Listener {
+    private static final long PROGRESS_NANOS = Duration.ofSeconds(2).toNanos();
+
+    /** A column of NULL would otherwise bury the refusals. */
+    private static final int IGNORED_SHOWN = 20;
+
+    private final Terminal terminal;
+    private final Tally tally = new Tally();
+    private final long began = System.nanoTime();
+    private long progressAt = began;
+    private long lastLine;
+    private long ignoredSeen;
+
+    ImportReport(Terminal terminal) {
+        this.terminal = terminal;
+    }
+
+    @Override
+    public void finished(long line, Result result) {
+        tally.add(result);
+        lastLine = line;
+        if (!result.isSaved()) {
+            terminal.remark("line " + line + ": refused (" + result.reason() + "): " + result.message());
+        }
+        for (Result.Ignored value : result.ignored()) {
+            if (++ignoredSeen <= IGNORED_SHOWN) {
+                terminal.remark("line " + line + ": ignored " + value.identifier() + ": " + value.reason());
+            } else if (ignoredSeen == IGNORED_SHOWN + 1) {
+                terminal.remark("Further ignored values are only counted.");
+            }
+        }
+        if (System.nanoTime() - progressAt >= PROGRESS_NANOS) {
+            progressAt = System.nanoTime();
+            terminal.remark(String.format(
+                    Locale.ROOT, "%,d rows so far, %,.0f a second", tally.total(), tally.total() / seconds()));
+        }
+    }
+
+    /** Prints the summary. Returns whether every row was saved. */
+    boolean done() {
+        terminal.say(tally + String.format(Locale.ROOT, " (%.1f s)", seconds()));
+        return tally.count(Result.Status.REFUSED) == 0;
+    }
+
+    void stopped() {
+        if (tally.total() > 0) {
+            terminal.say(tally.toString());
+            terminal.remark("Stopped after line " + lastLine + ". It is safe to import the whole file again.");
+        }
+    }
+
+    private double seconds() {
+        return (System.nanoTime() - began) / 1e9;
+    }
+}

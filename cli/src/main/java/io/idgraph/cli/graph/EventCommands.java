@@ -1,0 +1,81 @@
+package io.idgraph.cli.graph;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.idgraph.cli.Exit;
+import io.idgraph.cli.TenantScoped;
+import io.idgraph.client.Event;
+import io.idgraph.client.Request;
+import io.idgraph.connectors.file.Times;
+import java.io.IOException;
+import java.time.ZoneOffset;
+import java.util.List;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+/** One command for each kind of event. */
+public final class EventCommands {
+    private EventCommands() {}
+
+    @Command(name = "link", description = "Say that identifiers were seen together.")
+    public static final class Link extends Send {}
+
+    @Command(name = "unlink", description = "Retract the links among identifiers.")
+    public static final class Unlink extends Send {}
+
+    @Command(name = "release", description = "Link identifiers despite type limits and shared devices.")
+    public static final class Release extends Send {}
+
+    @Command(name = "retry", description = "Try the held links among identifiers again.")
+    public static final class Retry extends Send {}
+
+    @Command(name = "block", description = "Cut identifiers off from everything, now and later.")
+    public static final class Block extends Send {}
+
+    @Command(name = "unblock", description = "Let blocked identifiers be linked again.")
+    public static final class Unblock extends Send {}
+
+    /** Sends one event, whose op is the command's name. */
+    abstract static class Send extends TenantScoped {
+        @Parameters(arity = "1..*", paramLabel = "IDENTIFIER", description = "Such as email:ada@example.com")
+        private List<String> identifiers = List.of();
+
+        @Option(
+                names = "--id",
+                paramLabel = "ID",
+                description = "The event's ID. Give one to make the command safe to repeat. Default: a new one.")
+        private String id = UUID.randomUUID().toString();
+
+        @Option(names = "--ts", paramLabel = "TIME", description = "Epoch milliseconds or RFC 3339. Default: now.")
+        private @Nullable String ts;
+
+        @Spec
+        @SuppressWarnings("NullAway.Init")
+        private CommandSpec command;
+
+        @Override
+        public Integer call() throws IOException {
+            Event event = new Event(command.name(), id, millis(), identifiers);
+            JsonNode result = tenant().call(Request.of("POST", "events").withJson(List.of(event)))
+                    .at("/results/0");
+            terminal.show(result);
+            return result.path("status").asText().equals("refused") ? Exit.REFUSED : Exit.OK;
+        }
+
+        private long millis() {
+            if (ts == null) {
+                return System.currentTimeMillis();
+            }
+            return ts.matches("\\d{1,18}")
+                    ? Long.parseLong(ts)
+                    : new Times(null, ZoneOffset.UTC)
+                            .millis(ts)
+                            .orElseThrow(() -> new IllegalArgumentException(
+                                    "--ts takes epoch milliseconds or a time such as 2026-01-31T09:30:00Z"));
+        }
+    }
+}

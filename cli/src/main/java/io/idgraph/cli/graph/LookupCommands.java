@@ -1,0 +1,74 @@
+package io.idgraph.cli.graph;
+
+import io.idgraph.client.Request;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The commands that answer who an identifier is, and why. */
+public final class LookupCommands {
+    private LookupCommands() {}
+
+    abstract static class Lookup extends OneCall {
+        @Option(names = "--members", description = "List the profile's identifiers.")
+        boolean members;
+
+        @Option(
+                names = "--at-least",
+                paramLabel = "POSITION",
+                description = "Let any replica answer that has reached this position.")
+        @Nullable
+        Long atLeast;
+
+        Request withOptions(Request request) {
+            return request.with("members", members).with("at_least", atLeast);
+        }
+    }
+
+    @Command(name = "resolve", description = "Find the profile of each identifier.")
+    public static final class Resolve extends Lookup {
+        @Parameters(arity = "1..*", paramLabel = "IDENTIFIER", description = "Several are read at one position.")
+        private List<String> identifiers = List.of();
+
+        @Override
+        Request request() {
+            if (identifiers.size() == 1) {
+                return withOptions(Request.get("resolve").with("identifier", identifiers.getFirst()));
+            }
+            Map<String, Object> body = new LinkedHashMap<>(Map.of("identifiers", identifiers, "members", members));
+            body.put("at_least", atLeast);
+            body.values().removeIf(Objects::isNull);
+            return Request.of("POST", "resolve").withJson(body);
+        }
+    }
+
+    @Command(name = "profile", description = "Find a profile by its ID, also after it was merged away.")
+    public static final class ProfileById extends Lookup {
+        @Parameters(paramLabel = "ID", description = "A profile ID.")
+        private String id = "";
+
+        @Override
+        Request request() {
+            return withOptions(Request.get("profiles", id));
+        }
+    }
+
+    @Command(name = "explain", description = "Show the chain of links that makes two identifiers one person.")
+    public static final class Explain extends OneCall {
+        @Parameters(index = "0", paramLabel = "FROM", description = "An identifier.")
+        private String from = "";
+
+        @Parameters(index = "1", paramLabel = "TO", description = "Another identifier.")
+        private String to = "";
+
+        @Override
+        Request request() {
+            return Request.get("explain").with("from", from).with("to", to);
+        }
+    }
+}

@@ -1,0 +1,17 @@
+package io.idgraph.cli.graph;
+
+import io.idgraph.cli.Exit;
+import io.idgraph.cli.TenantScoped;
+import io.idgraph.client.Request;
+import java.io.IOException;
+
+/** A command that makes one call on a tenant and prints the answer. */
+abstract class OneCall extends TenantScoped {
+    abstract Request request();
+
+    @Override
+    public Integer call() throws IOException {
+        terminal.show(tenant().call(request()));
+        return Exit.OK;
+    }
+}

@@ -1,0 +1,72 @@
+package io.idgraph.cli.graph;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The fields of a tenant's policy. */
+final class PolicyOptions {
+    @Option(names = "--max-profile-size", paramLabel = "N", description = "The most identifiers in one profile.")
+    private @Nullable Integer maxProfileSize;
+
+    @Option(
+            names = "--limit",
+            split = ",",
+            paramLabel = "TYPE=N",
+            description = "The most identifiers of a type in one profile. TYPE=none removes the limit.")
+    private Map<String, String> limits = new LinkedHashMap<>();
+
+    @Option(
+            names = "--weak-types",
+            split = ",",
+            paramLabel = "TYPE",
+            description = "Types that people share, which never join two known people. Give '' for none.")
+    private @Nullable List<String> weakTypes;
+
+    @Option(
+            names = "--auto-repair",
+            arity = "1",
+            paramLabel = "true|false",
+            description = "Whether hubs are blocked and held pairs retried automatically.")
+    private @Nullable Boolean autoRepair;
+
+    @Option(
+            names = "--phone-region",
+            paramLabel = "REGION",
+            description = "Such as US, for phones with no country code. Fixed once the tenant has identifiers.")
+    private @Nullable String phoneRegion;
+
+    @Option(names = "--partitions", paramLabel = "N", description = "Spread the tenant over at least N shards.")
+    private @Nullable Integer partitions;
+
+    /** The options that were given, by their names in the API. */
+    Map<String, Object> fields() {
+        Map<String, Object> fields = new LinkedHashMap<>();
+        fields.put("max_profile_size", maxProfileSize);
+        fields.put("limits", limits.isEmpty() ? null : parsedLimits());
+        fields.put(
+                "weak_types",
+                weakTypes == null
+                        ? null
+                        : weakTypes.stream().filter(type -> !type.isEmpty()).toList());
+        fields.put("auto_repair", autoRepair);
+        fields.put("phone_region", phoneRegion);
+        fields.put("partitions", partitions);
+        fields.values().removeIf(Objects::isNull);
+        return fields;
+    }
+
+    private Map<String, @Nullable Integer> parsedLimits() {
+        Map<String, @Nullable Integer> parsed = new LinkedHashMap<>();
+        limits.forEach((type, limit) -> {
+            if (!limit.matches("none|\\d{1,9}")) {
+                throw new IllegalArgumentException("--limit " + type + " must be a number or none, not " + limit);
+            }
+            parsed.put(type, limit.equals("none") ? null : Integer.valueOf(limit));
+        });
+        return parsed;
+    }
+}

@@ -1,0 +1,90 @@
+package io.idgraph.cli.graph;
+
+import io.idgraph.cli.Connection;
+import io.idgraph.cli.Exit;
+import io.idgraph.cli.Terminal;
+import io.idgraph.client.Request;
+import io.idgraph.client.Tenant;
+import java.io.IOException;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "tenant",
+        description = "Create, show and list tenants, and change their policy.",
+        subcommands = {
+            TenantCommand.Create.class,
+            TenantCommand.Show.class,
+            TenantCommand.Policy.class,
+            TenantCommand.ListAll.class
+        })
+public final class TenantCommand {
+    abstract static class Named implements Callable<Integer> {
+        @Parameters(paramLabel = "NAME", description = "The tenant's name.")
+        private String name = "";
+
+        @Mixin
+        private Connection connection = new Connection();
+
+        @Mixin
+        private Terminal terminal = new Terminal();
+
+        abstract Request request(Tenant tenant);
+
+        @Override
+        public Integer call() throws IOException {
+            Tenant tenant = connection.client().tenant(name);
+            terminal.show(tenant.call(request(tenant)));
+            return Exit.OK;
+        }
+    }
+
+    @Command(name = "create", description = "Create a tenant. If it exists, only the options given change.")
+    static final class Create extends Named {
+        @Mixin
+        private PolicyOptions policy = new PolicyOptions();
+
+        @Override
+        Request request(Tenant tenant) {
+            return Request.of("PUT").withJson(policy.fields());
+        }
+    }
+
+    @Command(name = "show", description = "Show a tenant's policy, counts and shards.")
+    static final class Show extends Named {
+        @Override
+        Request request(Tenant tenant) {
+            return Request.get();
+        }
+    }
+
+    @Command(name = "policy", description = "Change a tenant's policy, for later events.")
+    static final class Policy extends Named {
+        @Mixin
+        private PolicyOptions policy = new PolicyOptions();
+
+        @Override
+        Request request(Tenant tenant) {
+            // Fails on a mistyped name, which the PUT would create.
+            tenant.info();
+            return policy.fields().isEmpty() ? Request.get() : Request.of("PUT").withJson(policy.fields());
+        }
+    }
+
+    @Command(name = "list", description = "List the tenants.")
+    static final class ListAll implements Callable<Integer> {
+        @Mixin
+        private Connection connection = new Connection();
+
+        @Mixin
+        private Terminal terminal = new Terminal();
+
+        @Override
+        public Integer call() throws IOException {
+            terminal.show(connection.client().call(Request.get("v1", "tenants")));
+            return Exit.OK;
+        }
+    }
+}

@@ -1,0 +1,269 @@
+package io.idgraph.cli.local;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import io.idgraph.cli.operations.InitCommand;
+import io.idgraph.client.IdgraphClient;
+import io.idgraph.platform.system.ClusterCredentials;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import java.util.function.IntFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.apache.commons.io.input.ReversedLinesFileReader;
+
+/** One process for each node, on loopback. All state is in the directory, so any later instance can take over. */
+public final class LocalCluster implements AutoCloseable {
+    public static final int FOUNDERS = 3;
+
+    private static final Duration START_TIMEOUT = Duration.ofMinutes(3);
+    private static final Duration STOP_TIMEOUT = Duration.ofSeconds(10);
+    private static final Duration POLL = Duration.ofMillis(50);
+    private static final int LOG_LINES_SHOWN = 8;
+
+    private final ClusterDirectory directory;
+    private final Ports ports;
+    private IntFunction<List<String>> jvmOptions = _ -> List.of();
+    private IntFunction<List<String>> nodeOptions = _ -> List.of();
+    private IntFunction<InetSocketAddress> advertised = this::peerAddress;
+    private boolean detached;
+    private int size;
+
+    public LocalCluster(Path dir, int basePort) throws IOException {
+        this.directory = new ClusterDirectory(dir);
+        this.ports = new Ports(basePort);
+        this.size = directory.layout().map(ClusterDirectory.Layout::nodes).orElse(0);
+    }
+
+    /** A cluster, not yet started, whose ports are free for this many nodes. */
+    public static LocalCluster onFreePorts(Path dir, int nodes) throws IOException {
+        return new LocalCluster(dir, Ports.findFree(nodes).base());
+    }
+
+    /** JVM options for each node. They override the standard ones. */
+    public LocalCluster jvmOptions(IntFunction<List<String>> options) {
+        this.jvmOptions = options;
+        return this;
+    }
+
+    /** More arguments of {@code idgraph node} for each node. */
+    public LocalCluster nodeOptions(IntFunction<List<String>> options) {
+        this.nodeOptions = options;
+        return this;
+    }
+
+    /** Where each node tells its peers to reach it, such as a proxy in front of {@link #peerAddress}. */
+    public LocalCluster advertise(IntFunction<InetSocketAddress> address) {
+        this.advertised = address;
+        return this;
+    }
+
+    LocalCluster detached() {
+        this.detached = true;
+        return this;
+    }
+
+    /** Starts those of the first {@code nodes} that are not running, waits until they serve, and returns them. */
+    public List<Integer> up(int nodes) throws IOException {
+        if (nodes < FOUNDERS || nodes > Ports.MAX_NODES) {
+            throw new IllegalArgumentException("a local cluster has " + FOUNDERS + " to " + Ports.MAX_NODES + " nodes");
+        }
+        Files.createDirectories(directory.path());
+        List<Integer> stopped;
+        try (FileChannel lock = FileChannel.open(directory.path().resolve("up.lock"), CREATE, WRITE)) {
+            lock.lock();
+            stopped = IntStream.range(0, nodes).filter(this::isStopped).boxed().toList();
+            requirePorts(stopped);
+            if (directory.isUnused()) {
+                found();
+            }
+            size = Math.max(size, nodes);
+            directory.save(new ClusterDirectory.Layout(ports.base(), size));
+            for (int node : stopped) {
+                start(node);
+            }
+        }
+        awaitServing(stopped.isEmpty() ? List.of(0) : stopped);
+        return stopped;
+    }
+
+    /** Starts a node that {@link #up} has started before, with whatever disk it has, and does not wait. */
+    public void start(int node) throws IOException {
+        if (isStopped(node)) {
+            Process process = NodeJvm.start(jvmOptions.apply(node), arguments(node), logFile(node), detached);
+            Files.writeString(directory.pidFile(node), process.pid() + "\n");
+        }
+    }
+
+    /** Waits until each of these nodes has joined and sees a leader for every shard. */
+    public void awaitServing(List<Integer> nodes) throws IOException {
+        long deadline = System.nanoTime() + START_TIMEOUT.toNanos();
+        for (int node : nodes) {
+            Readiness readiness = new Readiness(url(node), ClusterDirectory.nodeId(node), adminKey());
+            for (var obstacle = readiness.obstacle(); obstacle.isPresent(); obstacle = readiness.obstacle()) {
+                requireRunning(nodes);
+                if (System.nanoTime() - deadline > 0) {
+                    throw new IOException("the cluster is running but does not serve: " + obstacle.get()
+                            + ". Its logs are in " + directory.path());
+                }
+                LockSupport.parkNanos(POLL.toNanos());
+            }
+        }
+    }
+
+    /** Asks a node to stop, kills it if it does not, and waits until it is gone. */
+    public void stop(int node) throws IOException {
+        stopAll(List.of(node), STOP_TIMEOUT);
+    }
+
+    /** Kills a node without warning, and waits until it is gone. */
+    public void kill(int node) throws IOException {
+        stopAll(List.of(node), Duration.ZERO);
+    }
+
+    /** Stops every node and keeps the data. Returns how many were running. */
+    public int down() throws IOException {
+        return stopAll(IntStream.range(0, size).boxed().toList(), STOP_TIMEOUT);
+    }
+
+    @Override
+    public void close() throws IOException {
+        down();
+    }
+
+    public int size() {
+        return size;
+    }
+
+    public Optional<ProcessHandle> process(int node) {
+        return directory.process(node);
+    }
+
+    public URI url(int node) {
+        return ClusterDirectory.url(ports.http(node));
+    }
+
+    public List<URI> urls() {
+        return IntStream.range(0, size).mapToObj(this::url).toList();
+    }
+
+    /** Where the node listens for its peers. */
+    public InetSocketAddress peerAddress(int node) {
+        return new InetSocketAddress(ClusterDirectory.HOST, ports.peer(node));
+    }
+
+    public Path nodeDir(int node) {
+        return directory.data(node);
+    }
+
+    public Path logFile(int node) {
+        return directory.log(node);
+    }
+
+    public String adminKey() throws IOException {
+        return directory.adminKey();
+    }
+
+    /** A client with the admin key. */
+    public IdgraphClient client() throws IOException {
+        return IdgraphClient.builder(urls(), adminKey()).build();
+    }
+
+    private boolean isStopped(int node) {
+        return process(node).isEmpty();
+    }
+
+    private void found() throws IOException {
+        ClusterCredentials.create(directory.path());
+        for (int node = 0; node < FOUNDERS; node++) {
+            InitCommand.format(nodeDir(node));
+        }
+    }
+
+    private void requirePorts(List<Integer> stopped) throws IOException {
+        List<URI> running = directory.runningUrls();
+        if (!running.isEmpty() && directory.layout().orElseThrow().port() != ports.base()) {
+            throw new IOException("the cluster is running on other ports, such as " + running.getFirst());
+        }
+        for (int node : stopped) {
+            // A node that has just been killed may not have let go yet.
+            if (!await(() -> ports.areFree(node), Duration.ofSeconds(3))) {
+                throw new IOException("port " + ports.http(node) + " or " + ports.peer(node)
+                        + " is in use. Stop what holds it, or give another --port");
+            }
+        }
+    }
+
+    private List<String> arguments(int node) {
+        String seeds =
+                IntStream.range(0, FOUNDERS).mapToObj(this::advertisedText).collect(Collectors.joining(","));
+        List<String> arguments = new ArrayList<>(List.of("--data", nodeDir(node).toString()));
+        arguments.addAll(List.of(
+                "--id=" + ClusterDirectory.nodeId(node),
+                "--credentials=" + directory.path(),
+                "--port=" + ports.http(node),
+                "--peer-port=" + ports.peer(node),
+                "--advertise=" + advertisedText(node),
+                "--seeds=" + seeds));
+        arguments.addAll(nodeOptions.apply(node));
+        return arguments;
+    }
+
+    private String advertisedText(int node) {
+        InetSocketAddress address = advertised.apply(node);
+        return address.getHostString() + ":" + address.getPort();
+    }
+
+    private void requireRunning(List<Integer> nodes) throws IOException {
+        for (int node : nodes) {
+            if (isStopped(node)) {
+                try (var log =
+                        ReversedLinesFileReader.builder().setPath(logFile(node)).get()) {
+                    throw new IOException(ClusterDirectory.nodeId(node) + " has stopped. " + logFile(node) + " ends:\n"
+                            + log.toString(LOG_LINES_SHOWN).strip());
+                }
+            }
+        }
+    }
+
+    private int stopAll(List<Integer> nodes, Duration grace) throws IOException {
+        List<Integer> running = nodes.stream().filter(node -> !isStopped(node)).toList();
+        BooleanSupplier allGone = () -> running.stream().allMatch(this::isStopped);
+        if (grace.isPositive()) {
+            running.forEach(node -> process(node).ifPresent(ProcessHandle::destroy));
+            await(allGone, grace);
+        }
+        running.forEach(node -> process(node).ifPresent(ProcessHandle::destroyForcibly));
+        if (!await(allGone, STOP_TIMEOUT)) {
+            throw new IOException("a node in " + directory.path() + " could not be killed");
+        }
+        // A dying process loses its arguments a moment before its ports and its lock on the data.
+        await(() -> running.stream().allMatch(ports::areFree), STOP_TIMEOUT);
+        for (int node : nodes) {
+            Files.deleteIfExists(directory.pidFile(node));
+        }
+        return running.size();
+    }
+
+    private static boolean await(BooleanSupplier condition, Duration timeout) {
+        long deadline = System.nanoTime() + timeout.toNanos();
+        while (!condition.getAsBoolean()) {
+            if (System.nanoTime() - deadline > 0) {
+                return false;
+            }
+            LockSupport.parkNanos(POLL.toNanos());
+        }
+        return true;
+    }
+}

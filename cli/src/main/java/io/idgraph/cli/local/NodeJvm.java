@@ -1,0 +1,52 @@
+package io.idgraph.cli.local;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.idgraph.cli.Main;
+import java.io.File;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+
+/** Starts {@code idgraph node} in a JVM of its own, with this JVM's classes. */
+final class NodeJvm {
+    private static final Path SETSID = Path.of("/usr/bin/setsid");
+
+    private NodeJvm() {}
+
+    /** A detached node gets its own session, where the system offers that, so the terminal's signals miss it. */
+    static Process start(List<String> jvmOptions, List<String> nodeArguments, Path log, boolean detached)
+            throws IOException {
+        List<String> command = new ArrayList<>();
+        if (detached && Files.isExecutable(SETSID)) {
+            command.add(SETSID.toString());
+        }
+        command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+        command.addAll(standardOptions());
+        command.addAll(words(System.getenv().getOrDefault("IDGRAPH_JAVA_OPTIONS", "")));
+        command.addAll(jvmOptions);
+        command.addAll(List.of(Main.class.getName(), "node"));
+        command.addAll(nodeArguments);
+        ProcessBuilder builder = new ProcessBuilder(command)
+                .redirectInput(new File("/dev/null"))
+                .redirectOutput(ProcessBuilder.Redirect.appendTo(log.toFile()))
+                .redirectErrorStream(true);
+        // ProcessHandle shows no arguments once a command line passes 4 KiB, as it would with the class path in it.
+        builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
+        return builder.start();
+    }
+
+    private static List<String> standardOptions() throws IOException {
+        try (InputStream file = Objects.requireNonNull(NodeJvm.class.getResourceAsStream("/node.jvm-options"))) {
+            return words(new String(file.readAllBytes(), UTF_8).replaceAll("(?m)^#.*", ""));
+        }
+    }
+
+    private static List<String> words(String text) {
+        return text.isBlank() ? List.of() : List.of(text.strip().split("\\s+"));
+    }
+}

@@ -1,0 +1,43 @@
+package io.idgraph.cli.operations;
+
+import io.idgraph.cli.Connection;
+import io.idgraph.cli.Exit;
+import io.idgraph.cli.Terminal;
+import io.idgraph.client.IdgraphClient;
+import io.idgraph.client.Request;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "decommission", description = "Move everything off a node, so that it can be switched off for good.")
+public final class DecommissionCommand implements Callable<Integer> {
+    @Parameters(paramLabel = "NODE", description = "The node's ID.")
+    private String node = "";
+
+    @Option(names = "--no-wait", description = "Return once the move has begun.")
+    private boolean noWait;
+
+    @Mixin
+    private Connection connection = new Connection();
+
+    @Mixin
+    private Terminal terminal = new Terminal();
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        IdgraphClient client = connection.client();
+        client.call(Request.of("POST", "v1", "nodes", node, "decommission"));
+        terminal.say(node + " is draining.");
+        if (!noWait) {
+            while (client.cluster().node(node).isPresent()) {
+                Thread.sleep(Duration.ofSeconds(1));
+            }
+            terminal.say(node + " holds nothing now, and can be stopped.");
+        }
+        return Exit.OK;
+    }
+}

@@ -1,0 +1,54 @@
+package io.idgraph.cli.operations;
+
+import io.idgraph.cli.Connection;
+import io.idgraph.cli.Exit;
+import io.idgraph.cli.Terminal;
+import io.idgraph.client.ClusterInfo;
+import io.idgraph.client.Request;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(name = "status", description = "Show the cluster's nodes and shards.")
+public final class StatusCommand implements Callable<Integer> {
+    private static final String ROW = "%-16s %-10s %8s %6s  %s";
+
+    @Option(names = "--json", description = "Print the API's answer.")
+    private boolean json;
+
+    @Mixin
+    private Connection connection = new Connection();
+
+    @Mixin
+    private Terminal terminal = new Terminal();
+
+    @Override
+    public Integer call() throws IOException {
+        if (json) {
+            terminal.show(connection.client().call(Request.get("v1", "cluster")));
+            return Exit.OK;
+        }
+        ClusterInfo cluster = connection.client().cluster();
+        List<ClusterInfo.Shard> shards = cluster.shards();
+        terminal.say(ROW.formatted("NODE", "STATE", "REPLICAS", "LEADS", "URL"));
+        for (ClusterInfo.Node node : cluster.nodes()) {
+            long replicas = shards.stream()
+                    .filter(shard -> shard.replicas().contains(node.id()))
+                    .count();
+            long leads = shards.stream()
+                    .filter(shard -> node.id().equals(shard.leader()))
+                    .count();
+            terminal.say(ROW.formatted(node.id(), node.state(), replicas, leads, node.url()));
+        }
+        List<String> leaderless = shards.stream()
+                .filter(shard -> shard.leader() == null)
+                .map(ClusterInfo.Shard::id)
+                .toList();
+        terminal.say(shards.size() + " shards, "
+                + (leaderless.isEmpty() ? "each with a leader" : "with no leader for " + leaderless));
+        return Exit.OK;
+    }
+}

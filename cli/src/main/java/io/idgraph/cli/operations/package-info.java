@@ -1,0 +1,2 @@
+/** Commands that set up and run a cluster on real machines. */
+package io.idgraph.cli.operations;
