@@ -1,0 +1,163 @@
+package io.idgraph.testkit.http;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.idgraph.testkit.history.LogEntry;
+import io.idgraph.testkit.history.ProfileView;
+import io.idgraph.testkit.history.Read;
+import io.idgraph.testkit.history.Result;
+import io.idgraph.testkit.model.Change;
+import io.idgraph.testkit.model.Event;
+import io.idgraph.testkit.model.HoldReason;
+import io.idgraph.testkit.model.Op;
+import io.idgraph.testkit.model.Outcome;
+import io.idgraph.testkit.model.Pair;
+import io.idgraph.testkit.model.Policy;
+import io.idgraph.testkit.model.Status;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Turns the API's JSON into the terms of a history. A missing field is an {@link IllegalArgumentException}. */
+public final class Answers {
+    /** An answer and the prefix that it claims to show. */
+    public record At<A extends Read.Answer>(long asOf, A answer) {}
+
+    private Answers() {}
+
+    public static List<Event> events(byte[] jsonLines) {
+        return Json.parseLines(jsonLines, Answers::event);
+    }
+
+    public static List<Result> results(Response response) {
+        return list(response.json().required("results"), Answers::result);
+    }
+
+    public static List<LogEntry> log(Response response) {
+        return list(
+                response.json().required("events"),
+                entry -> new LogEntry(
+                        number(entry, "position"), text(entry, "op").equals("policy") ? policy(entry) : event(entry)));
+    }
+
+    public static List<Change<String>> changes(Response response) {
+        return list(
+                response.json().required("changes"),
+                change -> new Change<>(
+                        number(change, "position"),
+                        constant(Change.Kind.class, text(change, "kind")),
+                        Set.copyOf(strings(change, "from")),
+                        Set.copyOf(strings(change, "to")),
+                        map(change.required("moved"), JsonNode::asText)));
+    }
+
+    public static At<Read.Resolved> resolvedOne(String identifier, Response response) {
+        JsonNode json = response.json();
+        var profiles = new ArrayList<@Nullable ProfileView>();
+        profiles.add(response.isOk() ? profile(json) : null);
+        return at(json, new Read.Resolved(List.of(identifier), profiles));
+    }
+
+    public static At<Read.Resolved> resolvedAll(List<String> identifiers, Response response) {
+        JsonNode json = response.json();
+        var profiles = new ArrayList<@Nullable ProfileView>();
+        json.required("profiles").forEach(profile -> profiles.add(profile.isNull() ? null : profile(profile)));
+        return at(json, new Read.Resolved(identifiers, profiles));
+    }
+
+    public static At<Read.ById> byId(String id, Response response) {
+        JsonNode json = response.json();
+        ProfileView profile = response.isOk() ? profile(json) : null;
+        return at(json, new Read.ById(id, profile, json.path("redirected_from").textValue()));
+    }
+
+    public static At<Read.Explained> explained(String from, String to, Response response) {
+        JsonNode json = response.json();
+        return at(json, new Read.Explained(from, to, json.hasNonNull("path") ? strings(json, "path") : null));
+    }
+
+    public static At<Read.Counts> counts(Response tenant) {
+        JsonNode json = tenant.json();
+        return new At<>(
+                number(json, "position"),
+                new Read.Counts(number(json, "identifiers"), number(json, "profiles"), number(json, "held")));
+    }
+
+    public static At<Read.Export> export(Response response) {
+        List<JsonNode> lines = Json.parseLines(response.body(), line -> line);
+        return at(lines.getFirst(), new Read.Export(list(lines.subList(1, lines.size()), Answers::profile)));
+    }
+
+    static List<String> strings(JsonNode json, String field) {
+        return list(json.required(field), JsonNode::asText);
+    }
+
+    private static Event event(JsonNode json) {
+        return new Event(
+                constant(Op.class, json.path("op").asText("link")),
+                json.path("id").textValue(),
+                json.path("ts").asLong(Event.NO_TS),
+                strings(json, "identifiers"));
+    }
+
+    private static Policy policy(JsonNode json) {
+        return new Policy(
+                (int) number(json, "max_profile_size"),
+                map(json.required("limits"), JsonNode::asInt),
+                Set.copyOf(strings(json, "weak_types")),
+                json.required("auto_repair").asBoolean());
+    }
+
+    private static Result result(JsonNode json) {
+        Status status = constant(Status.class, text(json, "status"));
+        var held = new HashMap<Pair, HoldReason>();
+        for (JsonNode hold : json.path("held")) {
+            List<String> ends = strings(hold, "pair");
+            held.put(Pair.of(ends.get(0), ends.get(1)), constant(HoldReason.class, text(hold, "reason")));
+        }
+        return new Result(
+                status == Status.REFUSED ? 0 : number(json, "position"),
+                new Outcome(
+                        status, Map.copyOf(held), json.path("still_connected").asBoolean()));
+    }
+
+    private static ProfileView profile(JsonNode json) {
+        return new ProfileView(
+                text(json, "profile_id"),
+                number(json, "version"),
+                (int) number(json, "size"),
+                json.has("identifiers") ? strings(json, "identifiers") : null);
+    }
+
+    private static <A extends Read.Answer> At<A> at(JsonNode json, A answer) {
+        return new At<>(number(json, "as_of"), answer);
+    }
+
+    private static long number(JsonNode json, String field) {
+        return json.required(field).asLong();
+    }
+
+    private static String text(JsonNode json, String field) {
+        return json.required(field).asText();
+    }
+
+    private static <E extends Enum<E>> E constant(Class<E> type, String name) {
+        return Enum.valueOf(type, name.toUpperCase(Locale.ROOT));
+    }
+
+    private static <T> List<T> list(Iterable<JsonNode> array, Function<JsonNode, T> convert) {
+        var values = new ArrayList<T>();
+        array.forEach(element -> values.add(convert.apply(element)));
+        return values;
+    }
+
+    private static <T> Map<String, T> map(JsonNode object, Function<JsonNode, T> convert) {
+        var values = new HashMap<String, T>();
+        object.properties().forEach(field -> values.put(field.getKey(), convert.apply(field.getValue())));
+        return values;
+    }
+}

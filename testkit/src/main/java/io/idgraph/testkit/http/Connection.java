@@ -1,0 +1,122 @@
+package io.idgraph.testkit.http;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import java.io.BufferedInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.Closeable;
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.net.URI;
+import java.util.Arrays;
+import java.util.Locale;
+import javax.net.ssl.SSLParameters;
+import javax.net.ssl.SSLSocket;
+import javax.net.ssl.SSLSocketFactory;
+
+/**
+ * One blocking HTTP/1.1 connection. Unlike a general client it never retries by itself, which would
+ * falsify a history, and it answers on the caller's thread, so latencies are the server's alone.
+ */
+final class Connection implements Closeable {
+    private static final int CONNECT_MILLIS = 2000;
+    private static final int HTTP_PORT = 80;
+    private static final int HTTPS_PORT = 443;
+
+    private final Socket socket;
+    private final InputStream in;
+    private final String commonHeaders;
+    private boolean reusable = true;
+
+    Connection(URI node, String key, SSLSocketFactory tls) throws IOException {
+        socket = connect(node, tls);
+        in = new BufferedInputStream(socket.getInputStream());
+        commonHeaders = " HTTP/1.1\r\nHost: " + node.getAuthority() + "\r\nAuthorization: Bearer " + key
+                + "\r\nContent-Type: application/json\r\nContent-Length: ";
+    }
+
+    Response exchange(Request request, int timeoutMillis) throws IOException {
+        byte[] body = request.body();
+        byte[] head = (request.method() + " " + request.target() + commonHeaders + body.length + "\r\n\r\n")
+                .getBytes(US_ASCII);
+        byte[] message = Arrays.copyOf(head, head.length + body.length);
+        System.arraycopy(body, 0, message, head.length, body.length);
+        socket.setSoTimeout(timeoutMillis);
+        socket.getOutputStream().write(message);
+        return readResponse();
+    }
+
+    boolean isReusable() {
+        return reusable;
+    }
+
+    @Override
+    public void close() {
+        try {
+            socket.close();
+        } catch (IOException alreadyBroken) {
+            reusable = false;
+        }
+    }
+
+    private static Socket connect(URI node, SSLSocketFactory tls) throws IOException {
+        boolean secure = "https".equals(node.getScheme());
+        int port = node.getPort() >= 0 ? node.getPort() : secure ? HTTPS_PORT : HTTP_PORT;
+        var plain = new Socket();
+        plain.setTcpNoDelay(true);
+        plain.connect(new InetSocketAddress(node.getHost(), port), CONNECT_MILLIS);
+        if (!secure) return plain;
+        var wrapped = (SSLSocket) tls.createSocket(plain, node.getHost(), port, true);
+        SSLParameters parameters = wrapped.getSSLParameters();
+        parameters.setEndpointIdentificationAlgorithm("HTTPS");
+        wrapped.setSSLParameters(parameters);
+        return wrapped;
+    }
+
+    private Response readResponse() throws IOException {
+        String statusLine = readLine();
+        if (!statusLine.startsWith("HTTP/1.")) throw new IOException("the answer is not HTTP");
+        int status = Integer.parseInt(statusLine.split(" ", 3)[1]);
+        int length = 0;
+        boolean chunked = false;
+        for (String line = readLine(); !line.isEmpty(); line = readLine()) {
+            String[] header = line.toLowerCase(Locale.ROOT).split(":", 2);
+            switch (header[0]) {
+                case "content-length" -> length = Integer.parseInt(header[1].strip());
+                case "transfer-encoding" -> chunked = true;
+                case "connection" -> reusable = !header[1].contains("close");
+                default -> {}
+            }
+        }
+        return new Response(status, chunked ? readChunks() : readFully(length));
+    }
+
+    private byte[] readChunks() throws IOException {
+        var body = new ByteArrayOutputStream();
+        int size;
+        do {
+            size = Integer.parseInt(readLine(), 16);
+            body.writeBytes(readFully(size));
+            readLine();
+        } while (size > 0);
+        return body.toByteArray();
+    }
+
+    private byte[] readFully(int length) throws IOException {
+        byte[] bytes = new byte[length];
+        if (in.readNBytes(bytes, 0, length) < length) throw new EOFException("the answer was cut short");
+        return bytes;
+    }
+
+    private String readLine() throws IOException {
+        var line = new StringBuilder();
+        for (int next = in.read(); next != '\n'; next = in.read()) {
+            if (next < 0) throw new EOFException("the connection was closed");
+            if (next != '\r') line.append((char) next);
+        }
+        return line.toString();
+    }
+}

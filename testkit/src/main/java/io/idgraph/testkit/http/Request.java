@@ -1,0 +1,76 @@
+package io.idgraph.testkit.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.idgraph.testkit.history.Read;
+import io.idgraph.testkit.model.Policy;
+import java.net.URLEncoder;
+import java.util.List;
+
+/** The calls of the contract. */
+public record Request(String method, String target, byte[] body) {
+    public static Request get(String target) {
+        return new Request("GET", target, new byte[0]);
+    }
+
+    public static Request cluster() {
+        return get("/v1/cluster");
+    }
+
+    public static Request putTenant(String tenant, Policy policy, int partitions) {
+        return new Request("PUT", path(tenant), Json.policy(policy, partitions));
+    }
+
+    public static Request tenant(String tenant) {
+        return get(path(tenant));
+    }
+
+    public static Request events(String tenant, byte[] jsonLines) {
+        return new Request("POST", path(tenant) + "/events", jsonLines);
+    }
+
+    public static Request resolve(String tenant, String identifier, boolean members, long atLeast) {
+        return get(path(tenant) + "/resolve?identifier=" + encode(identifier) + "&" + options(members, atLeast));
+    }
+
+    public static Request resolveAll(String tenant, List<String> identifiers, boolean members, long atLeast) {
+        return new Request("POST", path(tenant) + "/resolve", Json.lookup(identifiers, members, atLeast));
+    }
+
+    public static Request profile(String tenant, String id, boolean members, long atLeast) {
+        return get(path(tenant) + "/profiles/" + id + "?" + options(members, atLeast));
+    }
+
+    public static Request explain(String tenant, String from, String to) {
+        return get(path(tenant) + "/explain?from=" + encode(from) + "&to=" + encode(to));
+    }
+
+    public static Request log(String tenant, long after, int limit) {
+        return get(path(tenant) + "/log?after=" + after + "&limit=" + limit);
+    }
+
+    public static Request changes(String tenant, long after, int limit) {
+        return get(path(tenant) + "/changes?after=" + after + "&limit=" + limit);
+    }
+
+    public static Request export(String tenant) {
+        return get(path(tenant) + "/export");
+    }
+
+    @Override
+    public String toString() {
+        return method + " " + target;
+    }
+
+    private static String path(String tenant) {
+        return "/v1/tenants/" + tenant;
+    }
+
+    private static String options(boolean members, long atLeast) {
+        return "members=" + members + (atLeast == Read.LATEST ? "" : "&at_least=" + atLeast);
+    }
+
+    private static String encode(String text) {
+        return URLEncoder.encode(text, UTF_8);
+    }
+}
