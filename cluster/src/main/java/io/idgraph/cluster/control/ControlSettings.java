@@ -7,7 +7,7 @@ package io.idgraph.cluster.control;
  * @param rebuildAfterMillis how long a node may be gone before its replicas are rebuilt elsewhere
  * @param balanceMillis how often load is measured and acted on
  * @param movesPerNode how many replicas one node may be receiving at once
- * @param eventsPerCore the events a second at which a shard's leader counts as fully busy
+ * @param eventsPerCore the events a second that keep a replica's thread fully busy
  */
 public record ControlSettings(
         long heartbeatMillis, long rebuildAfterMillis, long balanceMillis, int movesPerNode, long eventsPerCore) {
@@ -22,7 +22,12 @@ public record ControlSettings(
     }
 
     public static ControlSettings defaults() {
-        return new ControlSettings(500, 60_000, 5_000, 2, 200_000);
+        return new ControlSettings(500, 60_000, 5_000, 2, 500_000);
+    }
+
+    /** The heartbeat's period in a cluster of this size. It stretches so that the leader gets about 500 a second. */
+    public long beatMillis(int nodes) {
+        return Math.max(heartbeatMillis, 2L * nodes);
     }
 
     public ControlSettings withRebuildAfterMillis(long millis) {

@@ -1,0 +1,122 @@
+package io.idgraph.cluster.control.leader;
+
+import io.idgraph.cluster.call.Failure;
+import io.idgraph.cluster.call.ServiceException;
+import io.idgraph.cluster.control.KeyEntry;
+import io.idgraph.cluster.control.KeyHash;
+import io.idgraph.cluster.control.catalog.Catalog;
+import io.idgraph.cluster.control.catalog.Change;
+import io.idgraph.cluster.control.catalog.Keys;
+import io.idgraph.cluster.control.catalog.TenantRecord;
+import io.idgraph.cluster.control.catalog.Update;
+import io.idgraph.cluster.control.message.Ask;
+import io.idgraph.cluster.control.message.Handover;
+import io.idgraph.cluster.control.message.Report;
+import io.idgraph.cluster.control.message.Views;
+import io.idgraph.cluster.control.placement.Sizing;
+import io.idgraph.platform.Loop;
+import io.idgraph.wire.ByteReader;
+import io.idgraph.wire.ByteWriter;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/** Answers the calls that only the control leader can. */
+public final class LeaderRequests {
+    private static final long SHARDS_WAIT_MILLIS = 3_000;
+    private static final long POLL_MILLIS = 25;
+
+    private final Loop loop;
+    private final Coordinator coordinator;
+    private final Catalog catalog;
+
+    public LeaderRequests(Loop loop, Coordinator coordinator) {
+        this.loop = loop;
+        this.coordinator = coordinator;
+        catalog = coordinator.catalog();
+    }
+
+    public CompletableFuture<ByteWriter> answer(Ask ask, long knownVersion, ByteReader in) {
+        Supplier<ByteWriter> update = () -> Update.write(catalog, knownVersion);
+        if (ask == Ask.HEARTBEAT) {
+            List<Handover> handovers = coordinator.hear(Report.read(in));
+            return coordinator.whenCaughtUp().thenApply(_ -> update.get().list(handovers, Handover::write));
+        }
+        return coordinator
+                .barrier()
+                .thenCompose(_ -> perform(ask, in))
+                .thenApply(_ -> ask == Ask.VIEW ? Views.write(coordinator.view(), update.get()) : update.get());
+    }
+
+    private CompletableFuture<Void> perform(Ask ask, ByteReader in) {
+        return switch (ask) {
+            case ENSURE_TENANT -> ensureTenant(in.string(), in.smallVarint());
+            case CREATE_KEY -> createKey(KeyEntry.read(in));
+            case REVOKE_KEY -> commit(new Change.KeyRevoked(KeyHash.read(in)));
+            case DECOMMISSION -> decommission(in.string());
+            default -> CompletableFuture.completedFuture(null);
+        };
+    }
+
+    private CompletableFuture<Void> ensureTenant(String name, int partitions) {
+        int partitionsMax = Sizing.partitionsMax(catalog.activeNodeCount());
+        require(
+                partitions <= partitionsMax,
+                Failure.INVALID,
+                "partitions may be at most " + partitionsMax + " in a cluster of this size");
+        require(!catalog.openShards().isEmpty(), Failure.UNAVAILABLE, "the cluster has no shard yet");
+        return commit(new Change.TenantAsked(name, loop.random().nextLong(), coordinator.chooseHome(), partitions))
+                .thenCompose(_ -> {
+                    require(
+                            catalog.tenant(name) != null,
+                            Failure.CONFLICT,
+                            "a cluster may have at most " + Catalog.TENANTS_MAX + " tenants");
+                    var placed = new CompletableFuture<Void>();
+                    awaitShards(name, loop.millis() + SHARDS_WAIT_MILLIS, placed);
+                    return placed;
+                });
+    }
+
+    /** The wish is saved either way. Waiting lets a new tenant start out spread, with nothing to move. */
+    private void awaitShards(String name, long deadline, CompletableFuture<Void> placed) {
+        TenantRecord tenant = catalog.tenant(name);
+        if (tenant != null && tenant.entry().wantedShards().size() < tenant.partitions() && loop.millis() < deadline) {
+            coordinator.hurry();
+            loop.schedule(POLL_MILLIS, () -> awaitShards(name, deadline, placed));
+        } else {
+            placed.complete(null);
+        }
+    }
+
+    private CompletableFuture<Void> createKey(KeyEntry key) {
+        require(
+                catalog.tenant(key.tenant()) != null,
+                Failure.UNKNOWN_TENANT,
+                "there is no tenant named " + key.tenant());
+        return commit(new Change.KeyCreated(key))
+                .thenRun(() -> require(
+                        catalog.keys().find(key.hash()) != null,
+                        Failure.CONFLICT,
+                        "a tenant may have at most " + Keys.PER_TENANT_MAX + " keys, and a cluster " + Keys.TOTAL_MAX));
+    }
+
+    private CompletableFuture<Void> decommission(String id) {
+        require(catalog.node(id) != null, Failure.NOT_FOUND, "there is no node named " + id);
+        return commit(new Change.NodeDraining(id))
+                .thenRun(() -> require(
+                        !Objects.requireNonNull(catalog.node(id)).isActive(),
+                        Failure.CONFLICT,
+                        "a cluster needs three nodes; add one before decommissioning " + id));
+    }
+
+    private CompletableFuture<Void> commit(Change change) {
+        return coordinator.commit(List.of(change));
+    }
+
+    private static void require(boolean condition, Failure failure, String message) {
+        if (!condition) {
+            throw new ServiceException(failure, message);
+        }
+    }
+}

@@ -1,0 +1,137 @@
+package io.idgraph.cluster.control.leader;
+
+import io.idgraph.cluster.control.Control;
+import io.idgraph.cluster.control.ControlSettings;
+import io.idgraph.cluster.control.catalog.Catalog;
+import io.idgraph.cluster.control.catalog.Change;
+import io.idgraph.cluster.control.catalog.NodeEntry;
+import io.idgraph.cluster.control.catalog.ShardEntry;
+import io.idgraph.cluster.control.message.Report;
+import io.idgraph.cluster.control.placement.Health;
+import io.idgraph.cluster.control.placement.Observations;
+import io.idgraph.cluster.control.placement.Observations.Leadership;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SequencedMap;
+import java.util.TreeMap;
+
+/** The newest heartbeat of each node, and so the failure detector. It is never logged: a new leader starts afresh. */
+final class Reports {
+    private static final int BEATS_MISSED_WHEN_DOWN = 4;
+
+    private final ControlSettings settings;
+    private final Catalog catalog;
+    private final Loads loads = new Loads();
+
+    /** Oldest first, so that of two nodes that claim a shard the later has the last word. */
+    private final SequencedMap<String, Heard> heard = new LinkedHashMap<>();
+
+    private long listeningSince;
+    private long lastAwake;
+
+    Reports(ControlSettings settings, Catalog catalog, long now) {
+        this.settings = settings;
+        this.catalog = catalog;
+        listeningSince = now;
+        lastAwake = now;
+    }
+
+    void take(Report report, long now) {
+        heard.putLast(report.info().id(), new Heard(report.withLoads(List.of()), now));
+        report.loads().forEach(load -> loads.take(report.info().id(), load, now));
+    }
+
+    /** To be called regularly. If this node was itself paused, the others' silence proves nothing. */
+    void stillListening(long now) {
+        if (now - lastAwake > downAfterMillis()) {
+            listeningSince = now;
+        }
+        lastAwake = now;
+    }
+
+    boolean isNews(Report report) {
+        return joining(report).isPresent()
+                || report.leads().stream().anyMatch(lead -> moved(lead).isPresent());
+    }
+
+    /** The facts that the reports show and the catalog lacks. */
+    List<Change> unrecorded(long now) {
+        List<Change> changes = new ArrayList<>();
+        Map<Integer, Report.Lead> leads = new TreeMap<>();
+        for (Report report : recent(now)) {
+            joining(report).ifPresent(changes::add);
+            report.leads().forEach(lead -> leads.put(lead.group(), lead));
+        }
+        leads.values().forEach(lead -> moved(lead).ifPresent(changes::add));
+        changes.addAll(loads.movedHomes(catalog));
+        return changes;
+    }
+
+    Observations observe(long now) {
+        Map<String, Health> health = new HashMap<>();
+        catalog.nodes().forEach(node -> health.put(node.id(), healthOf(node.id(), now)));
+        ShardEntry control = catalog.group(Control.GROUP);
+        if (control != null) {
+            control.replicas().stream()
+                    .filter(founder -> !heard.containsKey(founder))
+                    .forEach(founder -> health.put(founder, healthOf(founder, now)));
+        }
+        Map<Integer, Leadership> leaders = new HashMap<>();
+        for (Report report : recent(now)) {
+            report.leads()
+                    .forEach(lead -> leaders.put(
+                            lead.group(), new Leadership(report.info().id(), lead.settled())));
+        }
+        return new Observations(health, leaders, loads.shardBytes(), loads.tenants());
+    }
+
+    private Health healthOf(String node, long now) {
+        Heard last = heard.get(node);
+        if (last != null && isRecent(last, now)) {
+            return last.report().healthy() ? Health.UP : Health.RECOVERING;
+        }
+        long silence = now - (last == null ? listeningSince : Math.max(listeningSince, last.millis()));
+        if (silence <= downAfterMillis()) {
+            return Health.UNHEARD;
+        }
+        return silence < settings.rebuildAfterMillis() ? Health.DOWN : Health.GONE;
+    }
+
+    private List<Report> recent(long now) {
+        return heard.values().stream()
+                .filter(last -> isRecent(last, now))
+                .map(Heard::report)
+                .toList();
+    }
+
+    private boolean isRecent(Heard last, long now) {
+        return now - last.millis() <= downAfterMillis();
+    }
+
+    private long downAfterMillis() {
+        return BEATS_MISSED_WHEN_DOWN * settings.beatMillis(catalog.nodes().size());
+    }
+
+    /** A node that cannot yet trust its disk is recorded all the same: its peers need its address to vouch for it. */
+    private Optional<Change> joining(Report report) {
+        NodeEntry known = catalog.node(report.info().id());
+        long incarnation = report.incarnation().orElse(known == null ? NodeEntry.NO_DISK : known.incarnation());
+        boolean same = known != null && known.info().equals(report.info()) && known.incarnation() == incarnation;
+        return same ? Optional.empty() : Optional.of(new Change.NodeJoined(report.info(), incarnation));
+    }
+
+    /** A move passes through fewer voters, which is not worth recording. */
+    private Optional<Change> moved(Report.Lead lead) {
+        ShardEntry known = catalog.group(lead.group());
+        boolean differs = known != null && !(known.open() && known.replicas().equals(lead.voters()));
+        return differs && lead.voters().size() == ShardEntry.REPLICAS
+                ? Optional.of(new Change.ReplicasSeen(lead.group(), lead.voters()))
+                : Optional.empty();
+    }
+
+    private record Heard(Report report, long millis) {}
+}

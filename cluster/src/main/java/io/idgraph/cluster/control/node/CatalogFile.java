@@ -1,0 +1,89 @@
+package io.idgraph.cluster.control.node;
+
+import io.idgraph.cluster.control.catalog.Catalog;
+import io.idgraph.platform.Disk;
+import io.idgraph.platform.DiskFile;
+import io.idgraph.wire.ByteReader;
+import io.idgraph.wire.ByteWriter;
+import io.idgraph.wire.MalformedException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.concurrent.CompletableFuture;
+import java.util.zip.CRC32C;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A node's saved copy of the catalog: a CRC-32C, then the catalog, which starts with its format version. */
+final class CatalogFile {
+    private static final Logger LOG = LoggerFactory.getLogger(CatalogFile.class);
+    private static final String NAME = "directory";
+    private static final String DRAFT = "directory.new";
+
+    private final Disk disk;
+
+    CatalogFile(Disk disk) {
+        this.disk = disk;
+    }
+
+    /** A missing or damaged file gives an empty catalog, since any other node can supply a copy. */
+    Catalog load() {
+        try {
+            return disk.list().contains(NAME) ? decode(readAll()) : new Catalog();
+        } catch (IOException | MalformedException e) {
+            LOG.warn("The saved directory is unreadable and will be fetched again: {}", e.getMessage());
+            return new Catalog();
+        }
+    }
+
+    /** One at a time. */
+    CompletableFuture<Void> save(Catalog catalog) {
+        byte[] body = catalog.write(new ByteWriter()).toBytes();
+        ByteWriter content = new ByteWriter().i32(checksum(body, 0)).raw(body);
+        try {
+            DiskFile draft = disk.open(DRAFT);
+            try {
+                draft.truncate(0);
+                draft.write(0, content.array(), 0, content.size());
+                return draft.sync().thenCompose(_ -> publishDraft());
+            } finally {
+                draft.close();
+            }
+        } catch (IOException e) {
+            return CompletableFuture.failedFuture(e);
+        }
+    }
+
+    private CompletableFuture<Void> publishDraft() {
+        try {
+            disk.rename(DRAFT, NAME);
+            return disk.syncDirectory();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private byte[] readAll() throws IOException {
+        DiskFile file = disk.open(NAME);
+        try {
+            byte[] content = new byte[Math.toIntExact(file.size())];
+            file.read(0, content, 0, content.length);
+            return content;
+        } finally {
+            file.close();
+        }
+    }
+
+    private static Catalog decode(byte[] content) {
+        var in = new ByteReader(content);
+        if (in.i32() != checksum(content, Integer.BYTES)) {
+            throw new MalformedException("its checksum is wrong");
+        }
+        return Catalog.read(in);
+    }
+
+    private static int checksum(byte[] bytes, int from) {
+        var crc = new CRC32C();
+        crc.update(bytes, from, bytes.length - from);
+        return (int) crc.getValue();
+    }
+}

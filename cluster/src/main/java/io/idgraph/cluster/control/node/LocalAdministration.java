@@ -1,0 +1,130 @@
+package io.idgraph.cluster.control.node;
+
+import io.idgraph.cluster.call.Failure;
+import io.idgraph.cluster.call.ServiceException;
+import io.idgraph.cluster.control.Administration;
+import io.idgraph.cluster.control.ClusterView;
+import io.idgraph.cluster.control.KeyEntry;
+import io.idgraph.cluster.control.KeyHash;
+import io.idgraph.cluster.control.KeyScope;
+import io.idgraph.cluster.control.TenantEntry;
+import io.idgraph.cluster.control.catalog.TenantRecord;
+import io.idgraph.cluster.control.message.Ask;
+import io.idgraph.cluster.control.message.Views;
+import io.idgraph.cluster.control.placement.Observations;
+import io.idgraph.platform.Loop;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Keys, tenant lists and cluster operations, as asked of this node. */
+public final class LocalAdministration implements Administration {
+    /** Leaves time, within the 8 seconds promised, for the steps that come before or after a call. */
+    private static final long CALL_MILLIS = 4_500;
+
+    private static final long VIEW_MILLIS = 2_500;
+
+    private final Loop loop;
+    private final CatalogCopy copy;
+    private final ControlLink link;
+    private final LocalDirectory directory;
+    private final CompletableFuture<Void> firstContact;
+
+    /** Keys wait for {@code firstContact}, since the saved copy may hold some revoked while this node was stopped. */
+    public LocalAdministration(
+            Loop loop,
+            CatalogCopy copy,
+            ControlLink link,
+            LocalDirectory directory,
+            CompletableFuture<Void> firstContact) {
+        this.loop = loop;
+        this.copy = copy;
+        this.link = link;
+        this.directory = directory;
+        this.firstContact = firstContact;
+    }
+
+    @Override
+    public @Nullable KeyEntry cachedKey(KeyHash hash) {
+        return firstContact.isDone() ? copy.catalog().keys().find(hash) : null;
+    }
+
+    @Override
+    public @Nullable TenantEntry cachedTenant(String name) {
+        return directory.cachedTenant(name);
+    }
+
+    @Override
+    public CompletableFuture<KeyEntry> key(KeyHash hash) {
+        long deadline = deadline();
+        return firstContact
+                .thenCompose(_ -> cachedKey(hash) != null
+                        ? firstContact
+                        : link.refreshUnless(() -> cachedKey(hash) != null, deadline))
+                .thenApply(_ -> require(hash));
+    }
+
+    @Override
+    public CompletableFuture<KeyEntry> createKey(String tenant, KeyHash hash, KeyScope scope) {
+        var key = new KeyEntry(hash, tenant, scope, loop.wallMillis());
+        return link.askLeader(Ask.CREATE_KEY, key::write, deadline()).thenApply(_ -> key);
+    }
+
+    @Override
+    public CompletableFuture<List<KeyEntry>> keys(String tenant) {
+        return link.refresh(deadline())
+                .thenApply(
+                        _ -> copy.catalog().keys().of(directory.require(tenant).name()));
+    }
+
+    @Override
+    public CompletableFuture<Void> revokeKey(String tenant, String keyId) {
+        long deadline = deadline();
+        return keys(tenant)
+                .thenApply(keys -> keys.stream()
+                        .filter(key -> key.id().equals(keyId))
+                        .findFirst()
+                        .orElseThrow(LocalAdministration::noSuchKey))
+                .thenCompose(key -> link.askLeader(Ask.REVOKE_KEY, key.hash()::write, deadline))
+                .thenCompose(_ -> link.spreadToAll());
+    }
+
+    @Override
+    public CompletableFuture<List<TenantEntry>> tenants() {
+        return link.refresh(deadline())
+                .thenApply(_ -> copy.catalog().tenants().stream()
+                        .map(TenantRecord::entry)
+                        .sorted(Comparator.comparing(TenantEntry::name))
+                        .toList());
+    }
+
+    @Override
+    public CompletableFuture<ClusterView> cluster() {
+        return link.askLeader(Ask.VIEW, _ -> {}, loop.millis() + VIEW_MILLIS)
+                .thenApply(Views::read)
+                .exceptionally(_ -> Observations.NONE.view(copy.catalog(), null));
+    }
+
+    @Override
+    public CompletableFuture<Void> decommission(String node) {
+        return link.askLeader(Ask.DECOMMISSION, out -> out.string(node), deadline())
+                .thenAccept(_ -> {});
+    }
+
+    private KeyEntry require(KeyHash hash) {
+        KeyEntry key = cachedKey(hash);
+        if (key == null) {
+            throw noSuchKey();
+        }
+        return key;
+    }
+
+    private long deadline() {
+        return loop.millis() + CALL_MILLIS;
+    }
+
+    private static ServiceException noSuchKey() {
+        return new ServiceException(Failure.NOT_FOUND, "there is no such key");
+    }
+}

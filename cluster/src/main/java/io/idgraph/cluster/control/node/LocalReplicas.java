@@ -1,0 +1,101 @@
+package io.idgraph.cluster.control.node;
+
+import io.idgraph.cluster.control.Control;
+import io.idgraph.cluster.control.NodeInfo;
+import io.idgraph.cluster.control.ShardLoad;
+import io.idgraph.cluster.control.catalog.Catalog;
+import io.idgraph.cluster.control.catalog.ShardEntry;
+import io.idgraph.cluster.control.message.Handover;
+import io.idgraph.cluster.control.message.Report;
+import io.idgraph.replication.Group;
+import io.idgraph.replication.Member;
+import io.idgraph.replication.Replicas;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.function.Supplier;
+
+/** Reports on this node's replicas, and makes them follow the catalog. */
+public final class LocalReplicas {
+    private final NodeInfo self;
+    private final List<String> seeds;
+    private final Replicas replicas;
+    private final Supplier<List<ShardLoad>> loads;
+    private List<ShardEntry> assigned = List.of();
+    private long assignedAtVersion;
+
+    public LocalReplicas(NodeInfo self, List<String> seeds, Replicas replicas, Supplier<List<ShardLoad>> loads) {
+        this.self = self;
+        this.seeds = seeds;
+        this.replicas = replicas;
+        this.loads = loads;
+    }
+
+    /** Founds the groups that name this node and its present disk as a founder. */
+    void foundGroups(Catalog catalog) {
+        Member member = replicas.self();
+        List<ShardEntry> groups = assigned(catalog);
+        if (catalog.group(Control.GROUP) == null && seeds.size() == ShardEntry.REPLICAS) {
+            groups = List.of(Control.foundingEntry(seeds));
+        }
+        for (ShardEntry group : groups) {
+            if (member != null
+                    && replicas.group(group.id()) == null
+                    && group.founders().contains(member)) {
+                replicas.found(group.id(), group.founders());
+            }
+        }
+    }
+
+    Report report(Catalog catalog) {
+        Member member = replicas.self();
+        boolean complete =
+                assigned(catalog).stream().allMatch(shard -> !shard.open() || replicas.group(shard.id()) != null);
+        return new Report(
+                self,
+                member == null ? OptionalLong.empty() : OptionalLong.of(member.incarnation()),
+                member != null && complete && replicas.canWrite(),
+                led().stream()
+                        .map(group -> new Report.Lead(group.id(), sortedVoters(group), group.isSettled()))
+                        .toList(),
+                List.of());
+    }
+
+    List<ShardLoad> loadsOfLedShards() {
+        List<Integer> led = led().stream().map(Group::id).toList();
+        return loads.get().stream().filter(load -> led.contains(load.shard())).toList();
+    }
+
+    /** Only for a catalog fresh from the control leader: an old one would move replicas back. */
+    void obey(Catalog catalog, List<Handover> handovers) {
+        for (Group group : led()) {
+            ShardEntry shard = catalog.group(group.id());
+            if (shard != null && !(group.isSettled() && shard.wanted().equals(sortedVoters(group)))) {
+                group.moveTo(shard.wanted());
+            }
+        }
+        for (Handover handover : handovers) {
+            Group group = replicas.group(handover.shard());
+            if (group != null && group.isLeader()) {
+                group.transferLeadership(handover.to());
+            }
+        }
+    }
+
+    private List<Group> led() {
+        return replicas.groups().stream().filter(Group::isLeader).toList();
+    }
+
+    private List<ShardEntry> assigned(Catalog catalog) {
+        if (assignedAtVersion != catalog.version()) {
+            assignedAtVersion = catalog.version();
+            assigned = catalog.groups().stream()
+                    .filter(group -> group.staysOn(self.id()))
+                    .toList();
+        }
+        return assigned;
+    }
+
+    private static List<String> sortedVoters(Group group) {
+        return group.voters().stream().sorted().toList();
+    }
+}

@@ -1,0 +1,17 @@
+package io.idgraph.cluster.control.placement;
+
+/** What the control leader makes of a node's heartbeats. */
+public enum Health {
+    UP,
+    /** Reporting, but unable to write or short of a replica. */
+    RECOVERING,
+    /** The leader has not been listening long enough to tell. */
+    UNHEARD,
+    DOWN,
+    /** Down for so long that its replicas are to be rebuilt. */
+    GONE;
+
+    boolean isSilent() {
+        return this == DOWN || this == GONE;
+    }
+}
