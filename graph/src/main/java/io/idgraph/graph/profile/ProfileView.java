@@ -13,6 +13,14 @@ import org.jspecify.annotations.Nullable;
  */
 public record ProfileView(
         String id, long version, int size, @Nullable List<Identifier> members) {
+    public static ProfileView of(ProfileIds ids, Profile profile, boolean withMembers) {
+        return new ProfileView(
+                ids.text(profile.id()),
+                profile.version(),
+                profile.size(),
+                withMembers ? profile.members().toList() : null);
+    }
+
     public static ProfileView read(ByteReader in) {
         return new ProfileView(
                 in.string(), in.varint(), in.smallVarint(), in.bool() ? in.list(Identifier::read) : null);

@@ -1,0 +1,173 @@
+package io.idgraph.graph.profile;
+
+import io.idgraph.wire.ByteReader;
+import io.idgraph.wire.ByteWriter;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A profile's linked pairs and their marks, numbered in the order in which they were linked. Ends are member numbers.
+ * A short list is searched from the start; {@link Neighbours} are built for a long one, and for any search of the graph.
+ */
+public final class Edges {
+    public static final int ABSENT = -1;
+
+    private static final int LONGEST_UNINDEXED = 256;
+    private static final long HOLE = -1;
+    /** Above this share of new edges, building the neighbour lists afresh beats growing them one by one. */
+    private static final int REBUILD_ABOVE_ONE_IN = 8;
+
+    private long[] ends;
+    private long[] marks;
+    private int slots;
+    private int holes;
+    private @Nullable Neighbours neighbours;
+
+    Edges(int capacity) {
+        ends = new long[capacity];
+        marks = new long[capacity];
+    }
+
+    public int size() {
+        return slots - holes;
+    }
+
+    /** The number of the edge between two members, or {@link #ABSENT}. */
+    public int find(int a, int b) {
+        if (slots > LONGEST_UNINDEXED) {
+            return neighbours().edgeBetween(a, b);
+        }
+        long wanted = join(a, b);
+        for (int edge = 0; edge < slots; edge++) {
+            if (ends[edge] == wanted) {
+                return edge;
+            }
+        }
+        return ABSENT;
+    }
+
+    public long mark(int edge) {
+        return marks[edge];
+    }
+
+    public void raiseMark(int edge, long ts) {
+        marks[edge] = Math.max(marks[edge], ts);
+    }
+
+    /** Links two members that are not linked yet. */
+    public void add(int a, int b, long mark) {
+        if (slots == ends.length) {
+            reserve(1);
+        }
+        ends[slots] = join(a, b);
+        marks[slots] = mark;
+        if (neighbours != null) {
+            neighbours.add(a, b, slots);
+            neighbours.add(b, a, slots);
+        }
+        slots++;
+    }
+
+    public void remove(int edge) {
+        if (neighbours != null) {
+            neighbours.remove(low(edge), edge);
+            neighbours.remove(high(edge), edge);
+        }
+        forget(edge);
+    }
+
+    /** Removes all of a member's edges. Each mark stays readable under its edge's number. */
+    public void isolate(int member) {
+        Neighbours lists = neighbours();
+        for (int i = 0; i < lists.degree(member); i++) {
+            lists.remove(lists.neighbour(member, i), lists.edge(member, i));
+            forget(lists.edge(member, i));
+        }
+        lists.clear(member);
+    }
+
+    public int degree(int member) {
+        if (slots > LONGEST_UNINDEXED) {
+            return neighbours().degree(member);
+        }
+        int degree = 0;
+        for (int edge = 0; edge < slots; edge++) {
+            degree += low(edge) == member || high(edge) == member ? 1 : 0;
+        }
+        return degree;
+    }
+
+    public Neighbours neighbours() {
+        if (neighbours == null) {
+            neighbours = new Neighbours(this);
+        }
+        return neighbours;
+    }
+
+    int slots() {
+        return slots;
+    }
+
+    int holes() {
+        return holes;
+    }
+
+    boolean isHole(int edge) {
+        return ends[edge] == HOLE;
+    }
+
+    /** The lower of the edge's two member numbers. */
+    int low(int edge) {
+        return (int) ends[edge];
+    }
+
+    int high(int edge) {
+        return (int) (ends[edge] >> Integer.SIZE);
+    }
+
+    /** Removes an edge but not its entries in the neighbour lists, for when both its ends are leaving. */
+    void forget(int edge) {
+        ends[edge] = HOLE;
+        holes++;
+    }
+
+    void clear() {
+        slots = 0;
+        holes = 0;
+        neighbours = null;
+    }
+
+    void reserve(int more) {
+        if (more > slots / REBUILD_ABOVE_ONE_IN + 1) {
+            neighbours = null;
+        }
+        if (slots + more > ends.length) {
+            ends = Arrays.copyOf(ends, Growth.capacity(ends.length, slots + more));
+            marks = Arrays.copyOf(marks, ends.length);
+        }
+    }
+
+    /** Appends edges from the long form of a profile record. */
+    void read(ByteReader in, int count) {
+        reserve(count);
+        for (int i = 0; i < count; i++) {
+            add(in.smallVarint(), in.smallVarint(), in.zigzag());
+        }
+    }
+
+    void writeTo(ByteWriter out) {
+        for (int edge = 0; edge < slots; edge++) {
+            if (!isHole(edge)) {
+                out.varint(low(edge)).varint(high(edge)).zigzag(marks[edge]);
+            }
+        }
+    }
+
+    long heapBytes() {
+        return 2L * Long.BYTES * ends.length + (neighbours == null ? 3L * Long.BYTES * slots : neighbours.heapBytes());
+    }
+
+    private static long join(int a, int b) {
+        return (long) Math.max(a, b) << Integer.SIZE | Math.min(a, b);
+    }
+}

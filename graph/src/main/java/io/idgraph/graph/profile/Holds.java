@@ -1,0 +1,112 @@
+package io.idgraph.graph.profile;
+
+import io.idgraph.graph.identifier.PackedIdentifier;
+import io.idgraph.wire.ByteReader;
+import io.idgraph.wire.ByteWriter;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** The {@link UnlinkedPairs} of a profile's members. Most profiles have none. */
+public final class Holds {
+    /** What a pair that is not linked means to each of its ends. */
+    public enum Standing {
+        /** Linked, or never paired at all. */
+        NONE,
+        HELD,
+        /** Linked or held once, and retracted since. */
+        FORMER
+    }
+
+    private static final @Nullable UnlinkedPairs[] EMPTY = {};
+
+    private @Nullable UnlinkedPairs[] byMember = EMPTY;
+    private int members;
+    private long heldEnds;
+    private long contentBytes;
+
+    public @Nullable UnlinkedPairs of(int member) {
+        return member < byMember.length ? byMember[member] : null;
+    }
+
+    /** The held pairs that touch the profile, counting twice those with both ends in it. */
+    public long heldEnds() {
+        return heldEnds;
+    }
+
+    /** Notes that the member's pair with the partner at {@code offset} has gone from one standing to another. */
+    public void change(int member, byte[] array, int offset, Standing from, Standing to) {
+        UnlinkedPairs pairs = take(member);
+        if (pairs == null) {
+            pairs = new UnlinkedPairs();
+        }
+        int length = PackedIdentifier.length(array, offset);
+        int morePartners = (to == Standing.NONE ? 0 : 1) - (from == Standing.NONE ? 0 : 1);
+        pairs.countPartner(PackedIdentifier.kind(array, offset), morePartners);
+        if (from == Standing.HELD) {
+            pairs.removeHeld(array, offset, length);
+        }
+        if (to == Standing.HELD) {
+            pairs.addHeld(array, offset, length);
+        }
+        put(member, pairs.partners() > 0 ? pairs : null);
+    }
+
+    @Nullable
+    UnlinkedPairs take(int member) {
+        UnlinkedPairs pairs = of(member);
+        if (pairs != null) {
+            byMember[member] = null;
+            tally(pairs, -1);
+        }
+        return pairs;
+    }
+
+    void put(int member, @Nullable UnlinkedPairs pairs) {
+        if (pairs == null) {
+            return;
+        }
+        if (member >= byMember.length) {
+            byMember = Arrays.copyOf(byMember, Growth.capacity(byMember.length, member + 1));
+        }
+        byMember[member] = pairs;
+        tally(pairs, 1);
+    }
+
+    void clear() {
+        byMember = EMPTY;
+        members = 0;
+        heldEnds = 0;
+        contentBytes = 0;
+    }
+
+    void read(ByteReader in) {
+        for (int left = in.count(); left > 0; left--) {
+            put(in.smallVarint(), UnlinkedPairs.read(in));
+        }
+    }
+
+    void writeTo(ByteWriter out) {
+        out.varint(members);
+        for (int member = 0; member < byMember.length; member++) {
+            UnlinkedPairs pairs = byMember[member];
+            if (pairs != null) {
+                pairs.writeTo(out.varint(member));
+            }
+        }
+    }
+
+    /** At least the bytes that {@link #writeTo} needs, apart from the count. */
+    long contentBytes() {
+        return contentBytes;
+    }
+
+    long heapBytes() {
+        return contentBytes + (long) Integer.BYTES * byMember.length;
+    }
+
+    private void tally(UnlinkedPairs pairs, int sign) {
+        members += sign;
+        heldEnds += sign * pairs.held();
+        contentBytes += (long) sign * pairs.heapBytes();
+    }
+}

@@ -1,0 +1,214 @@
+package io.idgraph.graph.profile;
+
+import io.idgraph.graph.identifier.Identifier;
+import io.idgraph.graph.identifier.Kind;
+import io.idgraph.graph.identifier.PackedIdentifier;
+import io.idgraph.graph.table.Keys;
+import io.idgraph.wire.ByteReader;
+import io.idgraph.wire.ByteWriter;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Distinct packed identifiers, end to end in one array and numbered from 0. Removing one leaves a hole, so that the
+ * others keep their numbers. A short list is searched from the start; a long one builds a hash index when first asked.
+ */
+public final class IdentifierList {
+    public static final int ABSENT = -1;
+
+    private static final int LONGEST_UNINDEXED = 64;
+    /** Set in a removed identifier's first byte, where no identifier has it, so that nothing equals it any more. */
+    private static final byte HOLE = (byte) 0x80;
+
+    private static final int FREE = 0;
+
+    private final Keys keys;
+    private byte[] bytes;
+    private int[] offsets;
+    private int slots;
+    private int holes;
+    /** Open addressing; each cell is FREE or an identifier's number plus one. */
+    private int @Nullable [] index;
+
+    public IdentifierList(Keys keys, int capacity, int byteCapacity) {
+        this.keys = keys;
+        bytes = new byte[byteCapacity];
+        offsets = new int[capacity + 1];
+    }
+
+    public int size() {
+        return slots - holes;
+    }
+
+    /** One more than the highest number given out. */
+    public int slots() {
+        return slots;
+    }
+
+    public boolean isHole(int number) {
+        return (bytes[offsets[number]] & HOLE) != 0;
+    }
+
+    public byte[] array() {
+        return bytes;
+    }
+
+    public int offset(int number) {
+        return offsets[number];
+    }
+
+    public int length(int number) {
+        return offsets[number + 1] - offsets[number];
+    }
+
+    public Kind kind(int number) {
+        return PackedIdentifier.kind(bytes, offsets[number]);
+    }
+
+    public long hash(int number) {
+        return keys.identifier(bytes, offsets[number], length(number));
+    }
+
+    public Identifier get(int number) {
+        return Identifier.at(bytes, offsets[number]);
+    }
+
+    public List<Identifier> toList() {
+        List<Identifier> list = new ArrayList<>(size());
+        for (int number = 0; number < slots; number++) {
+            if (!isHole(number)) {
+                list.add(get(number));
+            }
+        }
+        return list;
+    }
+
+    public int indexOf(Identifier identifier) {
+        return indexOf(identifier.packed(), 0, identifier.packed().length);
+    }
+
+    /** The identifier's number, or {@link #ABSENT}. */
+    public int indexOf(byte[] array, int offset, int length) {
+        if (slots <= LONGEST_UNINDEXED) {
+            for (int number = 0; number < slots; number++) {
+                if (matches(number, array, offset, length)) {
+                    return number;
+                }
+            }
+            return ABSENT;
+        }
+        int[] cells = index == null ? buildIndex() : index;
+        int mask = cells.length - 1;
+        for (int at = (int) keys.identifier(array, offset, length) & mask; cells[at] != FREE; at = at + 1 & mask) {
+            if (matches(cells[at] - 1, array, offset, length)) {
+                return cells[at] - 1;
+            }
+        }
+        return ABSENT;
+    }
+
+    /** Appends an identifier that is not in the list, and returns its number. */
+    public int add(byte[] array, int offset, int length) {
+        reserve(1, length);
+        int number = slots++;
+        System.arraycopy(array, offset, bytes, offsets[number], length);
+        offsets[slots] = offsets[number] + length;
+        if (index != null && isCrowded(index)) {
+            index = null;
+        } else if (index != null) {
+            enter(number, index);
+        }
+        return number;
+    }
+
+    /** Replaces the content with {@code count} identifiers that lie end to end. */
+    public void read(ByteReader in, int count) {
+        clear();
+        reserve(count, 0);
+        byte[] source = in.array();
+        int start = in.position();
+        int length = 0;
+        for (int number = 0; number < count; number++) {
+            length += PackedIdentifier.length(source, start + length);
+            offsets[number + 1] = length;
+        }
+        in.skip(length);
+        reserve(0, length);
+        System.arraycopy(source, start, bytes, 0, length);
+        slots = count;
+    }
+
+    /** Writes the identifiers end to end, without their count. */
+    public void writeTo(ByteWriter out) {
+        int runStart = 0;
+        for (int number = 0; holes > 0 && number < slots; number++) {
+            if (isHole(number)) {
+                out.raw(bytes, runStart, offsets[number] - runStart);
+                runStart = offsets[number + 1];
+            }
+        }
+        out.raw(bytes, runStart, offsets[slots] - runStart);
+    }
+
+    public long heapBytes() {
+        return bytes.length + (long) Integer.BYTES * (offsets.length + (index == null ? 2 * slots : index.length));
+    }
+
+    /** The bytes in use, holes included. */
+    int byteSize() {
+        return offsets[slots];
+    }
+
+    void remove(int number) {
+        bytes[offsets[number]] |= HOLE;
+        holes++;
+    }
+
+    void clear() {
+        slots = 0;
+        holes = 0;
+        index = null;
+    }
+
+    void reserve(int moreIdentifiers, int moreBytes) {
+        if (slots + moreIdentifiers >= offsets.length) {
+            offsets = Arrays.copyOf(offsets, Growth.capacity(offsets.length, slots + moreIdentifiers + 1));
+        }
+        if (byteSize() + moreBytes > bytes.length) {
+            bytes = Arrays.copyOf(bytes, Growth.capacity(bytes.length, byteSize() + moreBytes));
+        }
+    }
+
+    private boolean matches(int number, byte[] array, int offset, int length) {
+        int start = offsets[number];
+        return bytes[start] == array[offset]
+                && Arrays.equals(bytes, start, offsets[number + 1], array, offset, offset + length);
+    }
+
+    private boolean isCrowded(int[] cells) {
+        return slots > cells.length / 4 * 3;
+    }
+
+    private int[] buildIndex() {
+        int[] cells = new int[Integer.highestOneBit(slots + slots / 2) * 2];
+        for (int number = 0; number < slots; number++) {
+            if (!isHole(number)) {
+                enter(number, cells);
+            }
+        }
+        index = cells;
+        return cells;
+    }
+
+    private void enter(int number, int[] cells) {
+        int mask = cells.length - 1;
+        int at = (int) hash(number) & mask;
+        // Taking over a hole's cell keeps an identifier that comes and goes from piling up in one place.
+        while (cells[at] != FREE && !(holes > 0 && isHole(cells[at] - 1))) {
+            at = at + 1 & mask;
+        }
+        cells[at] = number + 1;
+    }
+}

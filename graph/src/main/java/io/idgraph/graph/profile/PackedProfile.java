@@ -1,0 +1,138 @@
+package io.idgraph.graph.profile;
+
+import io.idgraph.graph.identifier.PackedIdentifier;
+import io.idgraph.wire.ByteReader;
+import io.idgraph.wire.ByteWriter;
+import io.idgraph.wire.LittleEndian;
+import java.util.Arrays;
+
+/**
+ * Works in place on the packed form of a {@link ProfileRecord}. An edge is one long: a byte for each end, and 48 bits
+ * of mark, which reach some 4,000 years either side of 1970. A profile with a mark beyond that takes the long form. A
+ * set of members is a long with one bit for each.
+ */
+public final class PackedProfile {
+    public static final int MAX_MEMBERS = Long.SIZE;
+
+    private static final int MAX_EDGES = 255;
+    private static final int MAX_CONTENT_BYTES = 12 * 1024;
+    private static final int EDGES_START = 2;
+    private static final int MARK_SHIFT = 2 * Byte.SIZE;
+    private static final long ENDS_MASK = (1L << MARK_SHIFT) - 1;
+    private static final long PACKED_NO_MARK = Long.MIN_VALUE >> MARK_SHIFT;
+
+    private PackedProfile() {}
+
+    public static boolean isPacked(byte[] record, int offset) {
+        return record[offset] != ProfileRecord.LONG_FORM;
+    }
+
+    /** Whether the profile is stored as bytes, rather than kept as an object. */
+    public static boolean fits(Profile profile) {
+        Edges edges = profile.edges();
+        if (profile.size() > MAX_MEMBERS
+                || edges.size() > MAX_EDGES
+                || profile.members().byteSize() + profile.holds().contentBytes() > MAX_CONTENT_BYTES) {
+            return false;
+        }
+        for (int edge = 0; edge < edges.slots(); edge++) {
+            if (!edges.isHole(edge) && !holdsMark(edges.mark(edge)) && edges.mark(edge) != Marks.NONE) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** Whether a mark can be raised to this time in place. */
+    public static boolean holdsMark(long ts) {
+        return ts > PACKED_NO_MARK && ts < -PACKED_NO_MARK;
+    }
+
+    /** The identifier's member number, or {@link IdentifierList#ABSENT}. */
+    public static int indexOf(byte[] record, int offset, byte[] array, int start, int end) {
+        int at = offset + headLength(record, offset);
+        for (int member = 0, members = record[offset]; member < members; member++) {
+            int next = at + PackedIdentifier.length(record, at);
+            if (record[at] == array[start] && Arrays.equals(record, at, next, array, start, end)) {
+                return member;
+            }
+            at = next;
+        }
+        return IdentifierList.ABSENT;
+    }
+
+    /** The length of the record's first part, in which all its marks are. */
+    public static int headLength(byte[] record, int offset) {
+        return EDGES_START + Long.BYTES * edgeCount(record, offset);
+    }
+
+    /** How many of the pairs among these members are linked. */
+    public static int countEdges(byte[] record, int offset, long members) {
+        int found = 0;
+        for (int i = 0, count = edgeCount(record, offset); i < count; i++) {
+            found += joins(edge(record, offset, i), members);
+        }
+        return found;
+    }
+
+    /** Whether some linked pair among these members has a mark below {@code ts}. */
+    public static boolean hasOlderMark(byte[] record, int offset, long members, long ts) {
+        for (int i = 0, count = edgeCount(record, offset); i < count; i++) {
+            long edge = edge(record, offset, i);
+            if (joins(edge, members) != 0 && edge >> MARK_SHIFT < ts) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Raises the marks of the linked pairs among these members to a time that {@link #holdsMark}. */
+    public static void raiseMarks(byte[] record, int offset, long members, long ts) {
+        for (int i = 0, count = edgeCount(record, offset); i < count; i++) {
+            long edge = edge(record, offset, i);
+            long raised = joins(edge, members) != 0 ? Math.max(edge, ts << MARK_SHIFT | edge & ENDS_MASK) : edge;
+            LittleEndian.putLong(record, offset + EDGES_START + Long.BYTES * i, raised);
+        }
+    }
+
+    static void readEdges(ByteReader in, Edges edges) {
+        int count = in.u8();
+        edges.reserve(count);
+        for (int i = 0; i < count; i++) {
+            long edge = in.i64();
+            long mark = edge >> MARK_SHIFT;
+            edges.add(low(edge), high(edge), mark == PACKED_NO_MARK ? Marks.NONE : mark);
+        }
+    }
+
+    static void writeEdges(Edges edges, ByteWriter out) {
+        out.u8(edges.size());
+        for (int edge = 0; edge < edges.slots(); edge++) {
+            if (!edges.isHole(edge)) {
+                long mark = Math.max(edges.mark(edge), PACKED_NO_MARK);
+                out.i64(mark << MARK_SHIFT | (long) edges.high(edge) << Byte.SIZE | edges.low(edge));
+            }
+        }
+    }
+
+    private static int edgeCount(byte[] record, int offset) {
+        return record[offset + 1] & 0xFF;
+    }
+
+    private static long edge(byte[] record, int offset, int i) {
+        return LittleEndian.getLong(record, offset + EDGES_START + Long.BYTES * i);
+    }
+
+    private static int low(long edge) {
+        return (int) edge & 0xFF;
+    }
+
+    private static int high(long edge) {
+        return (int) edge >> Byte.SIZE & 0xFF;
+    }
+
+    /** 1 if both ends are among the members, else 0. */
+    private static int joins(long edge, long members) {
+        return (int) (members >>> low(edge) & members >>> high(edge) & 1);
+    }
+}

@@ -1,0 +1,279 @@
+package io.idgraph.graph.profile;
+
+import io.idgraph.graph.identifier.Kind;
+import io.idgraph.graph.table.Keys;
+import io.idgraph.graph.table.LargeRecord;
+import io.idgraph.wire.ByteReader;
+import io.idgraph.wire.ByteWriter;
+import java.util.Arrays;
+
+/**
+ * A profile that can be changed. A small one is unpacked into a reusable instance for the length of an event; a big one
+ * lives as an instance for good. Members are known by their numbers in {@link #members}.
+ *
+ * <p>Members that leave in a split leave holes, so a split costs only what the leaving side costs. Removing the holes
+ * keeps the order of members and edges, and nothing that the rules decide depends on more than that order.
+ */
+public final class Profile implements LargeRecord, Tally {
+    /** A profile with more members than this is a giant: it stays at its tenant's home and never travels. */
+    public static final int GIANT_ABOVE = 1024;
+
+    private static final int FIRST_CAPACITY = 8;
+    private static final int USUAL_IDENTIFIER_BYTES = 24;
+    private static final int OBJECT_BYTES = 400;
+    private static final long OWNS_LAST = 1L << 62;
+    private static final int NO_OWNER = -1;
+
+    private final Keys keys;
+    private final IdentifierList members;
+    private final TypeCounts types;
+    private final Edges edges;
+    private final Holds holds = new Holds();
+    private long[] ages;
+    private int owner = NO_OWNER;
+    private long ownerRank = Long.MAX_VALUE;
+    private long id;
+    private long version;
+    private long splitAt;
+
+    public Profile(Keys keys) {
+        this(keys, FIRST_CAPACITY, FIRST_CAPACITY * USUAL_IDENTIFIER_BYTES, FIRST_CAPACITY * 2);
+    }
+
+    private Profile(Keys keys, int memberCapacity, int byteCapacity, int edgeCapacity) {
+        this.keys = keys;
+        members = new IdentifierList(keys, memberCapacity, byteCapacity);
+        types = new TypeCounts(members);
+        edges = new Edges(edgeCapacity);
+        ages = new long[memberCapacity];
+    }
+
+    /** Reads a record of either form. */
+    public static Profile read(Keys keys, ByteReader in) {
+        Profile profile = new Profile(keys);
+        ProfileRecord.read(in, profile);
+        return profile;
+    }
+
+    /** Writes the packed form if the profile fits it, and else the long form. */
+    @Override
+    public void writeTo(ByteWriter out) {
+        ProfileRecord.write(hasHoles() ? copy() : this, out);
+    }
+
+    /** The counter behind the public ID; 0 until the event that made the profile ends. */
+    public long id() {
+        return id;
+    }
+
+    public void setId(long id) {
+        this.id = id;
+    }
+
+    public long version() {
+        return version;
+    }
+
+    public void setVersion(long version) {
+        this.version = version;
+    }
+
+    /** The position of the last split that left these members with held pairs, or 0. Automatic repair reads it. */
+    public long splitAt() {
+        return splitAt;
+    }
+
+    public void setSplitAt(long position) {
+        splitAt = position;
+    }
+
+    @Override
+    public int size() {
+        return members.size();
+    }
+
+    public boolean isGiant() {
+        return size() > GIANT_ABOVE;
+    }
+
+    public IdentifierList members() {
+        return members;
+    }
+
+    @Override
+    public int linkedPairs() {
+        return edges.size();
+    }
+
+    @Override
+    public int count(Kind kind) {
+        return types.of(kind);
+    }
+
+    @Override
+    public int countOwnType(String type) {
+        return types.ofOwnType(type);
+    }
+
+    public Edges edges() {
+        return edges;
+    }
+
+    public Holds holds() {
+        return holds;
+    }
+
+    /** How many of the tenant's identifiers came into being before this member. */
+    public long age(int member) {
+        return ages[member];
+    }
+
+    /** The member with this age, or {@link IdentifierList#ABSENT}. */
+    public int memberAged(long age) {
+        if (ages[owner] == age) {
+            return owner;
+        }
+        for (int member = 0; member < members.slots(); member++) {
+            if (ages[member] == age && !members.isHole(member)) {
+                return member;
+            }
+        }
+        return IdentifierList.ABSENT;
+    }
+
+    public int owner() {
+        return owner;
+    }
+
+    /** Of two owners, the one with the lower rank has the better claim. No two identifiers have the same rank. */
+    public long ownerRank() {
+        return ownerRank;
+    }
+
+    /** Adds a member, as yet without edges, and returns its number. */
+    public int add(byte[] array, int offset, int length, long age) {
+        int member = members.add(array, offset, length);
+        enrol(member, age);
+        return member;
+    }
+
+    /** Takes in copies of all the members and edges of another profile, which must not be changed afterwards. */
+    public void absorb(Profile other) {
+        int base = members.slots();
+        int[] numbers = other.hasHoles() ? new int[other.members.slots()] : null;
+        members.reserve(other.size(), other.hasHoles() ? 0 : other.members.byteSize());
+        for (int member = 0; member < other.members.slots(); member++) {
+            if (numbers == null) {
+                addCopy(other, member);
+            } else if (!other.members.isHole(member)) {
+                numbers[member] = addCopy(other, member);
+            }
+        }
+        Edges source = other.edges;
+        edges.reserve(source.size());
+        for (int edge = 0; edge < source.slots(); edge++) {
+            if (!source.isHole(edge)) {
+                int low = source.low(edge);
+                int high = source.high(edge);
+                edges.add(
+                        numbers == null ? base + low : numbers[low],
+                        numbers == null ? base + high : numbers[high],
+                        source.mark(edge));
+            }
+        }
+        splitAt = Math.max(splitAt, other.splitAt);
+    }
+
+    /** A copy without holes or slack, to be used in place of this one. */
+    public Profile copy() {
+        Profile copy = new Profile(keys, size(), hasHoles() ? members.byteSize() / 2 : 0, edges.size());
+        copy.absorb(this);
+        copy.id = id;
+        copy.version = version;
+        return copy;
+    }
+
+    /**
+     * Whether to replace this profile by its {@link #copy} before storing it. Only giants may keep holes among their
+     * members, because raised marks reach the replicas of other profiles under member numbers.
+     */
+    public boolean needsCompacting() {
+        int holes = members.slots() - size();
+        return holes > (isGiant() ? size() : 0) || edges.holes() > edges.size();
+    }
+
+    public void clear() {
+        members.clear();
+        types.clear();
+        edges.clear();
+        holds.clear();
+        owner = NO_OWNER;
+        ownerRank = Long.MAX_VALUE;
+        id = 0;
+        version = 0;
+        splitAt = 0;
+    }
+
+    /** The heap that the profile holds, counting indexes that the next read will build. */
+    @Override
+    public long bytes() {
+        return OBJECT_BYTES
+                + members.heapBytes()
+                + (long) Long.BYTES * ages.length
+                + edges.heapBytes()
+                + holds.heapBytes();
+    }
+
+    /** Completes a member whose identifier is in the list already. */
+    void enrol(int member, long age) {
+        if (member >= ages.length) {
+            ages = Arrays.copyOf(ages, Growth.capacity(ages.length, members.slots()));
+        }
+        ages[member] = age;
+        Kind kind = members.kind(member);
+        types.count(member, kind, 1);
+        considerAsOwner(member, kind);
+    }
+
+    /** Moves a member, without its edges, and returns its number there. Call {@link #replaceLostOwner} after. */
+    int moveMember(int member, Profile target) {
+        int number = target.addCopy(this, member);
+        holds.take(member);
+        types.count(member, members.kind(member), -1);
+        members.remove(member);
+        return number;
+    }
+
+    /** Finds the owner anew if it has left. */
+    public void replaceLostOwner() {
+        if (!members.isHole(owner)) {
+            return;
+        }
+        ownerRank = Long.MAX_VALUE;
+        for (int member = 0; member < members.slots(); member++) {
+            if (!members.isHole(member)) {
+                considerAsOwner(member, members.kind(member));
+            }
+        }
+    }
+
+    private boolean hasHoles() {
+        return members.slots() > size();
+    }
+
+    private int addCopy(Profile other, int member) {
+        IdentifierList source = other.members;
+        int number = add(source.array(), source.offset(member), source.length(member), other.ages[member]);
+        holds.put(number, other.holds.of(member));
+        return number;
+    }
+
+    private void considerAsOwner(int member, Kind kind) {
+        boolean ownsLast = kind == Kind.PHONE || kind == Kind.DEVICE || kind == Kind.COOKIE;
+        long rank = ages[member] + (ownsLast ? OWNS_LAST : 0);
+        if (rank < ownerRank) {
+            ownerRank = rank;
+            owner = member;
+        }
+    }
+}

@@ -1,0 +1,52 @@
+package io.idgraph.graph.profile;
+
+import com.dynatrace.hash4j.hashing.Hasher64;
+import com.dynatrace.hash4j.hashing.Hashing;
+import io.idgraph.graph.table.Keys;
+import java.util.HexFormat;
+import java.util.regex.Pattern;
+
+/**
+ * Turns a tenant's ID counter into public text and back. The counter is scrambled one to one, by a Feistel network under
+ * the tenant's key, so an ID tells nothing of how many there are and a mistyped one is almost never another's.
+ */
+public final class ProfileIds {
+    /** No profile has this counter. */
+    public static final long NONE = 0;
+
+    private static final String PREFIX = "p";
+    private static final Pattern TEXT = Pattern.compile(PREFIX + "[0-9a-f]{16}");
+    private static final long COUNTER_END = 1L << 46;
+    private static final int ROUNDS = 4;
+
+    private final Hasher64 hasher;
+
+    public ProfileIds(Keys keys) {
+        hasher = Hashing.komihash5_0(keys.seed());
+    }
+
+    public String text(long counter) {
+        long bits = counter;
+        for (int round = 0; round < ROUNDS; round++) {
+            bits = Long.rotateLeft(mix(bits, round), Integer.SIZE);
+        }
+        return PREFIX + HexFormat.of().toHexDigits(bits);
+    }
+
+    /** The counter behind an ID, or {@link #NONE} if the text cannot be an ID of this tenant. */
+    public long counter(String text) {
+        if (!TEXT.matcher(text).matches()) {
+            return NONE;
+        }
+        long bits = HexFormat.fromHexDigitsToLong(text, PREFIX.length(), text.length());
+        for (int round = ROUNDS - 1; round >= 0; round--) {
+            bits = mix(Long.rotateLeft(bits, Integer.SIZE), round);
+        }
+        return bits > 0 && bits < COUNTER_END ? bits : NONE;
+    }
+
+    /** Changes the high half by a function of the low half, so doing it twice undoes it. */
+    private long mix(long bits, int round) {
+        return bits ^ hasher.hashIntIntIntToLong((int) bits, round, ROUNDS) << Integer.SIZE;
+    }
+}

@@ -1,0 +1,56 @@
+package io.idgraph.graph.profile;
+
+import io.idgraph.graph.identifier.Kind;
+import io.idgraph.graph.identifier.PackedIdentifier;
+import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** How many members of each type a profile has. A tenant's own types are counted only once a limit asks about one. */
+final class TypeCounts {
+    private static final int KINDS = Kind.values().length;
+
+    private final IdentifierList members;
+    private final int[] byKind = new int[KINDS];
+    private @Nullable Object2IntOpenHashMap<String> byOwnType;
+
+    TypeCounts(IdentifierList members) {
+        this.members = members;
+    }
+
+    int of(Kind kind) {
+        return byKind[kind.ordinal()];
+    }
+
+    /** The count of a type that is not built in. */
+    int ofOwnType(String type) {
+        if (of(Kind.OTHER) == 0) {
+            return 0;
+        }
+        if (byOwnType == null) {
+            byOwnType = new Object2IntOpenHashMap<>();
+            for (int member = 0; member < members.slots(); member++) {
+                if (!members.isHole(member) && members.kind(member) == Kind.OTHER) {
+                    byOwnType.addTo(typeOf(member), 1);
+                }
+            }
+        }
+        return byOwnType.getInt(type);
+    }
+
+    void count(int member, Kind kind, int difference) {
+        byKind[kind.ordinal()] += difference;
+        if (byOwnType != null && kind == Kind.OTHER) {
+            byOwnType.addTo(typeOf(member), difference);
+        }
+    }
+
+    void clear() {
+        Arrays.fill(byKind, 0);
+        byOwnType = null;
+    }
+
+    private String typeOf(int member) {
+        return PackedIdentifier.type(members.array(), members.offset(member));
+    }
+}

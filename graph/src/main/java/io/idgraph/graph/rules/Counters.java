@@ -1,0 +1,46 @@
+package io.idgraph.graph.rules;
+
+import io.idgraph.graph.profile.Profile;
+import io.idgraph.wire.ByteReader;
+import io.idgraph.wire.ByteWriter;
+
+/** The numbers that a tenant gives out, and its totals. */
+final class Counters {
+    /** The position of the newest entry in the log. */
+    long position;
+    /** Also the age of the next identifier. */
+    long identifiers;
+
+    long profiles;
+    long heldPairs;
+
+    private long lastId;
+    private long lastHandle;
+
+    long newId() {
+        return ++lastId;
+    }
+
+    long newHandle(Profile profile) {
+        return ++lastHandle << 1 | (profile.isGiant() ? 1 : 0);
+    }
+
+    /** The handle that a profile must change to when it becomes a giant, or stops being one. */
+    static long handleAcrossGiantLine(long handle) {
+        return handle ^ 1;
+    }
+
+    void writeTo(ByteWriter out) {
+        out.varint(position).varint(identifiers).varint(profiles).varint(heldPairs);
+        out.varint(lastId).varint(lastHandle);
+    }
+
+    void read(ByteReader in) {
+        position = in.varint();
+        identifiers = in.varint();
+        profiles = in.varint();
+        heldPairs = in.varint();
+        lastId = in.varint();
+        lastHandle = in.varint();
+    }
+}

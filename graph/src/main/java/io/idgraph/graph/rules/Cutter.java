@@ -1,0 +1,108 @@
+package io.idgraph.graph.rules;
+
+import io.idgraph.graph.identifier.PackedIdentifier;
+import io.idgraph.graph.profile.Edges;
+import io.idgraph.graph.profile.Holds.Standing;
+import io.idgraph.graph.profile.IdentifierList;
+import io.idgraph.graph.profile.Neighbours;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+/**
+ * The events that take links away: unlink and block. All of an event's edges are removed first, and then each profile
+ * that lost one is split once.
+ */
+final class Cutter {
+    private final Home home;
+    private final Workspace workspace;
+    private final ProfileStore profiles;
+    private final PairStore pairs;
+    private final Outcomes.Builder outcomes;
+    private final Splitter splitter;
+    /** The members that lost an edge, by profile. */
+    private final Map<Draft, IntSet> looseEnds = new LinkedHashMap<>();
+
+    Cutter(Decision decision) {
+        home = decision.home();
+        workspace = decision.workspace();
+        profiles = decision.profiles();
+        pairs = decision.pairs();
+        outcomes = decision.outcomes();
+        splitter = new Splitter(decision);
+    }
+
+    void unlink(long ts) {
+        for (int i = 0; i < workspace.endCount(); i++) {
+            for (int j = i + 1; j < workspace.endCount(); j++) {
+                retract(workspace.end(i), workspace.end(j), ts);
+            }
+        }
+        outcomes.addUnlink(splitAndSave());
+    }
+
+    void block() {
+        for (int i = 0; i < workspace.endCount(); i++) {
+            End end = workspace.end(i);
+            home.blocklist().block(end);
+            if (end.exists() && end.profile().size() > 1) {
+                holdAllLinks(end);
+            }
+        }
+        splitAndSave();
+        outcomes.add(Status.APPLIED);
+    }
+
+    private void retract(End a, End b, long ts) {
+        int edge = a.sharesProfileWith(b) ? a.profile().edges().find(a.member, b.member) : Edges.ABSENT;
+        if (edge == Edges.ABSENT) {
+            PairRecord before = pairs.read(a, b);
+            Standing standing = before.standing() == Standing.NONE ? Standing.NONE : Standing.FORMER;
+            pairs.write(a, b, before.standing(), new PairRecord(standing, null, Math.max(before.mark(), ts)));
+            return;
+        }
+        Edges edges = a.profile().edges();
+        pairs.write(a, b, Standing.NONE, new PairRecord(Standing.FORMER, null, Math.max(edges.mark(edge), ts)));
+        profiles.willChange(a.draft());
+        edges.remove(edge);
+        looseEndsOf(a).add(a.member);
+        looseEndsOf(b).add(b.member);
+    }
+
+    private void holdAllLinks(End blocked) {
+        profiles.willChange(blocked.draft());
+        IdentifierList members = blocked.profile().members();
+        Edges edges = blocked.profile().edges();
+        Neighbours neighbours = edges.neighbours();
+        IntSet loose = looseEndsOf(blocked);
+        loose.add(blocked.member);
+        End other = new End();
+        for (int i = 0; i < neighbours.degree(blocked.member); i++) {
+            int member = neighbours.neighbour(blocked.member, i);
+            other.pointAt(members.array(), members.offset(member), members.length(member), members.hash(member));
+            other.placeIn(blocked.draft(), member);
+            boolean stronger = PackedIdentifier.compare(blocked.array, blocked.offset, other.array, other.offset) < 0;
+            PairRecord held = PairRecord.held(HoldReason.BLOCKED, edges.mark(neighbours.edge(blocked.member, i)));
+            pairs.write(stronger ? blocked : other, stronger ? other : blocked, Standing.NONE, held);
+            loose.add(member);
+        }
+        edges.isolate(blocked.member);
+    }
+
+    private IntSet looseEndsOf(End end) {
+        return looseEnds.computeIfAbsent(end.draft(), _ -> new IntLinkedOpenHashSet());
+    }
+
+    /** Returns whether some two of the event's identifiers end up in one profile. */
+    private boolean splitAndSave() {
+        boolean together = false;
+        for (int i = 0; i < workspace.draftCount(); i++) {
+            Draft draft = workspace.draft(i);
+            IntSet loose = looseEnds.remove(draft);
+            together |= splitter.splitAndSave(draft, loose == null ? new IntArrayList() : new IntArrayList(loose));
+        }
+        return together;
+    }
+}

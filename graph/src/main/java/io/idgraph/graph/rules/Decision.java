@@ -1,0 +1,20 @@
+package io.idgraph.graph.rules;
+
+import io.idgraph.graph.slice.Slice;
+
+/** What the events of one call of {@link Rules#decide} work with, when they are not mere repeats. */
+record Decision(
+        Home home,
+        Workspace workspace,
+        ProfileStore profiles,
+        PairStore pairs,
+        Outcomes.Builder outcomes,
+        Changes.Writer changes,
+        Work work) {
+
+    static Decision over(Home home, Slice slice, Outcomes.Builder outcomes, Changes.Writer changes, Work work) {
+        ProfileStore profiles = new ProfileStore(home, slice, work);
+        PairStore pairs = new PairStore(home, slice, profiles, work);
+        return new Decision(home, new Workspace(slice, profiles), profiles, pairs, outcomes, changes, work);
+    }
+}

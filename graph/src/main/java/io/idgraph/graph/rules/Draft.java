@@ -1,0 +1,48 @@
+package io.idgraph.graph.rules;
+
+import io.idgraph.graph.profile.Profile;
+import io.idgraph.graph.table.Keys;
+
+/** A profile that the current event is working on. Reused from one event to the next. */
+final class Draft {
+    /** The handle of a profile that is not stored yet. */
+    static final long UNBORN = 0;
+
+    /** Takes a small profile's content. */
+    final Profile spare;
+
+    /** The spare, or the very object that a slice holds. */
+    Profile profile;
+
+    Lineage lineage = new Lineage();
+    long handle;
+    boolean changed;
+
+    Draft(Keys keys) {
+        spare = new Profile(keys);
+        profile = spare;
+    }
+
+    void openStored(long storedHandle, Profile stored) {
+        handle = storedHandle;
+        profile = stored;
+        changed = false;
+        lineage.startFrom(stored);
+    }
+
+    void openEmpty() {
+        spare.clear();
+        handle = UNBORN;
+        profile = spare;
+        changed = true;
+        lineage.startNew();
+    }
+
+    boolean isUnborn() {
+        return handle == UNBORN;
+    }
+
+    boolean isLive() {
+        return !profile.equals(spare);
+    }
+}

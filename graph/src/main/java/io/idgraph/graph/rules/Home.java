@@ -1,0 +1,189 @@
+package io.idgraph.graph.rules;
+
+import io.idgraph.graph.slice.Scan;
+import io.idgraph.graph.slice.Slice;
+import io.idgraph.graph.table.Keys;
+import io.idgraph.graph.table.Memory;
+import io.idgraph.wire.ByteReader;
+import io.idgraph.wire.ByteWriter;
+import java.util.ArrayDeque;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** The part of a tenant's state that is never spread: what any event may need, and the giant profiles. */
+public final class Home implements AutoCloseable {
+    /** What a checkpoint chunk holds, as its first byte. The ordinals are stored. */
+    private enum Chunk {
+        SUMMARY,
+        BLOCKLIST,
+        GIANTS
+    }
+
+    private static final int BLOCKLIST_ENTRIES_PER_CHUNK = 4096;
+
+    final Counters counters = new Counters();
+
+    private final Slice giants;
+    private final Blocklist blocklist;
+    private final RepairQueue repairs = new RepairQueue();
+    private final TopList largestProfiles = new TopList();
+    private final TopList busiestHubs = new TopList();
+    private Policy policy = Policy.DEFAULT;
+    private Limits limits = new Limits(policy);
+
+    public Home(Keys keys, Memory memory) {
+        giants = new Slice(keys, memory);
+        blocklist = new Blocklist(keys);
+    }
+
+    public Keys keys() {
+        return giants.keys();
+    }
+
+    /** The position of the newest entry in the tenant's log; 0 before the first. */
+    public long position() {
+        return counters.position;
+    }
+
+    public Policy policy() {
+        return policy;
+    }
+
+    public Counts counts() {
+        return new Counts(counters.identifiers, counters.profiles, counters.heldPairs);
+    }
+
+    /** Why {@link #changePolicy} would turn this change down, in words for the user, or null if it would not. */
+    public @Nullable String objectionTo(PolicyChange change) {
+        Policy changed = change.applyTo(policy);
+        if (counters.identifiers > 0 && !Objects.equals(changed.phoneRegion(), policy.phoneRegion())) {
+            return "phone_region cannot change once the tenant has identifiers";
+        }
+        return changed.limits().size() > PolicyChange.MAX_TYPES
+                ? "a tenant may limit at most " + PolicyChange.MAX_TYPES + " types"
+                : null;
+    }
+
+    /** Takes the next position. Returns false, and does nothing, if there is an {@link #objectionTo} the change. */
+    public boolean changePolicy(PolicyChange change) {
+        if (objectionTo(change) != null) {
+            return false;
+        }
+        counters.position++;
+        setPolicy(change.applyTo(policy));
+        if (!policy.autoRepair()) {
+            blocklist.forgetSuspects();
+            repairs.clear();
+        }
+        return true;
+    }
+
+    public boolean needsRepair() {
+        return blocklist.hasSuspects() || !repairs.isEmpty();
+    }
+
+    /** Takes no position. The events that came with this progress must be in the log already. */
+    public void repairsDone(RepairProgress progress) {
+        repairs.advance(progress);
+    }
+
+    public RepairQueue repairs() {
+        return repairs;
+    }
+
+    public Blocklist blocklist() {
+        return blocklist;
+    }
+
+    /** Keyed by ID counter; the identifier is the owner. */
+    public TopList largestProfiles() {
+        return largestProfiles;
+    }
+
+    /** Keyed by the identifier's age. */
+    public TopList busiestHubs() {
+        return busiestHubs;
+    }
+
+    /** Holds the profiles whose handles are {@link Slice#isGiant}, and nothing else. */
+    public Slice giants() {
+        return giants;
+    }
+
+    /** The state at this moment, in chunks that must reach {@link #restore} of an empty home in the same order. */
+    public Scan scan() {
+        ArrayDeque<byte[]> ready = new ArrayDeque<>();
+        ready.add(summary());
+        for (int from = 0; from < blocklist.size(); from += BLOCKLIST_ENTRIES_PER_CHUNK) {
+            ByteWriter out = new ByteWriter().constant(Chunk.BLOCKLIST);
+            blocklist.writeTo(out, from, Math.min(blocklist.size(), from + BLOCKLIST_ENTRIES_PER_CHUNK));
+            ready.add(out.toBytes());
+        }
+        Scan giantsScan = giants.scan();
+        return new Scan() {
+            @Override
+            public byte @Nullable [] next() {
+                if (!ready.isEmpty()) {
+                    return ready.remove();
+                }
+                byte[] chunk = giantsScan.next();
+                return chunk == null
+                        ? null
+                        : new ByteWriter(1 + chunk.length)
+                                .constant(Chunk.GIANTS)
+                                .raw(chunk)
+                                .array();
+            }
+
+            @Override
+            public void close() {
+                giantsScan.close();
+            }
+        };
+    }
+
+    public void restore(byte[] chunk) {
+        ByteReader in = new ByteReader(chunk);
+        switch (in.constant(Chunk.values())) {
+            case SUMMARY -> readSummary(in);
+            case BLOCKLIST -> blocklist.readMore(in);
+            case GIANTS -> giants.apply(in);
+        }
+    }
+
+    public long bytes() {
+        return giants.bytes() + blocklist.bytes() + repairs.bytes();
+    }
+
+    @Override
+    public void close() {
+        giants.close();
+    }
+
+    Limits limits() {
+        return limits;
+    }
+
+    private void setPolicy(Policy newPolicy) {
+        policy = newPolicy;
+        limits = new Limits(newPolicy);
+    }
+
+    private byte[] summary() {
+        ByteWriter out = new ByteWriter().constant(Chunk.SUMMARY);
+        policy.writeTo(out);
+        counters.writeTo(out);
+        repairs.writeTo(out);
+        largestProfiles.writeTo(out);
+        busiestHubs.writeTo(out);
+        return out.toBytes();
+    }
+
+    private void readSummary(ByteReader in) {
+        setPolicy(Policy.read(in));
+        counters.read(in);
+        repairs.read(in);
+        largestProfiles.read(in);
+        busiestHubs.read(in);
+    }
+}

@@ -1,0 +1,52 @@
+package io.idgraph.graph.rules;
+
+import io.idgraph.graph.profile.Profile;
+import io.idgraph.graph.profile.ProfileIds;
+import io.idgraph.wire.ByteWriter;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+
+/**
+ * A public ID, and what it has gained in the current event. It is kept apart from the profile because in a merge the
+ * larger profile takes in the smaller, whichever of the two IDs survives.
+ */
+final class Lineage {
+    private static final long NO_OWNER = -1;
+
+    /** This ID and those merged into it. */
+    final LongArrayList formerIds = new LongArrayList(2);
+    /** The identifiers that have this ID now and did not before, end to end. */
+    final ByteWriter gained = new ByteWriter();
+
+    int gainedCount;
+    long id;
+    /** The age of the owner that the ID table has for this ID. */
+    long recordedOwnerAge;
+    /** The size under which the ID may be among the largest profiles. */
+    int recordedSize;
+
+    void startFrom(Profile profile) {
+        startNew();
+        id = profile.id();
+        formerIds.add(id);
+        recordedOwnerAge = profile.age(profile.owner());
+        recordedSize = profile.size();
+    }
+
+    void startNew() {
+        id = ProfileIds.NONE;
+        recordedOwnerAge = NO_OWNER;
+        recordedSize = 0;
+        formerIds.clear();
+        gained.resize(0);
+        gainedCount = 0;
+    }
+
+    /** A lost ID never comes back within an event, so all members of the losing side have moved for good. */
+    void gain(Lineage lost, Profile lostProfile) {
+        for (int i = 0; i < lost.formerIds.size(); i++) {
+            formerIds.add(lost.formerIds.getLong(i));
+        }
+        lostProfile.members().writeTo(gained);
+        gainedCount += lostProfile.size();
+    }
+}

@@ -1,0 +1,61 @@
+package io.idgraph.graph.rules;
+
+import io.idgraph.graph.profile.PackedProfile;
+import io.idgraph.graph.profile.Profile;
+import io.idgraph.graph.profile.ProfileRecord;
+import io.idgraph.graph.slice.Slice;
+import io.idgraph.wire.ByteReader;
+import io.idgraph.wire.ByteWriter;
+import org.jspecify.annotations.Nullable;
+
+/** Fetches profiles from slices, one at a time: a small one as a copy of its bytes, a big one as its live object. */
+public final class ProfileReader {
+    private final ByteWriter record = new ByteWriter(256);
+    private @Nullable Profile live;
+
+    /** Returns false if the slice has no such profile. A big profile that was stored as bytes is live from now on. */
+    public boolean fetch(Slice slice, long handle) {
+        live = (Profile) slice.liveProfile(handle);
+        if (live != null) {
+            return true;
+        }
+        if (!slice.readProfile(handle, record)) {
+            return false;
+        }
+        if (!PackedProfile.isPacked(record.array(), 0)) {
+            live = Profile.read(slice.keys(), reader());
+            slice.keepLive(handle, live);
+        }
+        return true;
+    }
+
+    /** The profile fetched last: the live object if there is one, and else the spare, filled from the record. */
+    public Profile unpack(Profile spare) {
+        if (live != null) {
+            return live;
+        }
+        ProfileRecord.read(reader(), spare);
+        return spare;
+    }
+
+    @Nullable
+    Profile live() {
+        return live;
+    }
+
+    /** The packed record fetched last, from offset 0. It means nothing if the profile is {@link #live}. */
+    byte[] packed() {
+        return record.array();
+    }
+
+    /** The identifier's member number in the profile fetched last, or {@code IdentifierList.ABSENT}. */
+    int indexOf(byte[] array, int offset, int length) {
+        return live != null
+                ? live.members().indexOf(array, offset, length)
+                : PackedProfile.indexOf(record.array(), 0, array, offset, offset + length);
+    }
+
+    private ByteReader reader() {
+        return new ByteReader(record.array(), 0, record.size());
+    }
+}

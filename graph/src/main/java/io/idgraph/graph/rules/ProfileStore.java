@@ -1,0 +1,125 @@
+package io.idgraph.graph.rules;
+
+import io.idgraph.graph.profile.IdentifierList;
+import io.idgraph.graph.profile.PackedProfile;
+import io.idgraph.graph.profile.Profile;
+import io.idgraph.graph.profile.ProfileIds;
+import io.idgraph.graph.slice.Slice;
+import io.idgraph.wire.ByteWriter;
+
+/** Writes drafts back, and keeps the index, the ID table and the tenant's totals in step with them. */
+final class ProfileStore {
+    private final Home home;
+    private final Slice slice;
+    private final Work work;
+    private final ByteWriter record = new ByteWriter(256);
+    /** Identifiers of this age and above are born in the current event, and are not in the index yet. */
+    private long firstNewAge;
+
+    ProfileStore(Home home, Slice slice, Work work) {
+        this.home = home;
+        this.slice = slice;
+        this.work = work;
+    }
+
+    static Slice sliceOf(Home home, Slice slice, long handle) {
+        return Slice.isGiant(handle) ? home.giants() : slice;
+    }
+
+    Slice sliceOf(long handle) {
+        return sliceOf(home, slice, handle);
+    }
+
+    void beginEvent() {
+        firstNewAge = home.counters.identifiers;
+    }
+
+    /** Must come before any change to a draft's profile, so that open scans can keep what a live one was. */
+    void willChange(Draft draft) {
+        if (!draft.changed && draft.isLive()) {
+            sliceOf(draft.handle).beforeChange(draft.handle);
+        }
+        draft.changed = true;
+    }
+
+    /** Stores a draft if it has changed. Its member numbers mean nothing afterwards. */
+    void save(Draft draft) {
+        if (!draft.changed) {
+            return;
+        }
+        Profile profile = draft.profile;
+        if (draft.isUnborn()) {
+            draft.handle = home.counters.newHandle(profile);
+        } else if (Slice.isGiant(draft.handle) != profile.isGiant()) {
+            long handle = Counters.handleAcrossGiantLine(draft.handle);
+            dissolve(draft, handle);
+            draft.handle = handle;
+        }
+        recordId(draft.lineage, profile);
+        store(draft, profile.needsCompacting() ? profile.copy() : profile);
+    }
+
+    private void store(Draft draft, Profile profile) {
+        if (PackedProfile.fits(profile)) {
+            record.resize(0);
+            profile.writeTo(record);
+            slice.putProfile(draft.handle, record.array(), 0, record.size());
+        } else {
+            sliceOf(draft.handle).putProfile(draft.handle, profile.equals(draft.spare) ? profile.copy() : profile);
+        }
+    }
+
+    /** Adds an end to the index if it was born in this event. Its draft must have been saved. */
+    void indexIfNew(End end) {
+        if (end.exists() && end.profile().age(end.member) >= firstNewAge) {
+            slice.addToIndex(end.key, end.draft().handle);
+        }
+    }
+
+    /** Deletes a draft's record and points its members at another handle. */
+    void dissolve(Draft draft, long newHandle) {
+        sliceOf(draft.handle).deleteProfile(draft.handle);
+        relabel(draft.profile, draft.handle, newHandle);
+    }
+
+    void relabel(Profile profile, long from, long to) {
+        IdentifierList members = profile.members();
+        for (int member = 0; member < members.slots(); member++) {
+            if (!members.isHole(member) && profile.age(member) < firstNewAge) {
+                slice.moveInIndex(members.hash(member), from, to);
+            }
+        }
+        work.addMembersMoved(profile.size());
+    }
+
+    /** Ends an ID's life in a merge. From now on it follows the owner it has at this moment. */
+    void retireId(Lineage lineage, Profile profile) {
+        recordOwner(lineage, profile);
+        home.largestProfiles().remove(lineage.id, lineage.recordedSize);
+        home.counters.profiles--;
+    }
+
+    private void recordId(Lineage lineage, Profile profile) {
+        if (lineage.id == ProfileIds.NONE) {
+            lineage.id = home.counters.newId();
+            home.counters.profiles++;
+        }
+        profile.setId(lineage.id);
+        recordOwner(lineage, profile);
+        if (profile.size() != lineage.recordedSize) {
+            TopList largest = home.largestProfiles();
+            largest.remove(lineage.id, lineage.recordedSize);
+            if (largest.admits(profile.size())) {
+                largest.put(new TopList.Entry(
+                        lineage.id, profile.size(), profile.members().get(profile.owner())));
+            }
+        }
+    }
+
+    private void recordOwner(Lineage lineage, Profile profile) {
+        long age = profile.age(profile.owner());
+        if (age != lineage.recordedOwnerAge) {
+            slice.putId(lineage.id, profile.members().hash(profile.owner()), age);
+        }
+    }
+}

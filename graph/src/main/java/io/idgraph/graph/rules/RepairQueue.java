@@ -1,0 +1,131 @@
+package io.idgraph.graph.rules;
+
+import io.idgraph.graph.identifier.Identifier;
+import io.idgraph.graph.table.Keys;
+import io.idgraph.wire.ByteReader;
+import io.idgraph.wire.ByteWriter;
+import java.util.ArrayDeque;
+import java.util.List;
+
+/**
+ * The pieces of splits whose held pairs have yet to be looked at. What does not fit is not lost: it calls for a
+ * <i>sweep</i>, one pass over all the tenant's held pairs in search of those in profiles split since some position.
+ */
+public final class RepairQueue {
+    /** A profile that came out of the split at {@code position}, named by one of its members. */
+    public record Piece(Identifier member, long position) {
+        public static Piece read(ByteReader in) {
+            return new Piece(Identifier.read(in), in.varint());
+        }
+
+        public void writeTo(ByteWriter out) {
+            out.raw(member.packed()).varint(position);
+        }
+    }
+
+    /**
+     * A pass over the held pairs.
+     *
+     * @param splitFrom the position of the earliest split that it is for
+     * @param nextKey the pair key at which it goes on; {@link Keys#END} once it is over
+     */
+    public record Sweep(long number, long splitFrom, long nextKey) {
+        public static Sweep read(ByteReader in) {
+            return new Sweep(in.varint(), in.varint(), in.varint());
+        }
+
+        public void writeTo(ByteWriter out) {
+            out.varint(number).varint(splitFrom).varint(nextKey);
+        }
+
+        public boolean isOver() {
+            return nextKey == Keys.END;
+        }
+    }
+
+    private static final int MAX_PIECES = 2048;
+    private static final int BYTES_PER_PIECE = 100;
+    private static final long NO_SWEEP = 0;
+
+    private final ArrayDeque<Piece> pieces = new ArrayDeque<>(0);
+    private long piecesDone;
+    private Sweep sweep = new Sweep(0, 0, Keys.END);
+    private long nextSweepFrom = NO_SWEEP;
+
+    RepairQueue() {}
+
+    /** How many pieces came before the first of {@link #pieces}. */
+    public long piecesDone() {
+        return piecesDone;
+    }
+
+    public List<Piece> pieces(int most) {
+        return pieces.stream().limit(most).toList();
+    }
+
+    public Sweep sweep() {
+        return sweep;
+    }
+
+    boolean isEmpty() {
+        return pieces.isEmpty() && sweep.isOver();
+    }
+
+    void add(Piece piece) {
+        if (pieces.size() < MAX_PIECES) {
+            pieces.add(piece);
+        } else {
+            callForSweep(piece.position);
+        }
+    }
+
+    void advance(RepairProgress progress) {
+        boolean isNews = progress.piecesDone() > piecesDone;
+        for (; piecesDone < progress.piecesDone() && !pieces.isEmpty(); piecesDone++) {
+            pieces.remove();
+        }
+        if (progress.sweep() == sweep.number && progress.sweptTo() > sweep.nextKey) {
+            sweep = new Sweep(sweep.number, sweep.splitFrom, progress.sweptTo());
+        }
+        if (isNews && progress.needsSweepFrom() != NO_SWEEP) {
+            callForSweep(progress.needsSweepFrom());
+        }
+        startSweepIfDue();
+    }
+
+    void clear() {
+        piecesDone += pieces.size();
+        pieces.clear();
+        sweep = new Sweep(sweep.number, 0, Keys.END);
+        nextSweepFrom = NO_SWEEP;
+    }
+
+    long bytes() {
+        return (long) BYTES_PER_PIECE * pieces.size();
+    }
+
+    void writeTo(ByteWriter out) {
+        out.varint(piecesDone).varint(nextSweepFrom).list(pieces, Piece::writeTo);
+        sweep.writeTo(out);
+    }
+
+    void read(ByteReader in) {
+        piecesDone = in.varint();
+        nextSweepFrom = in.varint();
+        pieces.addAll(in.list(Piece::read));
+        sweep = Sweep.read(in);
+    }
+
+    /** A sweep that has begun may have passed this split's pairs already, so the split waits for the next. */
+    private void callForSweep(long position) {
+        nextSweepFrom = nextSweepFrom == NO_SWEEP ? position : Math.min(nextSweepFrom, position);
+        startSweepIfDue();
+    }
+
+    private void startSweepIfDue() {
+        if (sweep.isOver() && nextSweepFrom != NO_SWEEP) {
+            sweep = new Sweep(sweep.number + 1, nextSweepFrom, 0);
+            nextSweepFrom = NO_SWEEP;
+        }
+    }
+}

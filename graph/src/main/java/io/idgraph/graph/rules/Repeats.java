@@ -1,0 +1,92 @@
+package io.idgraph.graph.rules;
+
+import io.idgraph.graph.event.Event;
+import io.idgraph.graph.event.EventCursor;
+import io.idgraph.graph.profile.Edges;
+import io.idgraph.graph.profile.IdentifierList;
+import io.idgraph.graph.profile.Marks;
+import io.idgraph.graph.profile.PackedProfile;
+import io.idgraph.graph.profile.Profile;
+import io.idgraph.graph.slice.Slice;
+import io.idgraph.wire.ByteWriter;
+
+/**
+ * Recognises a link whose pairs are all linked already. Nine live events in ten are such repeats; they can only raise
+ * marks, and are handled here without unpacking the profile or allocating.
+ */
+public final class Repeats {
+    private final ProfileReader reader = new ProfileReader();
+    private final int[] members = new int[Event.MAX_IDENTIFIERS];
+    private long packedMembers;
+    private boolean marksRise;
+
+    /**
+     * Whether the link is a repeat within this profile. Changes nothing.
+     *
+     * @param marks gets what {@link Marks#raise} needs if this is a repeat and some mark rises; else nothing
+     */
+    public boolean check(Slice slice, long handle, EventCursor link, ByteWriter marks) {
+        boolean repeat = isRepeat(slice, handle, link);
+        if (repeat && marksRise) {
+            Marks.write(link.ts(), members, link.identifierCount(), marks);
+        }
+        return repeat;
+    }
+
+    /** Applies the link if it is a repeat within this profile, and returns whether it was. */
+    boolean apply(Slice slice, long handle, EventCursor link) {
+        if (!isRepeat(slice, handle, link)) {
+            return false;
+        }
+        if (marksRise) {
+            Profile live = reader.live();
+            if (live == null) {
+                byte[] record = reader.packed();
+                PackedProfile.raiseMarks(record, 0, packedMembers, link.ts());
+                slice.patchProfile(handle, 0, record, 0, PackedProfile.headLength(record, 0));
+            } else {
+                slice.beforeMarksChange(handle);
+                Marks.raise(live, members, link.identifierCount(), link.ts());
+            }
+        }
+        return true;
+    }
+
+    private boolean isRepeat(Slice slice, long handle, EventCursor link) {
+        if (!PackedProfile.holdsMark(link.ts()) || !reader.fetch(slice, handle)) {
+            return false;
+        }
+        int count = link.identifierCount();
+        packedMembers = 0;
+        // Weakest first, because that is the one most likely to be new.
+        for (int i = count - 1; i >= 0; i--) {
+            members[i] = reader.indexOf(link.array(), link.identifierOffset(i), link.identifierLength(i));
+            if (members[i] == IdentifierList.ABSENT) {
+                return false;
+            }
+            packedMembers |= 1L << members[i];
+        }
+        Profile live = reader.live();
+        return live == null ? allLinkedInRecord(count, link.ts()) : allLinked(live.edges(), count, link.ts());
+    }
+
+    private boolean allLinkedInRecord(int count, long ts) {
+        byte[] record = reader.packed();
+        marksRise = PackedProfile.hasOlderMark(record, 0, packedMembers, ts);
+        return PackedProfile.countEdges(record, 0, packedMembers) == count * (count - 1) / 2;
+    }
+
+    private boolean allLinked(Edges edges, int count, long ts) {
+        marksRise = false;
+        for (int i = 0; i < count; i++) {
+            for (int j = i + 1; j < count; j++) {
+                int edge = edges.find(members[i], members[j]);
+                if (edge == Edges.ABSENT) {
+                    return false;
+                }
+                marksRise |= edges.mark(edge) < ts;
+            }
+        }
+        return true;
+    }
+}

@@ -1,0 +1,112 @@
+package io.idgraph.graph.rules;
+
+import io.idgraph.graph.identifier.Identifier;
+import io.idgraph.graph.profile.Pieces;
+import io.idgraph.graph.profile.Profile;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.List;
+
+/**
+ * Turns a profile that has lost edges into its pieces. About the largest piece keeps the record and the handle, so only
+ * the others are moved; the owner's piece keeps the ID, whatever its size.
+ */
+final class Splitter {
+    private final Home home;
+    private final Workspace workspace;
+    private final ProfileStore profiles;
+    private final Changes.Writer changes;
+    private final Work work;
+    private final Draft leaving;
+
+    Splitter(Decision decision) {
+        home = decision.home();
+        workspace = decision.workspace();
+        profiles = decision.profiles();
+        changes = decision.changes();
+        work = decision.work();
+        leaving = new Draft(home.keys());
+    }
+
+    /** Returns whether some two of the event's identifiers that were in this profile are still in one. */
+    boolean splitAndSave(Draft draft, IntList looseEnds) {
+        Pieces pieces = new Pieces(draft.profile);
+        List<IntList> found = looseEnds.isEmpty() ? List.of() : pieces.findLeaving(looseEnds);
+        boolean together = false;
+        if (found.isEmpty()) {
+            profiles.save(draft);
+        } else {
+            together = split(draft, pieces, found);
+        }
+        work.addEdgesSeen(pieces.edgesSeen());
+        return together || countEnds(draft) > 1;
+    }
+
+    private boolean split(Draft draft, Pieces pieces, List<IntList> found) {
+        long ownerRank = draft.profile.ownerRank();
+        changes.beginSplit(home.counters.position, draft.lineage.id);
+        boolean together = false;
+        for (IntList members : found) {
+            leaving.openEmpty();
+            if (members.size() > Profile.GIANT_ABOVE) {
+                leaving.profile = new Profile(home.keys()); // Spares a giant the copy out of the spare.
+            }
+            pieces.move(members, leaving.profile);
+            together |= releaseMovedEnds(draft) > 1;
+            boolean keepsId = leaving.profile.ownerRank() == ownerRank;
+            if (keepsId) {
+                Lineage owners = draft.lineage;
+                draft.lineage = leaving.lineage;
+                leaving.lineage = owners;
+            }
+            savePiece(leaving, keepsId);
+            profiles.relabel(leaving.profile, draft.handle, leaving.handle);
+        }
+        draft.profile.replaceLostOwner();
+        savePiece(draft, draft.profile.ownerRank() == ownerRank);
+        changes.endSplit();
+        return together;
+    }
+
+    private void savePiece(Draft piece, boolean keepsId) {
+        Profile profile = piece.profile;
+        profile.setVersion(home.counters.position);
+        queueForRepair(profile);
+        profiles.save(piece);
+        work.addRecordWritten();
+        if (!keepsId) {
+            changes.splitOff(profile);
+        }
+    }
+
+    private void queueForRepair(Profile piece) {
+        if (!home.policy().autoRepair() || piece.holds().heldEnds() == 0) {
+            return;
+        }
+        Identifier owner = piece.members().get(piece.owner());
+        if (!home.blocklist().isBlocked(owner)) {
+            piece.setSplitAt(home.counters.position);
+            home.repairs().add(new RepairQueue.Piece(owner, home.counters.position));
+        }
+    }
+
+    /** Detaches the event's identifiers that have just left this profile, and returns how many they are. */
+    private int releaseMovedEnds(Draft draft) {
+        int moved = 0;
+        for (int i = 0; i < workspace.endCount(); i++) {
+            End end = workspace.end(i);
+            if (draft.equals(end.draft) && draft.profile.members().isHole(end.member)) {
+                end.draft = null;
+                moved++;
+            }
+        }
+        return moved;
+    }
+
+    private int countEnds(Draft draft) {
+        int count = 0;
+        for (int i = 0; i < workspace.endCount(); i++) {
+            count += draft.equals(workspace.end(i).draft) ? 1 : 0;
+        }
+        return count;
+    }
+}

@@ -1,0 +1,70 @@
+package io.idgraph.graph.rules;
+
+import io.idgraph.graph.identifier.Identifier;
+import io.idgraph.wire.ByteReader;
+import io.idgraph.wire.ByteWriter;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The few things with the highest counts. Listed counts are exact. But something pushed off the list comes back only
+ * when its own count next changes, so the list keeps more entries than it shows.
+ */
+public final class TopList {
+    /** One thing, told from others by its key, with an identifier to show for it. */
+    public record Entry(long key, long count, Identifier identifier) {}
+
+    private static final int KEPT = 64;
+    private static final int SHOWN = 20;
+    private static final int LOWEST_COUNT = 2;
+
+    /** Highest count first; of equal counts, the one that got there first. */
+    private final List<Entry> entries = new ArrayList<>(0);
+
+    private long floor = LOWEST_COUNT;
+
+    TopList() {}
+
+    public List<Entry> highest() {
+        return List.copyOf(entries.subList(0, Math.min(SHOWN, entries.size())));
+    }
+
+    /** Whether something that is not listed would be with this count. A listed count that rises always passes. */
+    boolean admits(long count) {
+        return count >= floor;
+    }
+
+    void put(Entry entry) {
+        remove(entry.key, entry.count);
+        int place = entries.size();
+        while (place > 0 && entries.get(place - 1).count < entry.count) {
+            place--;
+        }
+        entries.add(place, entry);
+        if (entries.size() > KEPT) {
+            entries.removeLast();
+        }
+        updateFloor();
+    }
+
+    /** Takes something off the list if it is there. Its count, or a higher one, spares most calls the search. */
+    void remove(long key, long count) {
+        if (count + 1 >= floor && entries.removeIf(entry -> entry.key == key)) {
+            updateFloor();
+        }
+    }
+
+    void writeTo(ByteWriter out) {
+        out.list(
+                entries, (entry, _) -> out.varint(entry.key).varint(entry.count).raw(entry.identifier.packed()));
+    }
+
+    void read(ByteReader in) {
+        entries.addAll(in.list(_ -> new Entry(in.varint(), in.varint(), Identifier.read(in))));
+        updateFloor();
+    }
+
+    private void updateFloor() {
+        floor = entries.size() < KEPT ? LOWEST_COUNT : entries.getLast().count + 1;
+    }
+}

@@ -1,0 +1,115 @@
+package io.idgraph.graph.rules;
+
+import io.idgraph.graph.event.Event;
+import io.idgraph.graph.event.EventCursor;
+import io.idgraph.graph.profile.IdentifierList;
+import io.idgraph.graph.profile.Profile;
+import io.idgraph.graph.slice.Slice;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+
+/** The current event's identifiers, and the profiles they are in. */
+final class Workspace {
+    private final Slice slice;
+    private final ProfileStore store;
+    private final ProfileReader reader = new ProfileReader();
+    private final End[] ends = new End[Event.MAX_IDENTIFIERS];
+    /** The first {@link #draftCount} are in use. */
+    private final List<Draft> drafts = new ArrayList<>();
+
+    private int endCount;
+    private int draftCount;
+
+    Workspace(Slice slice, ProfileStore store) {
+        this.slice = slice;
+        this.store = store;
+    }
+
+    /** Looks up each of the event's identifiers. */
+    void load(EventCursor event) {
+        draftCount = 0;
+        endCount = event.identifierCount();
+        for (int i = 0; i < endCount; i++) {
+            if (ends[i] == null) {
+                ends[i] = new End();
+            }
+            int offset = event.identifierOffset(i);
+            int length = event.identifierLength(i);
+            ends[i].pointAt(event.array(), offset, length, slice.keys().identifier(event.array(), offset, length));
+            locate(ends[i]);
+        }
+    }
+
+    int endCount() {
+        return endCount;
+    }
+
+    End end(int i) {
+        return ends[i];
+    }
+
+    int draftCount() {
+        return draftCount;
+    }
+
+    Draft draft(int i) {
+        return drafts.get(i);
+    }
+
+    /** Brings an identifier into being, alone in a profile that is not stored yet. */
+    void create(End end, long age) {
+        Draft draft = takeDraft();
+        draft.openEmpty();
+        end.placeIn(draft, draft.profile.add(end.array, end.offset, end.length, age));
+    }
+
+    /** Moves all of one draft's members into another, and drops the emptied one. */
+    void pour(Draft guest, Draft host) {
+        host.profile.absorb(guest.profile);
+        for (int i = 0; i < endCount; i++) {
+            if (guest.equals(ends[i].draft)) {
+                placeIfMember(ends[i], host);
+            }
+        }
+        Collections.swap(drafts, drafts.indexOf(guest), --draftCount);
+    }
+
+    private void locate(End end) {
+        for (int i = 0, count = slice.candidates(end.key); i < count && !end.exists(); i++) {
+            long handle = slice.candidate(i);
+            int open = indexOfDraft(handle);
+            if (open >= 0) {
+                placeIfMember(end, drafts.get(open));
+            } else if (reader.fetch(store.sliceOf(handle), handle)) {
+                Draft draft = takeDraft();
+                Profile profile = reader.unpack(draft.spare);
+                draft.openStored(handle, profile);
+                placeIfMember(end, draft);
+                draftCount -= end.exists() ? 0 : 1;
+            }
+        }
+    }
+
+    private static void placeIfMember(End end, Draft draft) {
+        int member = draft.profile.members().indexOf(end.array, end.offset, end.length);
+        if (member != IdentifierList.ABSENT) {
+            end.placeIn(draft, member);
+        }
+    }
+
+    private int indexOfDraft(long handle) {
+        int i = draftCount - 1;
+        while (i >= 0 && drafts.get(i).handle != handle) {
+            i--;
+        }
+        return i;
+    }
+
+    private Draft takeDraft() {
+        if (draftCount == drafts.size()) {
+            drafts.add(new Draft(slice.keys()));
+        }
+        return drafts.get(draftCount++);
+    }
+}
