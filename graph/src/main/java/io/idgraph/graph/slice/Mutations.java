@@ -4,6 +4,9 @@ import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import io.idgraph.wire.LittleEndian;
 import io.idgraph.wire.MalformedException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,7 +27,8 @@ public final class Mutations {
         DELETE,
         PUT_ENTRY,
         DELETE_ENTRY,
-        DROP_RANGE
+        DROP_RANGE,
+        RAISE_MARKS
     }
 
     private Mutations() {}
@@ -69,28 +73,99 @@ public final class Mutations {
         start(out, Kind.DROP_RANGE, Table.INDEX, from).varint(to);
     }
 
-    static void apply(ByteReader in, Store store) {
+    /** Raises marks in a profile, as {@code Marks.write} put them. */
+    public static void raiseMarks(ByteWriter out, long profileKey, ByteWriter marks) {
+        start(out, Kind.RAISE_MARKS, Table.PROFILES, profileKey)
+                .varint(marks.size())
+                .raw(marks.array(), 0, marks.size());
+    }
+
+    /** Cuts a stream into streams of at most this size. A single larger mutation stays whole. */
+    public static List<byte[]> split(byte[] mutations, int mostBytes) {
+        List<byte[]> parts = new ArrayList<>();
+        ByteReader in = new ByteReader(mutations);
+        int start = 0;
         while (in.hasMore()) {
+            int border = in.position();
             int head = in.u8();
-            int tableCode = head & ((1 << TABLE_BITS) - 1);
-            if (head >>> TABLE_BITS >= KINDS.length || tableCode >= TABLES.length) {
-                throw new MalformedException("unknown mutation " + head);
-            }
-            Table table = TABLES[tableCode];
-            long key = readKey(in);
-            switch (KINDS[head >>> TABLE_BITS]) {
-                case ADD_TO_INDEX -> store.addToIndex(key, in.varint());
-                case REMOVE_FROM_INDEX -> store.removeFromIndex(key, in.varint());
-                case PUT -> {
-                    int length = in.count();
-                    store.put(table, key, in.array(), in.skip(length), length);
-                }
-                case DELETE -> store.delete(table, key);
-                case PUT_ENTRY -> store.setEntry(table, key, in.blob(), in.blob());
-                case DELETE_ENTRY -> store.setEntry(table, key, in.blob(), null);
-                case DROP_RANGE -> store.dropRange(key, in.varint());
+            in.skip(KEY_BYTES);
+            skipBody(kindOf(head), in);
+            if (in.position() - start > mostBytes && border > start) {
+                parts.add(Arrays.copyOfRange(mutations, start, border));
+                start = border;
             }
         }
+        parts.add(Arrays.copyOfRange(mutations, start, mutations.length));
+        return parts;
+    }
+
+    static void apply(ByteReader in, Store store) {
+        ByteReader ahead = new ByteReader(in.array(), in.position(), in.remaining());
+        while (in.hasMore()) {
+            for (int left = touchRun(ahead, store); left > 0; left--) {
+                applyOne(in, store);
+            }
+        }
+    }
+
+    /** Passes over a run of mutations to one table, loads what they will change into the cache, and counts them. */
+    private static int touchRun(ByteReader ahead, Store store) {
+        long[] keys = store.keysToTouch();
+        Table table = tableOf(ahead.array()[ahead.position()]);
+        int count = 0;
+        while (count < keys.length && ahead.hasMore() && tableOf(ahead.array()[ahead.position()]) == table) {
+            Kind kind = kindOf(ahead.u8());
+            keys[count++] = readKey(ahead);
+            skipBody(kind, ahead);
+        }
+        store.touch(table, keys, count);
+        return count;
+    }
+
+    private static void applyOne(ByteReader in, Store store) {
+        int head = in.u8();
+        Table table = tableOf(head);
+        long key = readKey(in);
+        switch (kindOf(head)) {
+            case ADD_TO_INDEX -> store.addToIndex(key, in.varint());
+            case REMOVE_FROM_INDEX -> store.removeFromIndex(key, in.varint());
+            case PUT -> {
+                int length = in.count();
+                store.put(table, key, in.array(), in.skip(length), length);
+            }
+            case DELETE -> store.delete(table, key);
+            case PUT_ENTRY -> store.setEntry(table, key, in.blob(), in.blob());
+            case DELETE_ENTRY -> store.setEntry(table, key, in.blob(), null);
+            case DROP_RANGE -> store.dropRange(key, in.varint());
+            case RAISE_MARKS -> store.raiseMarks(key, in.nested());
+        }
+    }
+
+    private static void skipBody(Kind kind, ByteReader in) {
+        switch (kind) {
+            case ADD_TO_INDEX, REMOVE_FROM_INDEX, DROP_RANGE -> in.varint();
+            case PUT, DELETE_ENTRY, RAISE_MARKS -> in.skip(in.count());
+            case PUT_ENTRY -> {
+                in.skip(in.count());
+                in.skip(in.count());
+            }
+            case DELETE -> {}
+        }
+    }
+
+    private static Kind kindOf(int head) {
+        return constant(KINDS, head >>> TABLE_BITS);
+    }
+
+    private static Table tableOf(int head) {
+        return constant(TABLES, head & ((1 << TABLE_BITS) - 1));
+    }
+
+    private static <E> E constant(E[] constants, int code) {
+        if (code >= constants.length) {
+            throw new MalformedException("unknown kind of mutation");
+        }
+        return constants[code];
     }
 
     private static ByteWriter start(ByteWriter out, Kind kind, Table table, long key) {

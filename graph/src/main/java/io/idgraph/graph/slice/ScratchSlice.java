@@ -25,19 +25,24 @@ public final class ScratchSlice extends Slice {
     /** Each is a key and a nested mutation. */
     private final ByteWriter entryChanges = new ByteWriter();
 
+    private final WriteWatcher recorder = (table, key) -> {
+        if (table == Table.PROFILES) {
+            writtenProfiles.add(key);
+        } else if (table == Table.IDS) {
+            writtenIds.add(key);
+        }
+    };
+
     public ScratchSlice(Keys keys, Memory memory) {
         super(keys, memory);
+        watch(recorder);
     }
 
-    /** Ends the loading of the read set. */
-    public void startRecording() {
-        watch((table, key) -> {
-            if (table == Table.PROFILES) {
-                writtenProfiles.add(key);
-            } else if (table == Table.IDS) {
-                writtenIds.add(key);
-            }
-        });
+    /** Takes in part of the read set, which is not recorded. */
+    public void load(ByteReader mutations) {
+        unwatch(recorder);
+        apply(mutations);
+        watch(recorder);
     }
 
     @Override
@@ -97,9 +102,8 @@ public final class ScratchSlice extends Slice {
     public static ScratchSlice read(ByteReader in, Keys keys, Memory memory) {
         ScratchSlice slice = new ScratchSlice(keys, memory);
         while (in.bool()) {
-            slice.apply(in.nested());
+            slice.load(in.nested());
         }
-        slice.startRecording();
         slice.writtenProfiles.addAll(in.list(ByteReader::i64));
         slice.writtenIds.addAll(in.list(ByteReader::i64));
         for (int left = in.count(); left > 0; left--) {

@@ -7,6 +7,7 @@ import io.idgraph.graph.table.Memory;
 import io.idgraph.graph.table.OpHash;
 import io.idgraph.graph.table.Prefetch;
 import io.idgraph.graph.table.RecordTable;
+import io.idgraph.graph.table.SlotTable;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -17,9 +18,6 @@ import org.jspecify.annotations.Nullable;
 public sealed class Slice implements AutoCloseable permits ScratchSlice {
     /** The most keys that {@link #touch} takes. */
     public static final int TOUCH_KEYS = Prefetch.MOST_KEYS;
-
-    /** Tables smaller than this stay in the processor's cache by themselves. */
-    private static final int TOUCH_ABOVE_IDENTIFIERS = 1 << 10;
 
     private static final byte[] NOTHING = {};
 
@@ -34,12 +32,10 @@ public sealed class Slice implements AutoCloseable permits ScratchSlice {
     private final RecordTable profiles;
     private final LongArrayList candidates = new LongArrayList(2);
     private final ByteWriter idRecord = new ByteWriter(24);
-    private long[] profileKeysAhead = {};
-    private @Nullable Prefetch prefetch;
 
     public Slice(Keys keys, Memory memory) {
         this.keys = keys;
-        store = new Store(memory);
+        store = new Store(keys, memory);
         profiles = store.records(Table.PROFILES);
     }
 
@@ -66,6 +62,11 @@ public sealed class Slice implements AutoCloseable permits ScratchSlice {
     /** A handle found by the last call of {@link #candidates}. They are distinct and in rising order. */
     public long candidate(int index) {
         return candidates.getLong(index);
+    }
+
+    /** Replaces the list's content with the key's index entries, repeats included, in no particular order. */
+    public void indexEntries(long key, LongArrayList handles) {
+        store.index.getAll(key, handles);
     }
 
     /** Call once for each member, even if two members of a profile have the same key. */
@@ -158,7 +159,7 @@ public sealed class Slice implements AutoCloseable permits ScratchSlice {
 
     /** False if {@link #pair} would return null for every name under this key, which saves building the name. */
     public boolean hasPairAt(long pairKey) {
-        return store.records(Table.PAIRS).contains(pairKey);
+        return contains(Table.PAIRS, pairKey);
     }
 
     public byte @Nullable [] pair(long pairKey, byte[] name) {
@@ -208,31 +209,38 @@ public sealed class Slice implements AutoCloseable permits ScratchSlice {
 
     /** Loads the index entries of these identifier keys, and the profiles they lead to, into the processor's cache. */
     public void touch(long[] indexKeys, int count) {
-        if (store.index.size() > TOUCH_ABOVE_IDENTIFIERS) {
-            store.index.touch(indexKeys, count, prefetch());
+        if (store.isWorthTouching(Table.INDEX)) {
+            store.touch(Table.INDEX, indexKeys, count);
+            long[] profileKeys = store.keysToTouch();
             int found = 0;
             for (int i = 0; i < count; i++) {
                 long handle = store.index.get(indexKeys[i]);
-                if (handle >= 0) {
-                    profileKeysAhead[found++] = keys.profile(handle);
+                if (handle != SlotTable.ABSENT) {
+                    profileKeys[found++] = keys.profile(handle);
                 }
             }
-            profiles.touch(profileKeysAhead, found, prefetch());
+            store.touch(Table.PROFILES, profileKeys, found);
         }
     }
 
     /** Loads what one table has under these keys into the processor's cache. */
     public void touch(Table table, long[] tableKeys, int count) {
-        if (table == Table.INDEX) {
-            store.index.touch(tableKeys, count, prefetch());
-        } else {
-            store.records(table).touch(tableKeys, count, prefetch());
-        }
+        store.touch(table, tableKeys, count);
     }
 
     /** Writes the mutations that would restore what a table has under this key. */
     public void copyTo(ByteWriter out, Table table, long key) {
         store.copyTo(out, table, key);
+    }
+
+    /** Writes the mutations that would restore the keys from {@code from} up to but not including {@code to}. */
+    public void copyRangeTo(ByteWriter out, long from, long to) {
+        store.copyRangeTo(out, from, to);
+    }
+
+    /** Whether a table other than the index has a record under this key. */
+    public boolean contains(Table table, long key) {
+        return store.records(table).contains(key);
     }
 
     public void apply(byte[] mutations) {
@@ -272,14 +280,6 @@ public sealed class Slice implements AutoCloseable permits ScratchSlice {
 
     void setEntry(Table table, long key, byte[] name, byte @Nullable [] value) {
         store.setEntry(table, key, name, value);
-    }
-
-    private Prefetch prefetch() {
-        if (prefetch == null) {
-            prefetch = new Prefetch();
-            profileKeysAhead = new long[TOUCH_KEYS];
-        }
-        return prefetch;
     }
 
     private static byte[] nameOf(OpHash op) {

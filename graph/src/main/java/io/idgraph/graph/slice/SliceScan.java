@@ -2,7 +2,6 @@ package io.idgraph.graph.slice;
 
 import io.idgraph.graph.table.Entries;
 import io.idgraph.graph.table.Keys;
-import io.idgraph.graph.table.Prefetch;
 import io.idgraph.wire.ByteWriter;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayDeque;
@@ -24,8 +23,6 @@ final class SliceScan implements Scan, WriteWatcher {
     private final ArrayDeque<byte[]> chunks = new ArrayDeque<>();
     private final ByteWriter chunk = new ByteWriter();
     private final Entries entries = new Entries();
-    private final long[] keysAhead = new long[Prefetch.MOST_KEYS];
-    private final Prefetch prefetch = new Prefetch();
     private int tableNumber;
     private long cursor;
     private boolean cutShort;
@@ -76,32 +73,14 @@ final class SliceScan implements Scan, WriteWatcher {
         entries.clear();
         int count = table == Table.INDEX ? INDEX_KEYS_PER_STEP : RECORDS_PER_STEP;
         cursor = store.collect(table, cursor, Keys.END, count, entries);
-        for (int i = 0; i < entries.size(); i++) {
-            if (table != Table.INDEX && i % keysAhead.length == 0) {
-                touchFrom(table, i);
-            }
-            long key = entries.key(i);
-            if (done.isEmpty() || !done.contains(key)) {
-                if (table == Table.INDEX) {
-                    Mutations.addToIndex(chunk, key, entries.value(i));
-                } else {
-                    store.copyTo(chunk, table, key);
-                }
-                finishChunkIfFull();
-            }
+        if (!done.isEmpty()) {
+            entries.removeKeys(done);
         }
+        store.copyTo(chunk, table, entries, this::finishChunkIfFull);
         if (cursor == Keys.END) {
             doneAhead[tableNumber++] = new LongOpenHashSet(0);
             cursor = 0;
         }
-    }
-
-    private void touchFrom(Table table, int first) {
-        int count = Math.min(keysAhead.length, entries.size() - first);
-        for (int i = 0; i < count; i++) {
-            keysAhead[i] = entries.key(first + i);
-        }
-        store.records(table).touch(keysAhead, count, prefetch);
     }
 
     private void finishChunkIfFull() {

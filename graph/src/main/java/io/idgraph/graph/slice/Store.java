@@ -1,7 +1,12 @@
 package io.idgraph.graph.slice;
 
+import io.idgraph.graph.profile.Marks;
+import io.idgraph.graph.profile.PackedProfile;
+import io.idgraph.graph.profile.Profile;
 import io.idgraph.graph.table.Entries;
+import io.idgraph.graph.table.Keys;
 import io.idgraph.graph.table.Memory;
+import io.idgraph.graph.table.Prefetch;
 import io.idgraph.graph.table.RecordTable;
 import io.idgraph.graph.table.SlotTable;
 import io.idgraph.wire.ByteReader;
@@ -10,20 +15,25 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** A slice's tables, by key, with the watchers that must hear of each write first. */
 final class Store {
-    private static final int KEYS_PER_DROP = 1 << 14;
+    private static final int KEYS_PER_STEP = 1 << 14;
+    private static final int ALWAYS_CACHED_KEYS = 256;
 
     final SlotTable index;
     final List<WriteWatcher> watchers = new ArrayList<>(0);
 
+    private final Keys keys;
+    private final long[] keysToTouch = new long[Prefetch.MOST_KEYS];
     private final RecordTable[] records = new RecordTable[Table.values().length - 1];
     private final LongArrayList handles = new LongArrayList(2);
     private ByteWriter record = new ByteWriter(0);
 
-    Store(Memory memory) {
+    Store(Keys keys, Memory memory) {
+        this.keys = keys;
         index = new SlotTable(memory);
         Arrays.setAll(records, unused -> new RecordTable(memory));
     }
@@ -43,8 +53,7 @@ final class Store {
 
     /** The record, or nothing if it is absent. Valid until the next read. */
     ByteReader read(Table table, long key) {
-        record.resize(0);
-        records(table).read(key, record);
+        records(table).read(key, emptiedRecord());
         return new ByteReader(record.array(), 0, record.size());
     }
 
@@ -57,13 +66,10 @@ final class Store {
             }
             return;
         }
-        record.resize(0);
-        if (records(table).read(key, record)) {
+        if (records(table).read(key, emptiedRecord())) {
             Mutations.put(out, table, key, record);
         }
-        if (record.size() > Memory.PAGE_BYTES) {
-            record = new ByteWriter(0); // Otherwise every slice would keep room for its largest profile.
-        }
+        emptiedRecord();
     }
 
     long collect(Table table, long from, long to, int count, Entries out) {
@@ -101,20 +107,75 @@ final class Store {
         }
     }
 
+    /** Writes the mutations that would restore these entries of a table, calling back after each. */
+    void copyTo(ByteWriter out, Table table, Entries entries, Runnable afterEach) {
+        for (int i = 0; i < entries.size(); i++) {
+            if (table == Table.INDEX) {
+                Mutations.addToIndex(out, entries.key(i), entries.value(i));
+            } else {
+                touchNext(table, entries, i);
+                copyTo(out, table, entries.key(i));
+            }
+            afterEach.run();
+        }
+    }
+
+    void copyRangeTo(ByteWriter out, long from, long to) {
+        inSteps(from, to, (table, entries) -> copyTo(out, table, entries, () -> {}));
+    }
+
     void dropRange(long from, long to) {
-        Entries entries = new Entries();
-        for (Table table : Table.values()) {
-            for (long cursor = from; cursor < to; entries.clear()) {
-                cursor = collect(table, cursor, to, KEYS_PER_DROP, entries);
-                for (int i = 0; i < entries.size(); i++) {
-                    if (table == Table.INDEX) {
-                        removeFromIndex(entries.key(i), entries.value(i));
-                    } else {
-                        delete(table, entries.key(i));
-                    }
+        inSteps(from, to, (table, entries) -> {
+            for (int i = 0; i < entries.size(); i++) {
+                if (table == Table.INDEX) {
+                    removeFromIndex(entries.key(i), entries.value(i));
+                } else {
+                    touchNext(table, entries, i);
+                    delete(table, entries.key(i));
                 }
             }
+        });
+    }
+
+    /** Applies what {@link Marks#write} wrote. */
+    void raiseMarks(long key, ByteReader marks) {
+        beforeMarksChange(key);
+        RecordTable profiles = records(Table.PROFILES);
+        if (profiles.live(key) instanceof Profile live) {
+            Marks.raise(live, marks);
+            return;
         }
+        ByteReader stored = read(Table.PROFILES, key);
+        if (!stored.hasMore()) {
+            throw new IllegalStateException("marks arrived for a profile that this slice does not hold");
+        }
+        if (PackedProfile.isPacked(stored.array(), 0)) {
+            Marks.raise(stored.array(), 0, marks);
+            profiles.patch(key, 0, stored.array(), 0, stored.remaining());
+        } else {
+            Profile profile = Profile.read(keys, stored);
+            Marks.raise(profile, marks);
+            profiles.put(key, profile);
+        }
+    }
+
+    boolean isWorthTouching(Table table) {
+        return size(table) > ALWAYS_CACHED_KEYS;
+    }
+
+    void touch(Table table, long[] tableKeys, int count) {
+        if (isWorthTouching(table)) {
+            if (table == Table.INDEX) {
+                index.touch(tableKeys, count);
+            } else {
+                records(table).touch(tableKeys, count);
+            }
+        }
+    }
+
+    /** Room for the keys of one call of {@link #touch}. */
+    long[] keysToTouch() {
+        return keysToTouch;
     }
 
     void beforeWrite(Table table, long key) {
@@ -135,6 +196,34 @@ final class Store {
         index.clear();
         for (RecordTable table : records) {
             table.clear();
+        }
+    }
+
+    private ByteWriter emptiedRecord() {
+        if (record.size() > Memory.PAGE_BYTES) {
+            record = new ByteWriter(0); // Otherwise every slice would keep room for its largest profile.
+        }
+        record.resize(0);
+        return record;
+    }
+
+    private void touchNext(Table table, Entries entries, int next) {
+        if (next % keysToTouch.length == 0) {
+            int count = Math.min(keysToTouch.length, entries.size() - next);
+            for (int i = 0; i < count; i++) {
+                keysToTouch[i] = entries.key(next + i);
+            }
+            touch(table, keysToTouch, count);
+        }
+    }
+
+    private void inSteps(long from, long to, BiConsumer<Table, Entries> step) {
+        Entries entries = new Entries();
+        for (Table table : Table.values()) {
+            for (long cursor = from; cursor < to; entries.clear()) {
+                cursor = collect(table, cursor, to, KEYS_PER_STEP, entries);
+                step.accept(table, entries);
+            }
         }
     }
 }

@@ -1,6 +1,7 @@
 package io.idgraph.graph.table;
 
 import it.unimi.dsi.fastutil.longs.LongArrays;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Arrays;
 
 /** A reusable list of keys with their values. */
@@ -28,6 +29,17 @@ public final class Entries {
         }
         keys[size] = key;
         values[size++] = value;
+    }
+
+    public void removeKeys(LongSet unwanted) {
+        int kept = 0;
+        for (int i = 0; i < size; i++) {
+            if (!unwanted.contains(keys[i])) {
+                keys[kept] = keys[i];
+                values[kept++] = values[i];
+            }
+        }
+        size = kept;
     }
 
     void truncate(int newSize) {

@@ -19,6 +19,8 @@ public final class Memory {
     private static final int LARGEST_CHUNK_BYTES = 64 << 20;
     private static final Cleaner CLEANER = Cleaner.create();
 
+    final Prefetch prefetch = new Prefetch();
+
     private final LongArrayList[] freeBlocks = new LongArrayList[BLOCK_SIZES];
     private long nextPage;
     private long chunkEnd;

@@ -135,15 +135,15 @@ public final class RecordTable {
     }
 
     /** Starts to load these records into the processor's cache. */
-    public void touch(long[] keys, int count, Prefetch prefetch) {
-        slots.touch(keys, count, prefetch);
+    public void touch(long[] keys, int count) {
+        slots.touch(keys, count);
         for (int i = 0; i < count; i++) {
             long value = slots.get(keys[i]);
             if (value > ON_HEAP) {
-                prefetch.add(value << ALIGNMENT_BITS);
+                memory.prefetch.add(value << ALIGNMENT_BITS);
             }
         }
-        prefetch.load(Prefetch.REACH_BYTES / Native.CACHE_LINE_BYTES);
+        memory.prefetch.load(Prefetch.REACH_BYTES / Native.CACHE_LINE_BYTES);
     }
 
     public void clear() {

@@ -118,12 +118,12 @@ public final class SlotTable {
     }
 
     /** Starts to load the places of these keys into the processor's cache. */
-    public void touch(long[] keys, int count, Prefetch prefetch) {
+    public void touch(long[] keys, int count) {
         if (size > 0) {
             for (int i = 0; i < count; i++) {
-                prefetch.add(segmentOf(keys[i]).homeAddress(keys[i]));
+                memory.prefetch.add(segmentOf(keys[i]).homeAddress(keys[i]));
             }
-            prefetch.load(2);
+            memory.prefetch.load(2);
         }
     }
 

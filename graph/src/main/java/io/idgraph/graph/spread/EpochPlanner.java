@@ -1,0 +1,251 @@
+package io.idgraph.graph.spread;
+
+import io.idgraph.graph.event.Event;
+import io.idgraph.graph.event.EventBatch;
+import io.idgraph.graph.event.EventCursor;
+import io.idgraph.graph.event.Op;
+import io.idgraph.graph.rules.Rules;
+import io.idgraph.graph.slice.Mutations;
+import io.idgraph.graph.slice.Slice;
+import io.idgraph.graph.spread.EpochPlan.ShardMarks;
+import io.idgraph.graph.table.Keys;
+import io.idgraph.wire.ByteReader;
+import io.idgraph.wire.ByteWriter;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/**
+ * Gathers, in two rounds, everything the rules can read while they run some batches. The slices must not change
+ * meanwhile.
+ *
+ * <p>An event reads only the index entries of its identifiers, the profiles those lead to, and the records of its own
+ * pairs and op. What it finds there is either from before the epoch, and so in the read set, or was written by an
+ * earlier event of the epoch. A link is <i>settled</i>, and skips the rules, if it only repeats linked pairs of a
+ * profile that is not in the read set. No event of the epoch can change that profile, so its marks can be raised in
+ * any order.
+ */
+public final class EpochPlanner implements Inquiry<EpochPlan> {
+    public static final int DEFAULT_READ_SET_BYTES = 16 << 20;
+
+    /** One slice may send this many times its even share of the read set. */
+    private static final int UNEVENNESS = 4;
+
+    private enum Stage {
+        NEW,
+        PROBING,
+        FETCHING,
+        DONE
+    }
+
+    private final Keys keys;
+    private final Placement placement;
+    private final List<EventBatch> batches;
+    private final int mostReadSetBytes;
+    private final Probe[] probes;
+    private final Fetch[] fetches;
+
+    /** The key of each identifier of each event, in order. */
+    private final LongArrayList identifierKeys;
+    /** For each event, where its identifiers start in {@link #identifierKeys}; then the end of the last. */
+    private final IntArrayList firstIdentifiers;
+    /** The handles that each identifier's key leads to, end to end. */
+    private final LongArrayList handles = new LongArrayList();
+
+    private int[] firstHandles = {};
+    private final BitSet settled = new BitSet();
+    private final SortedMap<Integer, byte[]> pairsAndOps = new TreeMap<>();
+    private final SortedMap<Integer, byte[]> profiles = new TreeMap<>();
+    private final SortedMap<Integer, ShardMarks> marks = new TreeMap<>();
+    private boolean tooLarge;
+    private Stage stage = Stage.NEW;
+
+    public EpochPlanner(Keys keys, Placement placement, List<EventBatch> batches) {
+        this(keys, placement, batches, DEFAULT_READ_SET_BYTES);
+    }
+
+    public EpochPlanner(Keys keys, Placement placement, List<EventBatch> batches, int mostReadSetBytes) {
+        int events = batches.stream().mapToInt(EventBatch::count).sum();
+        this.keys = keys;
+        this.placement = placement;
+        this.batches = List.copyOf(batches);
+        this.mostReadSetBytes = events > 1 ? mostReadSetBytes : Integer.MAX_VALUE;
+        identifierKeys = new LongArrayList(events * 3);
+        firstIdentifiers = new IntArrayList(events + 1);
+        probes = new Probe[placement.shards().size()];
+        fetches = new Fetch[probes.length];
+        Arrays.setAll(probes, unused -> new Probe());
+        Arrays.setAll(fetches, unused -> new Fetch());
+    }
+
+    /** Plans a move, or as much of its start as comes to about {@code mostBytes}. */
+    public static Inquiry<EpochPlan> move(RangeMove move, int mostBytes) {
+        return new MovePlanner(move, mostBytes);
+    }
+
+    @Override
+    public SortedMap<Integer, byte[]> nextRound() {
+        SortedMap<Integer, byte[]> questions = new TreeMap<>();
+        if (stage == Stage.NEW) {
+            stage = Stage.PROBING;
+            askProbes(questions);
+        }
+        if (stage == Stage.PROBING && questions.isEmpty()) {
+            stage = Stage.FETCHING;
+            askFetches(questions);
+        }
+        if (questions.isEmpty()) {
+            stage = Stage.DONE;
+        }
+        return questions;
+    }
+
+    @Override
+    public void answer(int shard, long slicePosition, byte[] reply) {
+        int slice = Collections.binarySearch(placement.shards(), shard);
+        if (stage == Stage.PROBING) {
+            pairsAndOps.put(shard, probes[slice].receive(reply));
+            return;
+        }
+        ByteReader in = new ByteReader(reply);
+        if (!in.bool()) {
+            tooLarge = true;
+            return;
+        }
+        profiles.put(shard, in.blob());
+        fetches[slice].unsettle(in.nested(), settled);
+        byte[] mutations = in.blob();
+        if (mutations.length > 0) {
+            marks.put(shard, new ShardMarks(shard, mutations));
+        }
+    }
+
+    @Override
+    public EpochPlan result() {
+        if (stage != Stage.DONE) {
+            throw new IllegalStateException("the planner still has questions");
+        }
+        List<byte[]> readSet = new ArrayList<>(pairsAndOps.values());
+        readSet.addAll(profiles.values());
+        readSet.add(indexEntriesOfUnsettledEvents());
+        readSet.removeIf(part -> part.length == 0);
+        if (tooLarge || readSet.stream().mapToLong(part -> part.length).sum() > mostReadSetBytes) {
+            return EpochPlan.TOO_LARGE;
+        }
+        return new EpochPlan(batches, settled, readSet, List.copyOf(marks.values()), null);
+    }
+
+    private void askProbes(SortedMap<Integer, byte[]> questions) {
+        long[] eventKeys = new long[Event.MAX_IDENTIFIERS];
+        for (EventBatch batch : batches) {
+            for (EventCursor event = batch.cursor(); event.next(); ) {
+                probe(event, eventKeys);
+            }
+        }
+        firstIdentifiers.add(identifierKeys.size());
+        for (int slice = 0; slice < probes.length; slice++) {
+            if (!probes[slice].isEmpty()) {
+                questions.put(placement.shards().get(slice), probes[slice].question());
+            }
+        }
+    }
+
+    /** Asks for pair records even for likely repeats: a key costs far less than a third round for those that are not. */
+    private void probe(EventCursor event, long[] eventKeys) {
+        firstIdentifiers.add(identifierKeys.size());
+        for (int i = 0; i < event.identifierCount(); i++) {
+            long key = keys.identifier(event.array(), event.identifierOffset(i), event.identifierLength(i));
+            eventKeys[i] = key;
+            identifierKeys.add(key);
+            probeOf(key).askIdentifier(key);
+            for (int other = 0; other < i; other++) {
+                long pairKey = keys.pair(eventKeys[other], key);
+                probeOf(pairKey).askPair(pairKey);
+            }
+        }
+        if (event.op() != Op.LINK) {
+            long opKey = Rules.opHash(keys, event).key();
+            probeOf(opKey).askOp(opKey);
+        }
+    }
+
+    private void askFetches(SortedMap<Integer, byte[]> questions) {
+        handles.ensureCapacity(identifierKeys.size());
+        firstHandles = new int[identifierKeys.size() + 1];
+        for (int i = 0; i < identifierKeys.size(); i++) {
+            probeOf(identifierKeys.getLong(i)).nextHandles(handles);
+            firstHandles[i + 1] = handles.size();
+        }
+        int number = 0;
+        for (EventBatch batch : batches) {
+            for (EventCursor event = batch.cursor(); event.next(); number++) {
+                fetch(number, event);
+            }
+        }
+        int share = (int) Math.min(mostReadSetBytes, (long) mostReadSetBytes * UNEVENNESS / fetches.length);
+        for (int slice = 0; slice < fetches.length; slice++) {
+            if (!fetches[slice].isEmpty()) {
+                questions.put(placement.shards().get(slice), fetches[slice].question(share));
+            }
+        }
+    }
+
+    private void fetch(int number, EventCursor event) {
+        int first = firstIdentifiers.getInt(number);
+        int end = first + event.identifierCount();
+        if (event.op() == Op.LINK && allLeadToOneSlicedProfile(first, end)) {
+            long handle = handles.getLong(firstHandles[first]);
+            fetchOf(handle).askRepeat(number, handle, event);
+            settled.set(number); // Until the slice says otherwise.
+            return;
+        }
+        for (int i = firstHandles[first]; i < firstHandles[end]; i++) {
+            long handle = handles.getLong(i);
+            if (!Slice.isGiant(handle)) {
+                fetchOf(handle).askProfile(handle);
+            }
+        }
+    }
+
+    private boolean allLeadToOneSlicedProfile(int first, int end) {
+        int at = firstHandles[first];
+        for (int i = first; i < end; i++) {
+            if (firstHandles[i + 1] != firstHandles[i] + 1 || handles.getLong(firstHandles[i]) != handles.getLong(at)) {
+                return false;
+            }
+        }
+        return !Slice.isGiant(handles.getLong(at));
+    }
+
+    private byte[] indexEntriesOfUnsettledEvents() {
+        ByteWriter entries = new ByteWriter();
+        int events = firstIdentifiers.size() - 1;
+        LongOpenHashSet copied = new LongOpenHashSet(2 * (events - settled.cardinality()));
+        for (int event = settled.nextClearBit(0); event < events; event = settled.nextClearBit(event + 1)) {
+            for (int i = firstIdentifiers.getInt(event); i < firstIdentifiers.getInt(event + 1); i++) {
+                long key = identifierKeys.getLong(i);
+                if (firstHandles[i] < firstHandles[i + 1] && copied.add(key)) {
+                    for (int h = firstHandles[i]; h < firstHandles[i + 1]; h++) {
+                        Mutations.addToIndex(entries, key, handles.getLong(h));
+                    }
+                }
+            }
+        }
+        return entries.toBytes();
+    }
+
+    private Probe probeOf(long key) {
+        return probes[placement.shardIndexOfKey(key)];
+    }
+
+    private Fetch fetchOf(long handle) {
+        return fetches[placement.shardIndexOfKey(keys.profile(handle))];
+    }
+}

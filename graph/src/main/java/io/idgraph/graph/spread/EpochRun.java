@@ -1,0 +1,151 @@
+package io.idgraph.graph.spread;
+
+import io.idgraph.graph.event.EventBatch;
+import io.idgraph.graph.rules.Decided;
+import io.idgraph.graph.rules.Home;
+import io.idgraph.graph.rules.Rules;
+import io.idgraph.graph.slice.Mutations;
+import io.idgraph.graph.slice.ScratchSlice;
+import io.idgraph.graph.table.Keys;
+import io.idgraph.graph.table.Memory;
+import io.idgraph.wire.ByteReader;
+import io.idgraph.wire.ByteWriter;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/**
+ * Runs a committed plan on one replica of the home: loads the read set into a scratch slice, runs the rules on it, and
+ * gives what they wrote, by shard.
+ */
+public final class EpochRun implements AutoCloseable {
+    /** Loading this much of a read set counts as one unit of work. */
+    private static final int BYTES_PER_WORK = 64;
+
+    /** Hears the result of each run of events, in order. */
+    public interface Listener {
+        void decided(int batchIndex, EventBatch batch, int firstEvent, Decided decided);
+    }
+
+    private final Home home;
+    private final Placement before;
+    private final EpochPlan plan;
+    private final ScratchSlice scratch;
+    private int loadedParts;
+    private int batchIndex;
+    private int eventsBeforeBatch;
+    private int nextEvent;
+
+    public EpochRun(Home home, Placement placement, Memory memory, EpochPlan plan) {
+        this(home, placement, plan, new ScratchSlice(home.keys(), memory));
+    }
+
+    private EpochRun(Home home, Placement before, EpochPlan plan, ScratchSlice scratch) {
+        plan.requireUsable();
+        this.home = home;
+        this.before = before;
+        this.plan = plan;
+        this.scratch = scratch;
+    }
+
+    /** Makes some progress, and stops soon after the budget is spent. Returns true once the epoch is done. */
+    public boolean step(long workBudget, Listener listener) {
+        long left = Math.max(1, workBudget);
+        while (left > 0 && !isDone()) {
+            left -= loadedParts < plan.readSet.size() ? loadPart() : decide(left, listener);
+        }
+        return isDone();
+    }
+
+    /** The mutations for each shard that has any. Every replica gets ones with the same effect. */
+    public SortedMap<Integer, byte[]> writeSets() {
+        if (!isDone()) {
+            throw new IllegalStateException("the epoch is still running");
+        }
+        return plan.move == null ? writesOfEvents() : writesOf(plan.move);
+    }
+
+    /** The placement after this epoch. */
+    public Placement placement() {
+        return plan.move == null ? before : before.after(plan.move);
+    }
+
+    /** Saves the run between two steps. The home must be saved at the same moment. */
+    public void writeTo(ByteWriter out) {
+        before.writeTo(out);
+        plan.writeTo(out);
+        scratch.writeTo(out);
+        out.varint(loadedParts).varint(batchIndex).varint(eventsBeforeBatch).varint(nextEvent);
+    }
+
+    public static EpochRun read(ByteReader in, Home home, Memory memory) {
+        EpochRun run =
+                new EpochRun(home, Placement.read(in), EpochPlan.read(in), ScratchSlice.read(in, home.keys(), memory));
+        run.loadedParts = in.smallVarint();
+        run.batchIndex = in.smallVarint();
+        run.eventsBeforeBatch = in.smallVarint();
+        run.nextEvent = in.smallVarint();
+        return run;
+    }
+
+    @Override
+    public void close() {
+        scratch.close();
+    }
+
+    private boolean isDone() {
+        return batchIndex == plan.batches().size();
+    }
+
+    private long loadPart() {
+        byte[] part = plan.readSet.get(loadedParts++);
+        scratch.load(new ByteReader(part));
+        return part.length / BYTES_PER_WORK;
+    }
+
+    private long decide(long workBudget, Listener listener) {
+        EventBatch batch = plan.batches().get(batchIndex);
+        long work = 0;
+        if (batch.count() > 0) {
+            BitSet settled = plan.settled.get(eventsBeforeBatch, eventsBeforeBatch + batch.count());
+            Decided decided = Rules.decide(home, scratch, batch, nextEvent, settled, workBudget);
+            listener.decided(batchIndex, batch, nextEvent, decided);
+            nextEvent += decided.eventCount();
+            work = decided.work();
+        }
+        if (nextEvent == batch.count()) {
+            eventsBeforeBatch += batch.count();
+            batchIndex++;
+            nextEvent = 0;
+        }
+        return work;
+    }
+
+    private SortedMap<Integer, byte[]> writesOfEvents() {
+        ByteWriter[] streams = new ByteWriter[before.shards().size()];
+        Arrays.setAll(streams, unused -> new ByteWriter());
+        for (EpochPlan.ShardMarks marks : plan.marks) {
+            streams[Collections.binarySearch(before.shards(), marks.shard())].raw(marks.mutations());
+        }
+        scratch.writeEffects(key -> streams[before.shardIndexOfKey(key)]);
+        SortedMap<Integer, byte[]> writeSets = new TreeMap<>();
+        for (int i = 0; i < streams.length; i++) {
+            if (streams[i].size() > 0) {
+                writeSets.put(before.shards().get(i), streams[i].toBytes());
+            }
+        }
+        return writeSets;
+    }
+
+    /** The receiver gets a write set even if the range is empty, so that it learns of its slice. */
+    private SortedMap<Integer, byte[]> writesOf(RangeMove move) {
+        ByteWriter drop = new ByteWriter();
+        Mutations.dropRange(drop, Keys.firstKeyOf(move.firstPoint()), Keys.firstKeyOf(move.endPoint()));
+        SortedMap<Integer, byte[]> writeSets = new TreeMap<>();
+        writeSets.put(move.from(), drop.toBytes());
+        writeSets.put(move.to(), plan.readSet.getFirst());
+        return writeSets;
+    }
+}

@@ -1,0 +1,58 @@
+package io.idgraph.graph.spread;
+
+import io.idgraph.graph.event.EventBatch;
+import io.idgraph.graph.event.EventCursor;
+import io.idgraph.graph.event.IdentifierSet;
+import io.idgraph.graph.event.Op;
+import io.idgraph.wire.ByteReader;
+import io.idgraph.wire.ByteWriter;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.BitSet;
+
+/**
+ * An epoch's second question to one slice: send these profiles, and settle these links if they only repeat what one of
+ * your other profiles holds. {@link FetchAnswer} is the slice's side.
+ */
+final class Fetch {
+    private static final byte[] NO_ID = {};
+
+    private final ByteWriter wanted = new ByteWriter();
+    private final EventBatch.Builder links = new EventBatch.Builder();
+    private final ByteWriter linkHandles = new ByteWriter();
+    private final IntArrayList linkNumbers = new IntArrayList();
+    private final IdentifierSet identifiers = new IdentifierSet();
+
+    void askProfile(long handle) {
+        wanted.varint(handle);
+    }
+
+    /** Asks about a link whose identifiers all lead to this one profile. */
+    void askRepeat(int eventNumber, long handle, EventCursor link) {
+        identifiers.clear();
+        for (int i = 0; i < link.identifierCount(); i++) {
+            identifiers.add(link.array(), link.identifierOffset(i));
+        }
+        links.add(Op.LINK, NO_ID, 0, 0, link.ts(), identifiers);
+        linkHandles.varint(handle);
+        linkNumbers.add(eventNumber);
+    }
+
+    boolean isEmpty() {
+        return wanted.size() + links.count() == 0;
+    }
+
+    byte[] question(int mostProfileBytes) {
+        EventBatch batch = links.build();
+        ByteWriter out = new ByteWriter(batch.byteSize() + linkHandles.size() + wanted.size() + 48);
+        batch.writeTo(out.constant(Question.FETCH).varint(mostProfileBytes));
+        return out.blob(linkHandles.toBytes()).blob(wanted.toBytes()).toBytes();
+    }
+
+    /** Reads which of the links were not settled, and clears their events' bits. */
+    void unsettle(ByteReader gaps, BitSet settled) {
+        for (int link = 0; gaps.hasMore(); ) {
+            link += gaps.smallVarint();
+            settled.clear(linkNumbers.getInt(link));
+        }
+    }
+}

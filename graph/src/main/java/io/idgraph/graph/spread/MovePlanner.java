@@ -1,0 +1,76 @@
+package io.idgraph.graph.spread;
+
+import io.idgraph.graph.slice.Slice;
+import io.idgraph.graph.table.Keys;
+import io.idgraph.wire.ByteReader;
+import io.idgraph.wire.ByteWriter;
+import java.util.BitSet;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Plans an epoch that moves the start of a range, by asking the shard that holds it for its content. */
+final class MovePlanner implements Inquiry<EpochPlan> {
+    /** The first step assumes that the slice's records are crowded into this fraction of all points. */
+    private static final int MOST_CROWDING = 1024;
+
+    private static final int FEWEST_STEPS = 8;
+
+    private final RangeMove wanted;
+    private final int mostBytes;
+    private @Nullable EpochPlan plan;
+
+    MovePlanner(RangeMove wanted, int mostBytes) {
+        this.wanted = wanted;
+        this.mostBytes = mostBytes;
+    }
+
+    @Override
+    public SortedMap<Integer, byte[]> nextRound() {
+        SortedMap<Integer, byte[]> questions = new TreeMap<>();
+        if (plan == null) {
+            ByteWriter question = new ByteWriter().constant(Question.COPY_RANGE).varint(mostBytes);
+            wanted.writeTo(question);
+            questions.put(wanted.from(), question.toBytes());
+        }
+        return questions;
+    }
+
+    @Override
+    public void answer(int shard, long slicePosition, byte[] reply) {
+        ByteReader in = new ByteReader(reply);
+        RangeMove part = new RangeMove(wanted.firstPoint(), in.varint(), wanted.from(), wanted.to());
+        plan = new EpochPlan(List.of(), new BitSet(), List.of(in.blob()), List.of(), part);
+    }
+
+    @Override
+    public EpochPlan result() {
+        if (plan == null) {
+            throw new IllegalStateException("the planner still has questions");
+        }
+        return plan;
+    }
+
+    /** Copies in steps that widen until each brings a fair part of what is wanted. Always takes at least one point. */
+    static byte[] answer(Slice slice, ByteReader question) {
+        int mostBytes = question.smallVarint();
+        RangeMove move = RangeMove.read(question);
+        ByteWriter content = new ByteWriter();
+        long width = Math.max(1, Keys.POINTS / MOST_CROWDING * mostBytes / (slice.bytes() + mostBytes + 1));
+        long point = move.firstPoint();
+        do {
+            long end = Math.min(move.endPoint(), point + width);
+            int before = content.size();
+            slice.copyRangeTo(content, Keys.firstKeyOf(point), Keys.firstKeyOf(end));
+            if (content.size() - before <= mostBytes / FEWEST_STEPS) {
+                width *= 2;
+            }
+            point = end;
+        } while (point < move.endPoint() && content.size() < mostBytes);
+        return new ByteWriter(content.size() + 32)
+                .varint(point)
+                .blob(content.toBytes())
+                .toBytes();
+    }
+}

@@ -1,0 +1,8 @@
+package io.idgraph.graph.spread;
+
+/** What a planner can ask of a slice. The order is part of the wire format. */
+enum Question {
+    PROBE,
+    FETCH,
+    COPY_RANGE
+}

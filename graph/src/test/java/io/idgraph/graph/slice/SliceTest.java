@@ -1,0 +1,185 @@
+package io.idgraph.graph.slice;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.idgraph.graph.table.Keys;
+import io.idgraph.graph.table.Memory;
+import io.idgraph.graph.table.OpHash;
+import io.idgraph.wire.ByteWriter;
+import io.idgraph.wire.MalformedException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class SliceTest {
+    private final Keys keys = new Keys(9);
+    private final Memory memory = new Memory();
+    private final Slice slice = new Slice(keys, memory);
+    private final SplittableRandom random = new SplittableRandom(3);
+
+    @ParameterizedTest(name = "{0} keys")
+    @CsvSource({"5, 40", "25000, 80000"})
+    void eachScanShowsTheMomentItWasOpenedWhileWritesGoOn(int keyCount, int writes) {
+        writeAtRandom(slice, keyCount, writes);
+        var atFirst = SliceContent.of(slice);
+        Scan first = slice.scan();
+        Slice firstCopy = new Slice(keys, memory);
+        firstCopy.apply(first.next());
+        writeAtRandom(slice, keyCount, writes / 20);
+
+        var atSecond = SliceContent.of(slice);
+        Scan second = slice.scan();
+        Slice secondCopy = new Slice(keys, memory);
+        ByteWriter drop = new ByteWriter();
+        Mutations.dropRange(drop, Keys.END / 3, Keys.END / 3 + Keys.END / 20);
+        slice.apply(drop.toBytes());
+        while (copyChunk(first, firstCopy) || copyChunk(second, secondCopy)) {
+            copyChunk(second, secondCopy);
+            writeAtRandom(slice, keyCount, writes / 40);
+        }
+
+        assertThat(SliceContent.of(firstCopy)).isEqualTo(atFirst);
+        assertThat(SliceContent.of(secondCopy)).isEqualTo(atSecond).isNotEqualTo(atFirst);
+    }
+
+    @Test
+    void aScanFailsRatherThanEndsEarlyWhenItsSliceIsClosed() {
+        writeAtRandom(slice, 10, 100);
+        Scan scan = slice.scan();
+        slice.close();
+        assertThatIllegalStateException().isThrownBy(scan::next);
+        assertThat(memory.usedBytes()).isZero();
+    }
+
+    @Test
+    void aCopiedAndDroppedRangeEndsUpInExactlyOneSlice() {
+        writeAtRandom(slice, 10_000, 30_000);
+        var whole = SliceContent.of(slice);
+        long wholeBytes = slice.bytes();
+        long from = Keys.END / 10;
+        ByteWriter range = new ByteWriter();
+        ByteWriter drop = new ByteWriter();
+        slice.copyRangeTo(range, from, Keys.END);
+        Mutations.dropRange(drop, from, Keys.END);
+        Slice receiver = new Slice(keys, memory);
+        Mutations.split(range.toBytes(), 5000).forEach(part -> {
+            assertThat(part.length).isLessThanOrEqualTo(5000);
+            receiver.apply(part);
+        });
+        slice.apply(drop.toBytes());
+
+        var joined = SliceContent.of(slice);
+        assertThat(joined.keySet()).allMatch(place -> place.key() < from);
+        assertThat(SliceContent.of(receiver).keySet()).allMatch(place -> place.key() >= from);
+        joined.putAll(SliceContent.of(receiver));
+        assertThat(joined).isEqualTo(whole);
+        assertThat(slice.bytes()).isLessThan(wholeBytes / 3);
+    }
+
+    @Test
+    void blindWritesToAScratchSliceHaveTheSameEffectAsDirectOnes() {
+        Slice direct = new Slice(keys, memory);
+        ScratchSlice scratch = new ScratchSlice(keys, memory);
+        for (Slice target : List.of(slice, direct)) {
+            target.addToIndex(1, 2);
+            target.addToIndex(1, 2);
+            target.putPair(7, new byte[] {1}, new byte[] {1});
+            target.putProfile(2, new byte[5], 0, 5);
+        }
+        for (Slice target : List.of(scratch, direct)) {
+            target.moveInIndex(1, 2, 4);
+            target.moveInIndex(1, 4, 6);
+            target.putPair(7, new byte[] {2}, new byte[] {2});
+            target.deleteProfile(2);
+            for (int length = 1; length <= 100; length++) {
+                target.putProfile(6, new byte[length], 0, length);
+            }
+        }
+        ByteWriter effects = new ByteWriter();
+        scratch.writeEffects(key -> effects);
+        slice.apply(effects.toBytes());
+
+        assertThat(SliceContent.of(slice)).isEqualTo(SliceContent.of(direct));
+        assertThat(effects.size()).as("only the last of 100 writes").isLessThan(200);
+    }
+
+    @Test
+    void pairsAndOpsThatShareAKeyStayApart() {
+        slice.putPair(7, new byte[] {2}, new byte[] {20});
+        slice.putPair(7, new byte[] {1}, new byte[] {10});
+        slice.putPair(7, new byte[] {3}, new byte[] {30});
+        slice.deletePair(7, new byte[] {3});
+        slice.addOp(new OpHash(1, 1));
+
+        List<Byte> values = new ArrayList<>();
+        assertThat(slice.walkPairs(0, 10, (key, name, value) -> values.add(value[0])))
+                .isEqualTo(Keys.END);
+        assertThat(values).containsExactly((byte) 10, (byte) 20);
+        assertThat(slice.pair(7, new byte[] {3})).isNull();
+        assertThat(slice.hasOp(new OpHash(1, 1))).isTrue();
+        assertThat(slice.hasOp(new OpHash(1, 2))).isFalse();
+    }
+
+    @Test
+    void candidatesAreDistinctAndOrdered() {
+        for (long handle : new long[] {8, 2, 8, 4}) {
+            slice.addToIndex(1, handle);
+        }
+        assertThat(slice.candidates(1)).isEqualTo(3);
+        assertThat(new long[] {slice.candidate(0), slice.candidate(1), slice.candidate(2)})
+                .containsExactly(2, 4, 8);
+    }
+
+    @Test
+    void aNearlyEmptySliceTakesUnderTwoKilobytes() {
+        slice.addToIndex(1, 2);
+        slice.putProfile(2, new byte[200], 0, 200);
+        slice.putId(1, 1, 1);
+        assertThat(slice.owner(1)).isEqualTo(new Owner(1, 1));
+        assertThat(memory.usedBytes()).isEqualTo(slice.bytes()).isLessThan(2048);
+    }
+
+    @Test
+    void refusesAnUnknownMutation() {
+        assertThatThrownBy(() -> slice.apply(new byte[] {-1, 0, 0, 0, 0, 0, 0})).isInstanceOf(MalformedException.class);
+    }
+
+    private static boolean copyChunk(Scan scan, Slice copy) {
+        byte[] chunk = scan.next();
+        if (chunk != null) {
+            copy.apply(chunk);
+        }
+        return chunk != null;
+    }
+
+    private void writeAtRandom(Slice target, int keyCount, int writes) {
+        for (int i = 0; i < writes; i++) {
+            int n = random.nextInt(keyCount);
+            long key = keys.id(n);
+            byte[] bytes = new byte[random.nextInt(200) == 0 ? 3000 : 1 + random.nextInt(100)];
+            random.nextBytes(bytes);
+            byte[] name = {(byte) random.nextInt(3)};
+            switch (random.nextInt(12)) {
+                case 0, 1, 2 -> target.addToIndex(key, random.nextInt(3));
+                case 3 -> target.removeFromIndex(key, random.nextInt(3));
+                case 4 -> target.moveInIndex(key, random.nextInt(3), random.nextInt(3));
+                case 5 -> target.putProfile(n, bytes, 0, bytes.length);
+                case 6 -> target.deleteProfile(n);
+                case 7 -> {
+                    if (target.contains(Table.PROFILES, keys.profile(n))) {
+                        target.patchProfile(n, 0, bytes, 0, 1);
+                    }
+                }
+                case 8 -> target.putId(n, key, i);
+                case 9 -> target.putPair(key, name, bytes);
+                case 10 -> target.deletePair(key, name);
+                default -> target.addOp(new OpHash(key << 16, name[0]));
+            }
+        }
+    }
+}

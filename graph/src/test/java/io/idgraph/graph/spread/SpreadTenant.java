@@ -1,0 +1,152 @@
+package io.idgraph.graph.spread;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.idgraph.graph.event.EventBatch;
+import io.idgraph.graph.rules.Home;
+import io.idgraph.graph.slice.Scan;
+import io.idgraph.graph.slice.Slice;
+import io.idgraph.graph.slice.SliceContent;
+import io.idgraph.graph.table.Keys;
+import io.idgraph.graph.table.Memory;
+import io.idgraph.wire.ByteReader;
+import io.idgraph.wire.ByteWriter;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+
+/** A tenant run by epochs in one thread. Every choice that must not matter is made at random. */
+final class SpreadTenant {
+    final Memory memory = new Memory();
+    final Transcript transcript = new Transcript();
+    Home home;
+    Placement placement = Placement.single(1);
+    int mostReadSetBytes = EpochPlanner.DEFAULT_READ_SET_BYTES;
+    int settledRepeats;
+    int plansTooLarge;
+    int runsRestored;
+    int lastRounds;
+
+    private final Keys keys;
+    private final Random random;
+    private final SortedMap<Integer, Slice> slices = new TreeMap<>();
+
+    SpreadTenant(Keys keys, Random random) {
+        this.keys = keys;
+        this.random = random;
+        home = new Home(keys, memory);
+    }
+
+    void submit(List<EventBatch> batches) {
+        EpochPlan plan = ask(new EpochPlanner(keys, placement, batches, mostReadSetBytes));
+        if (!plan.tooLarge()) {
+            settledRepeats += plan.settledRepeats();
+            run(plan);
+            return;
+        }
+        plansTooLarge++;
+        for (EventBatch batch : batches) {
+            submit(List.of(batch.slice(0, batch.count() / 2)));
+            submit(List.of(batch.slice(batch.count() / 2, batch.count())));
+        }
+    }
+
+    /** Returns the size of the plan, or 0 if there was nothing left to move. */
+    int moveTowards(List<Integer> shards, int mostBytes) {
+        RangeMove move = placement.nextMove(shards);
+        if (move == null) {
+            return 0;
+        }
+        EpochPlan plan = ask(EpochPlanner.move(move, mostBytes));
+        run(plan);
+        return plan.byteSize();
+    }
+
+    void spreadOver(List<Integer> shards) {
+        while (placement.nextMove(shards) != null) {
+            moveTowards(shards, 1 << 20);
+        }
+    }
+
+    /** Replaces one slice by what its checkpoint restores. */
+    void restartASlice() {
+        int shard = placement.shards().get(random.nextInt(placement.shards().size()));
+        Slice restored = new Slice(keys, memory);
+        copy(slice(shard).scan(), restored::apply);
+        slices.put(shard, restored).close();
+    }
+
+    /** The records of all slices, each of which must be where the placement says. */
+    Map<SliceContent.Place, String> content() {
+        Map<SliceContent.Place, String> all = new TreeMap<>();
+        slices.forEach((shard, slice) -> {
+            var content = SliceContent.of(slice);
+            assertThat(content.keySet()).allMatch(place -> placement.shardOfKey(place.key()) == shard);
+            all.putAll(content);
+        });
+        return all;
+    }
+
+    void close() {
+        home.close();
+        slices.values().forEach(Slice::close);
+    }
+
+    private EpochPlan ask(Inquiry<EpochPlan> planner) {
+        lastRounds = 0;
+        for (var round = planner.nextRound(); !round.isEmpty(); round = planner.nextRound()) {
+            lastRounds++;
+            List<Integer> shards = new ArrayList<>(round.keySet());
+            Collections.shuffle(shards, random);
+            for (int shard : shards) {
+                planner.answer(shard, home.position(), EpochQuestions.answer(slice(shard), round.get(shard)));
+            }
+        }
+        return planner.result();
+    }
+
+    private void run(EpochPlan plan) {
+        ByteWriter entry = new ByteWriter();
+        plan.writeTo(entry);
+        assertThat(entry.size()).isLessThanOrEqualTo(plan.byteSize());
+        EpochRun run = new EpochRun(home, placement, memory, EpochPlan.read(new ByteReader(entry.toBytes())));
+        int restartsLeft = 3;
+        while (!run.step(1L << random.nextInt(12), (index, batch, first, decided) -> transcript.add(decided))) {
+            if (random.nextInt(8) == 0 && restartsLeft-- > 0) {
+                run = restartHome(run);
+            }
+        }
+        run.writeSets().forEach((shard, mutations) -> slice(shard).apply(mutations));
+        placement = run.placement();
+        run.close();
+    }
+
+    private EpochRun restartHome(EpochRun run) {
+        runsRestored++;
+        ByteWriter saved = new ByteWriter();
+        run.writeTo(saved);
+        run.close();
+        Home restored = new Home(keys, memory);
+        copy(home.scan(), restored::restore);
+        home.close();
+        home = restored;
+        return EpochRun.read(new ByteReader(saved.toBytes()), home, memory);
+    }
+
+    private Slice slice(int shard) {
+        return slices.computeIfAbsent(shard, unused -> new Slice(keys, memory));
+    }
+
+    static void copy(Scan scan, Consumer<byte[]> target) {
+        try (scan) {
+            for (byte[] chunk = scan.next(); chunk != null; chunk = scan.next()) {
+                target.accept(chunk);
+            }
+        }
+    }
+}
