@@ -22,7 +22,8 @@ public interface Group {
 
     /**
      * Completes with the state machine's result once the entry is durable on a majority and applied here. Entries
-     * proposed in one term commit in the order proposed.
+     * proposed in one term commit in the order proposed. It fails at once, even on a leader, while the disk is full or
+     * 256 MiB of proposals are waiting.
      */
     CompletableFuture<@Nullable Object> propose(byte[] entry);
 
@@ -35,12 +36,12 @@ public interface Group {
      */
     long stalenessMillis();
 
-    /** Whether there are three voters, on the wanted nodes and their present disks, and no change is under way. */
+    /** Whether there are three voters, on the wanted nodes, none known to be recovering, and no change under way. */
     boolean isSettled();
 
     /**
      * Asks this leader to move the replicas to these three nodes, one safe step at a time. It is forgotten with the
-     * leadership, so the caller repeats it. A forgetful disk is replaced in place without being asked.
+     * leadership, so the caller repeats it. A forgetful disk catches up in place without being asked.
      */
     void moveTo(List<String> nodes);
 

@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The Raft groups that have a replica on this node. A replica also appears when a group's leader invites this node. */
 public interface Replicas {
-    /** Who this node is, or null while it cannot yet trust its disk. Changes if the disk proves to be forgetful. */
+    /** Who this node is, or null until its disk has been read. An empty disk has a new incarnation. */
     @Nullable
     Member self();
 
@@ -19,7 +19,7 @@ public interface Replicas {
 
     /**
      * Starts a new group's replica. Does nothing unless {@link #self} is a founder and has never held the group, so it
-     * is safe to repeat, and an empty disk never founds a group twice.
+     * is safe to repeat, and an empty disk never founds a group twice. The first founder usually leads.
      */
     void found(int id, List<Member> founders);
 

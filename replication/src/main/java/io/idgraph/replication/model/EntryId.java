@@ -1,0 +1,31 @@
+package io.idgraph.replication.model;
+
+import io.idgraph.wire.ByteReader;
+import io.idgraph.wire.ByteWriter;
+import io.idgraph.wire.MalformedException;
+
+/** Names an entry, and with it the whole log up to that entry. */
+public record EntryId(int term, long index) {
+    public static final EntryId NONE = new EntryId(0, 0);
+
+    /** Raft's test of which log is more up to date. */
+    public boolean isBefore(EntryId other) {
+        return term != other.term ? term < other.term : index < other.index;
+    }
+
+    public ByteWriter write(ByteWriter out) {
+        return out.varint(term).varint(index);
+    }
+
+    public static EntryId read(ByteReader in) {
+        return new EntryId(in.smallVarint(), readIndex(in));
+    }
+
+    public static long readIndex(ByteReader in) {
+        long index = in.varint();
+        if (index >>> 62 != 0) {
+            throw new MalformedException("index is out of range");
+        }
+        return index;
+    }
+}

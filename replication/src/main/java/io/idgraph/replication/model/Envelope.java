@@ -1,0 +1,138 @@
+package io.idgraph.replication.model;
+
+import io.idgraph.replication.model.Message.Answer;
+import io.idgraph.replication.model.Message.Append;
+import io.idgraph.replication.model.Message.Appended;
+import io.idgraph.replication.model.Message.Ballot;
+import io.idgraph.replication.model.Message.Call;
+import io.idgraph.replication.model.Message.Chunk;
+import io.idgraph.replication.model.Message.Fetch;
+import io.idgraph.replication.model.Message.Marks;
+import io.idgraph.replication.model.Message.Probe;
+import io.idgraph.replication.model.Message.ProbeAck;
+import io.idgraph.replication.model.Message.Refused;
+import io.idgraph.replication.model.Message.Stamp;
+import io.idgraph.replication.model.Message.TakeOver;
+import io.idgraph.replication.model.Message.Vote;
+import io.idgraph.replication.model.Message.VoteRequest;
+import io.idgraph.wire.ByteReader;
+import io.idgraph.wire.ByteWriter;
+import io.idgraph.wire.MalformedException;
+
+/** A message and its group, as sent between nodes. */
+public record Envelope(int group, Message message) {
+    private static final int VERSION = 1;
+    private static final Kind[] KINDS = Kind.values();
+
+    private enum Kind {
+        APPEND,
+        APPENDED,
+        REFUSED,
+        VOTE_REQUEST,
+        VOTE,
+        TAKE_OVER,
+        PROBE,
+        PROBE_ACK,
+        CALL,
+        ANSWER,
+        FETCH,
+        CHUNK,
+        MARKS
+    }
+
+    public byte[] encode() {
+        ByteWriter out = new ByteWriter().u8(VERSION).i32(group);
+        switch (message) {
+            case Append m -> {
+                out.reserve(m.entries().stream()
+                                .mapToInt(entry -> entry.payload().length + 16)
+                                .sum()
+                        + 64);
+                m.previous().write(out.constant(Kind.APPEND).varint(m.term()));
+                out.varint(m.commitIndex()).varint(m.flow()).bool(m.isOldest()).list(m.entries(), Entry::write);
+            }
+            case Appended m ->
+                out.constant(Kind.APPENDED).varint(m.term()).varint(m.flow()).varint(m.lastIndex());
+            case Refused m ->
+                out.constant(Kind.REFUSED)
+                        .varint(m.term())
+                        .varint(m.previousIndex())
+                        .varint(m.retryAfterIndex());
+            case VoteRequest m ->
+                m.last().write(out.constant(Kind.VOTE_REQUEST).varint(m.term()).constant(m.ballot()));
+            case Vote m ->
+                out.constant(Kind.VOTE).varint(m.term()).bool(m.isTrial()).bool(m.granted());
+            case TakeOver m -> m.last().write(out.constant(Kind.TAKE_OVER).varint(m.term()));
+            case Probe m -> {
+                out.constant(Kind.PROBE).varint(m.term()).varint(m.round());
+                write(m.freshAt(), out).varint(m.freshIndex());
+            }
+            case ProbeAck m -> {
+                write(m.now(), out.constant(Kind.PROBE_ACK).varint(m.term()).varint(m.round()));
+                out.varint(m.commitIndex())
+                        .varint(m.appliedIndex())
+                        .bool(m.isReady())
+                        .bool(m.canWrite());
+            }
+            case Call m -> m.caller().write(out.constant(Kind.CALL).i64(m.nonce()));
+            case Answer m -> {
+                m.standing().write(out.constant(Kind.ANSWER).i64(m.nonce()));
+                m.yours().write(out);
+            }
+            case Fetch m ->
+                out.constant(Kind.FETCH).varint(m.minIndex()).i64(m.fileId()).varint(m.offset());
+            case Chunk m ->
+                out.constant(Kind.CHUNK)
+                        .i64(m.fileId())
+                        .varint(m.offset())
+                        .varint(m.nextOffset())
+                        .blob(m.frame());
+            case Marks m -> m.checked().write(m.yours().write(m.mine().write(out.constant(Kind.MARKS))));
+        }
+        return out.toBytes();
+    }
+
+    public static Envelope decode(byte[] bytes) {
+        ByteReader in = new ByteReader(bytes);
+        if (in.u8() != VERSION) {
+            throw new MalformedException("unknown version of the replication protocol");
+        }
+        Envelope envelope = new Envelope(in.i32(), readMessage(in));
+        if (in.hasMore()) {
+            throw new MalformedException("bytes follow the message");
+        }
+        return envelope;
+    }
+
+    private static Message readMessage(ByteReader in) {
+        return switch (in.constant(KINDS)) {
+            case APPEND ->
+                new Append(in.smallVarint(), EntryId.read(in), index(in), in.varint(), in.bool(), in.list(Entry::read));
+            case APPENDED -> new Appended(in.smallVarint(), in.varint(), index(in));
+            case REFUSED -> new Refused(in.smallVarint(), index(in), index(in));
+            case VOTE_REQUEST -> new VoteRequest(in.smallVarint(), in.constant(Ballot.values()), EntryId.read(in));
+            case VOTE -> new Vote(in.smallVarint(), in.bool(), in.bool());
+            case TAKE_OVER -> new TakeOver(in.smallVarint(), EntryId.read(in));
+            case PROBE -> new Probe(in.smallVarint(), in.varint(), readStamp(in), index(in));
+            case PROBE_ACK ->
+                new ProbeAck(in.smallVarint(), in.varint(), readStamp(in), index(in), index(in), in.bool(), in.bool());
+            case CALL -> new Call(in.i64(), Standing.read(in));
+            case ANSWER -> new Answer(in.i64(), Standing.read(in), DiskMark.read(in));
+            case FETCH -> new Fetch(index(in), in.i64(), index(in));
+            case CHUNK -> new Chunk(in.i64(), index(in), index(in), in.blob());
+            case MARKS -> new Marks(DiskMark.read(in), DiskMark.read(in), DiskMark.read(in));
+        };
+    }
+
+    private static long index(ByteReader in) {
+        return EntryId.readIndex(in);
+    }
+
+    private static ByteWriter write(Stamp stamp, ByteWriter out) {
+        return out.i64(stamp.clockId()).zigzag(stamp.millis());
+    }
+
+    private static Stamp readStamp(ByteReader in) {
+        return new Stamp(in.i64(), in.zigzag());
+    }
+}

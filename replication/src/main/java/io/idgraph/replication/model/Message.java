@@ -1,0 +1,73 @@
+package io.idgraph.replication.model;
+
+import java.util.List;
+
+/** Everything that nodes say to one another about a group. {@link Envelope} has the encoding. */
+public sealed interface Message {
+    /** The messages that the Raft library handles. */
+    sealed interface Raft extends Message {}
+
+    /**
+     * Entries to follow {@code previous}.
+     *
+     * @param flow echoed in the answer; zero if no answer is wanted
+     * @param isOldest the leader has nothing before {@code previous}, so a follower without it needs a checkpoint
+     */
+    record Append(int term, EntryId previous, long commitIndex, long flow, boolean isOldest, List<Entry> entries)
+            implements Raft {}
+
+    record Appended(int term, long flow, long lastIndex) implements Raft {}
+
+    /** The follower lacks the entry at {@code previousIndex}, and suggests where to go on from. */
+    record Refused(int term, long previousIndex, long retryAfterIndex) implements Raft {}
+
+    record VoteRequest(int term, Ballot ballot, EntryId last) implements Raft {}
+
+    record Vote(int term, boolean isTrial, boolean granted) implements Raft {}
+
+    /** Tells a follower to stand for election at once. */
+    record TakeOver(int term, EntryId last) implements Raft {}
+
+    /** The kinds of election. */
+    enum Ballot {
+        /** Raft's pre-vote, which changes no term. */
+        TRIAL,
+        ORDINARY,
+        /** The leader asked for it, so voters do not wait for that leader to fall silent. */
+        HANDOVER
+    }
+
+    /** A moment on the clock of one replica, during one run of its node. */
+    record Stamp(long clockId, long millis) {
+        public static final Stamp NONE = new Stamp(0, 0);
+    }
+
+    /** A leader's heartbeat. It also says that at {@code freshAt} nothing after {@code freshIndex} was committed. */
+    record Probe(int term, long round, Stamp freshAt, long freshIndex) implements Message {}
+
+    /**
+     * The answer to a probe, sent without waiting for the disk.
+     *
+     * @param isReady the replica has caught up on anything it forgot and has its state loaded
+     */
+    record ProbeAck(
+            int term, long round, Stamp now, long commitIndex, long appliedIndex, boolean isReady, boolean canWrite)
+            implements Message {}
+
+    record Call(long nonce, Standing caller) implements Message {}
+
+    /** The answer to a roll call, with the newest mark that the answering node has of the caller's disk. */
+    record Answer(long nonce, Standing standing, DiskMark yours) implements Message {}
+
+    /** Asks for one frame of a checkpoint. Offset zero opens any checkpoint from {@code minIndex} on. */
+    record Fetch(long minIndex, long fileId, long offset) implements Message {}
+
+    record Chunk(long fileId, long offset, long nextOffset, byte[] frame) implements Message {}
+
+    /**
+     * An exchange of disk marks between nodes. It belongs to no group.
+     *
+     * @param checked the last mark that the receiver quoted and the sender's disk could account for
+     */
+    record Marks(DiskMark mine, DiskMark yours, DiskMark checked) implements Message {}
+}

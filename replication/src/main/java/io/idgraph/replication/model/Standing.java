@@ -1,0 +1,29 @@
+package io.idgraph.replication.model;
+
+import io.idgraph.wire.ByteReader;
+import io.idgraph.wire.ByteWriter;
+
+/**
+ * What a replica says of itself in a roll call.
+ *
+ * @param members the members as of {@code last}, which may not be committed yet
+ */
+public record Standing(int term, EntryId last, Membership members, Position committed, Doubt doubt) {
+    public boolean isBehind(Standing other) {
+        return last.equals(other.last) ? committed.index() < other.committed.index() : last.isBefore(other.last);
+    }
+
+    public void write(ByteWriter out) {
+        last.write(out.varint(term));
+        committed.write(members.write(out)).constant(doubt);
+    }
+
+    public static Standing read(ByteReader in) {
+        return new Standing(
+                in.smallVarint(),
+                EntryId.read(in),
+                Membership.read(in),
+                Position.read(in),
+                in.constant(Doubt.values()));
+    }
+}

@@ -1,0 +1,76 @@
+package io.idgraph.replication.raft;
+
+import io.idgraph.platform.Loop;
+import io.idgraph.replication.storage.SharedLog;
+import io.microraft.executor.RaftNodeExecutor;
+import io.microraft.impl.task.LeaderElectionTimeoutTask;
+import io.microraft.impl.task.PreVoteTimeoutTask;
+import java.util.ArrayDeque;
+import java.util.concurrent.TimeUnit;
+
+/** Runs MicroRaft on the loop, at once but never inside itself. */
+final class LibraryExecutor implements RaftNodeExecutor {
+    private final Loop loop;
+    private final LibraryClock clock;
+    private final SharedLog log;
+    private final Runnable afterTasks;
+    private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
+    private boolean running;
+    private boolean stopped;
+
+    LibraryExecutor(Loop loop, LibraryClock clock, SharedLog log, Runnable afterTasks) {
+        this.loop = loop;
+        this.clock = clock;
+        this.log = log;
+        this.afterTasks = afterTasks;
+    }
+
+    @Override
+    public void execute(Runnable task) {
+        if (stopped) {
+            return;
+        }
+        tasks.add(task);
+        if (!running) {
+            running = true;
+            while (!tasks.isEmpty()) {
+                tasks.removeFirst().run();
+            }
+            running = false;
+            afterTasks.run();
+        }
+    }
+
+    /** MicroRaft submits only its flush task, which would count entries as durable before they are. */
+    @Override
+    public void submit(Runnable task) {}
+
+    @Override
+    public void schedule(Runnable task, long delay, TimeUnit unit) {
+        long millis = clock.toRealMillis(unit.toMillis(delay));
+        if (task instanceof LeaderElectionTimeoutTask) {
+            // Voters must sync before they answer, so on slow disks a fixed timeout would end every election early.
+            long started = loop.millis();
+            log.afterSync(() -> runLater(task, spread(millis) + 3 * (loop.millis() - started)));
+        } else {
+            runLater(task, task instanceof PreVoteTimeoutTask ? spread(millis / 2) : millis);
+        }
+    }
+
+    void stop() {
+        stopped = true;
+    }
+
+    boolean isStopped() {
+        return stopped;
+    }
+
+    /** MicroRaft's own jitter is too small to break a tie between two candidates. */
+    private long spread(long millis) {
+        return millis + loop.random().nextLong(2 * millis + 1);
+    }
+
+    private void runLater(Runnable task, long millis) {
+        loop.schedule(millis, () -> execute(task));
+    }
+}

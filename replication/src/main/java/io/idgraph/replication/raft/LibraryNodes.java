@@ -1,0 +1,95 @@
+package io.idgraph.replication.raft;
+
+import static io.idgraph.replication.raft.LibraryMessages.MODELS;
+
+import io.idgraph.replication.model.Position;
+import io.idgraph.replication.storage.GroupLog;
+import io.idgraph.replication.storage.GroupStore;
+import io.microraft.RaftConfig;
+import io.microraft.RaftNode;
+import io.microraft.impl.RaftNodeImpl;
+import io.microraft.model.log.LogEntry;
+import io.microraft.model.log.RaftGroupMembersView;
+import io.microraft.model.log.SnapshotEntry;
+import io.microraft.persistence.RestoredRaftState;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Builds a MicroRaft node that goes on from a replica's settled position. */
+final class LibraryNodes {
+    /** Far above our own limit, so that the window always has room for a new leader's first entry. */
+    private static final int SPARE_ENTRIES = 4096;
+
+    private static final int REPORT_PERIOD_SECONDS = 1_000_000;
+
+    private LibraryNodes() {}
+
+    static RaftNodeImpl restore(RaftNode.RaftNodeBuilder builder, GroupStore store, String self, int window) {
+        Position settled = store.settled();
+        // Two snapshots close together move MicroRaft's head backwards, and it takes one at each multiple of the
+        // window. So it restarts from such a multiple, with stand-ins for the committed entries after it.
+        long start = settled.index() - settled.index() % window;
+        List<LogEntry> entries = entriesAfter(start, store);
+        RaftConfig config = RaftConfig.newBuilder()
+                .setLeaderHeartbeatPeriodSecs(1)
+                .setLeaderHeartbeatTimeoutSecs(LibraryClock.SILENCE_SECONDS)
+                .setLeaderElectionTimeoutMillis(1000)
+                .setCommitCountToTakeSnapshot(window)
+                .setMaxPendingLogEntryCount(entries.size() + SPARE_ENTRIES)
+                .setAppendEntriesRequestBatchSize(1)
+                .setTransferSnapshotsFromFollowersEnabled(false)
+                .setRaftNodeReportPublishPeriodSecs(REPORT_PERIOD_SECONDS)
+                .build();
+        LibraryStore libraryStore = new LibraryStore(store);
+        RaftNodeImpl node = (RaftNodeImpl) builder.setGroupId(store.id())
+                .setConfig(config)
+                .setStore(libraryStore)
+                .setStateMachine(libraryStore)
+                .setRestoredState(restoredState(store, self, start, entries))
+                .build();
+        node.state().commitIndex(settled.index());
+        node.state().lastApplied(settled.index());
+        return node;
+    }
+
+    private static List<LogEntry> entriesAfter(long start, GroupStore store) {
+        Position settled = store.settled();
+        GroupLog log = store.log();
+        List<LogEntry> entries = new ArrayList<>();
+        for (long index = start + 1; index <= settled.index(); index++) {
+            entries.add(LibraryMessages.logEntry(index, settled.entry().term(), settled));
+        }
+        for (long index = settled.index() + 1; index <= log.lastIndex(); index++) {
+            entries.add(LibraryMessages.logEntry(log.get(index)));
+        }
+        return entries;
+    }
+
+    private static RestoredRaftState restoredState(GroupStore store, String self, long start, List<LogEntry> entries) {
+        Position settled = store.settled();
+        RaftGroupMembersView members = MODELS.createRaftGroupMembersViewBuilder()
+                .setLogIndex(0)
+                .setMembers(Endpoint.all(settled.members().nodes()))
+                .setVotingMembers(Endpoint.all(settled.members().voters()))
+                .build();
+        SnapshotEntry snapshot = MODELS.createSnapshotEntryBuilder()
+                .setIndex(start)
+                .setTerm(settled.entry().term())
+                .setSnapshotChunks(List.of())
+                .setGroupMembersView(members)
+                .build();
+        String votedFor = store.votedFor();
+        return new RestoredRaftState(
+                MODELS.createRaftEndpointPersistentStateBuilder()
+                        .setLocalEndpoint(new Endpoint(self))
+                        .setVoting(settled.members().voters().contains(self))
+                        .build(),
+                members,
+                MODELS.createRaftTermPersistentStateBuilder()
+                        .setTerm(store.term())
+                        .setVotedFor(votedFor == null ? null : new Endpoint(votedFor))
+                        .build(),
+                snapshot,
+                entries);
+    }
+}

@@ -1,0 +1,287 @@
+package io.idgraph.replication.raft;
+
+import io.idgraph.platform.Loop;
+import io.idgraph.platform.Platform;
+import io.idgraph.replication.ReplicationSettings;
+import io.idgraph.replication.model.Entry;
+import io.idgraph.replication.model.Message;
+import io.idgraph.replication.model.Standing;
+import io.idgraph.replication.storage.GroupStore;
+import io.idgraph.replication.storage.NodeStore;
+import io.idgraph.replication.storage.StoredEntry;
+import io.microraft.RaftEndpoint;
+import io.microraft.RaftNode;
+import io.microraft.RaftNodeStatus;
+import io.microraft.RaftRole;
+import io.microraft.impl.RaftNodeImpl;
+import io.microraft.impl.state.FollowerState;
+import io.microraft.impl.state.LeaderState;
+import io.microraft.impl.state.RaftState;
+import io.microraft.model.message.AppendEntriesFailureResponse;
+import io.microraft.model.message.AppendEntriesRequest;
+import io.microraft.model.message.AppendEntriesSuccessResponse;
+import io.microraft.model.message.InstallSnapshotRequest;
+import io.microraft.model.message.PreVoteRequest;
+import io.microraft.model.message.RaftMessage;
+import io.microraft.transport.Transport;
+import java.util.List;
+import java.util.Random;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One run of MicroRaft for one replica: elections, log matching, the commit rule and changes of members. It is cheap to
+ * stop and to build again from the {@link GroupStore}, which is how a fetched checkpoint is installed.
+ *
+ * <p>Votes and acknowledgments leave only once the log is synced. A leader's appends leave at once, and the leader
+ * counts itself towards a majority only for what it has synced.
+ */
+public final class RaftCore {
+    private final Loop loop;
+    private final String self;
+    private final NodeStore disk;
+    private final GroupStore store;
+    private final RaftOwner owner;
+    private final int window;
+    private final LibraryClock clock;
+    private final LibraryExecutor executor;
+    private final RaftNodeImpl node;
+    private final RaftState state;
+
+    private @Nullable AppendSender sender;
+    private Message.@Nullable Append handling;
+    private long syncRequestedIndex;
+    private int syncedTerm;
+
+    public RaftCore(
+            Platform platform, ReplicationSettings settings, NodeStore disk, GroupStore store, RaftOwner owner) {
+        this.loop = platform.loop();
+        this.self = platform.network().localNode();
+        this.disk = disk;
+        this.store = store;
+        this.owner = owner;
+        this.window = settings.windowEntries();
+        this.clock = new LibraryClock(loop, settings.heartbeatMillis());
+        this.executor = new LibraryExecutor(loop, clock, disk.log(), this::afterTasks);
+        store.settle();
+        if (store.term() < store.log().last().term()) {
+            store.vote(store.log().last().term(), self); // A fetched checkpoint can be from a term not seen here.
+        }
+        RaftNode.RaftNodeBuilder builder = RaftNode.newBuilder()
+                .setExecutor(executor)
+                .setClock(clock)
+                .setRandom(new Random(loop.random().nextLong()))
+                .setTransport(new Outbound());
+        this.node = LibraryNodes.restore(builder, store, self, window);
+        this.state = node.state();
+    }
+
+    public void start() {
+        node.start();
+    }
+
+    public void stop() {
+        executor.stop();
+        if (sender != null) {
+            sender.stop();
+        }
+    }
+
+    public boolean isLeader() {
+        return state.leaderState() != null;
+    }
+
+    public @Nullable String leader() {
+        RaftEndpoint leader = state.leader();
+        return leader == null ? null : Endpoint.nodeOf(leader);
+    }
+
+    public void receive(String from, Message.Raft message) {
+        if (!disk.log().isFailing()) {
+            executor.execute(() -> handle(from, message));
+        }
+    }
+
+    /** Takes a probe as a heartbeat. Unlike an append it is never held up by a disk. */
+    public void heardFromLeader(String leader, int term) {
+        if (term < state.term() || (term > state.term() && disk.log().isFailing())) {
+            return;
+        }
+        executor.execute(() -> {
+            if (term > state.term() || state.role() == RaftRole.CANDIDATE) {
+                node.toFollower(term);
+            }
+            if (state.leader() == null) {
+                node.leader(new Endpoint(leader));
+            }
+            node.leaderHeartbeatReceived();
+        });
+    }
+
+    public void heardFromFollower(String follower, long commitIndex) {
+        FollowerState progress = sender == null ? null : sender.progress(follower);
+        if (sender != null && progress != null) {
+            progress.responseReceived(-1, clock.millis());
+            sender.commitReported(follower, commitIndex);
+        }
+    }
+
+    /** A hint only: the trial vote fails while the others still hear the leader. */
+    public void suspect(String unreachable) {
+        if (!isLeader() && unreachable.equals(leader())) {
+            clock.skipSilence();
+        }
+    }
+
+    /** Gives up leading, and moves on to this term if it is later. */
+    public void stepDown(int term) {
+        executor.execute(() -> node.toFollower(Math.max(term, state.term())));
+    }
+
+    /** How much of this leader's log the follower is known to have. */
+    public long matchIndex(String follower) {
+        FollowerState progress = sender == null ? null : sender.progress(follower);
+        return progress == null ? 0 : progress.matchIndex();
+    }
+
+    /** Appends to a leader's log. The caller keeps uncommitted entries few. */
+    public void append(List<Entry> entries) {
+        executor.execute(() -> {
+            long index = store.log().lastIndex();
+            for (Entry entry : entries) {
+                node.replicate(MemberChange.operationOf(new StoredEntry(++index, entry)));
+            }
+            long expected = index;
+            executor.execute(() -> check(store.log().lastIndex() == expected, "MicroRaft refused an entry"));
+        });
+    }
+
+    private void handle(String from, Message.Raft message) {
+        switch (message) {
+            case Message.Refused m when m.term() > state.term() -> node.toFollower(m.term());
+            case Message.Refused m -> {
+                if (sender != null && m.term() == state.term()) {
+                    sender.refused(from, m);
+                }
+            }
+            // MicroRaft never learns a term from a refused trial vote, so two voters could stay leaderless for ever.
+            case Message.Vote m when m.isTrial() && m.term() > state.term() + 1 -> node.toFollower(m.term());
+            default -> {
+                if (admits(message)) {
+                    handling = message instanceof Message.Append append ? append : null;
+                    node.handle(LibraryMessages.toLibrary(store.id(), new Endpoint(from), message));
+                    executor.execute(() -> afterHandling(from, message));
+                }
+            }
+        }
+    }
+
+    private void afterHandling(String from, Message.Raft message) {
+        handling = null;
+        if (message instanceof Message.Appended && sender != null) {
+            sender.resume(from);
+        }
+    }
+
+    private boolean admits(Message.Raft message) {
+        Standing floor = store.floor();
+        return switch (message) {
+            case Message.VoteRequest m -> floor == null || !m.last().isBefore(floor.last());
+            case Message.Vote m -> !m.isTrial() || mayStand();
+            case Message.TakeOver _ -> mayStand();
+            case Message.Append m ->
+                disk.canWrite() || m.entries().stream().noneMatch(entry -> entry.kind() == Entry.Kind.PROPOSAL);
+            case Message.Appended m -> m.lastIndex() <= store.log().lastIndex();
+            case Message.Refused _ -> true;
+        };
+    }
+
+    /** MicroRaft counts a candidate's own vote even if it is no voter, which can elect two leaders in a term. */
+    private boolean mayStand() {
+        return state.isVotingMember(state.localEndpoint())
+                && store.floor() == null
+                && !disk.log().isFailing()
+                && owner.isFitToLead();
+    }
+
+    private void afterTasks() {
+        // MicroRaft logs what its tasks throw and carries on, so look for the damage that would leave.
+        check(node.getStatus() != RaftNodeStatus.TERMINATED, "MicroRaft stopped");
+        check(state.log().lastLogOrSnapshotIndex() == store.log().lastIndex(), "MicroRaft's log differs from ours");
+        store.commit(state.commitIndex(), window);
+        owner.raftChanged();
+        LeaderState leader = state.leaderState();
+        if (leader == null || executor.isStopped()) {
+            return;
+        }
+        // A lone voter wins without asking anyone, so its term may not be durable yet.
+        if (state.votingMemberCount() > 1 || syncedTerm == state.term()) {
+            currentSender().sendDue();
+        }
+        long lastIndex = store.log().lastIndex();
+        if (lastIndex > syncRequestedIndex) {
+            syncRequestedIndex = lastIndex;
+            disk.log().afterSync(() -> executor.execute(() -> synced(leader, lastIndex)));
+        }
+    }
+
+    private void synced(LeaderState leader, long index) {
+        if (leader.equals(state.leaderState())) {
+            syncedTerm = state.term();
+            leader.flushedLogIndex(Math.max(index, leader.flushedLogIndex()));
+            node.tryAdvanceCommitIndex();
+        }
+    }
+
+    private AppendSender currentSender() {
+        if (sender == null || !sender.isCurrent()) {
+            sender = new AppendSender(loop, node, store, owner);
+            syncRequestedIndex = 0;
+        }
+        return sender;
+    }
+
+    private void refuse(String leader, AppendEntriesFailureResponse refusal) {
+        long previous = refusal.getExpectedNextIndex() - 1;
+        if (handling != null && handling.isOldest() && handling.term() == state.term()) {
+            owner.needsCheckpoint(leader, previous);
+        } else {
+            long last = store.log().lastIndex();
+            long retryAfter = previous > last ? last : state.commitIndex();
+            sendWhenSynced(leader, new Message.Refused(refusal.getTerm(), previous, retryAfter));
+        }
+    }
+
+    private void sendWhenSynced(String to, Message message) {
+        disk.log().afterSync(() -> {
+            if (!executor.isStopped()) {
+                owner.send(to, message);
+            }
+        });
+    }
+
+    private void check(boolean holds, String otherwise) {
+        if (!holds) {
+            throw new IllegalStateException(otherwise + " in group " + store.id());
+        }
+    }
+
+    private final class Outbound implements Transport {
+        @Override
+        public void send(RaftEndpoint target, RaftMessage message) {
+            String to = Endpoint.nodeOf(target);
+            switch (message) {
+                case AppendEntriesRequest m -> currentSender().markDue(to, m.getFlowControlSequenceNumber());
+                case InstallSnapshotRequest m -> currentSender().markDue(to, m.getFlowControlSequenceNumber());
+                case AppendEntriesFailureResponse m -> refuse(to, m);
+                case AppendEntriesSuccessResponse m when m.getFlowControlSequenceNumber() == 0 -> {}
+                case PreVoteRequest _ when !mayStand() -> {}
+                default -> sendWhenSynced(to, LibraryMessages.fromLibrary(message));
+            }
+        }
+
+        @Override
+        public boolean isReachable(RaftEndpoint endpoint) {
+            return true;
+        }
+    }
+}

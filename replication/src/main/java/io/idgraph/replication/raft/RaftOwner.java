@@ -1,0 +1,23 @@
+package io.idgraph.replication.raft;
+
+import io.idgraph.replication.model.Message;
+import java.io.IOException;
+
+/** What a {@link RaftCore} needs from its replica. */
+public interface RaftOwner {
+    void send(String node, Message message);
+
+    /** Whether this replica could do a leader's work if it won. */
+    boolean isFitToLead();
+
+    /** Whether a follower has answered this leader lately. */
+    boolean isAnswering(String follower);
+
+    /** The role, the log or the commit index may have changed. Never called from inside MicroRaft. */
+    void raftChanged();
+
+    /** The leader no longer has the entries that this replica lacks. */
+    void needsCheckpoint(String leader, long minIndex);
+
+    void entryUnreadable(long index, IOException cause);
+}

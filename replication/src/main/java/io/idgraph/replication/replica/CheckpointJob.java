@@ -1,0 +1,79 @@
+package io.idgraph.replication.replica;
+
+import io.idgraph.replication.StateMachine;
+import io.idgraph.replication.model.Position;
+import io.idgraph.replication.storage.CheckpointWriter;
+import io.idgraph.replication.storage.GroupStore;
+
+/** Writes one checkpoint in the background, resting between steps so that it takes about a third of the loop. */
+final class CheckpointJob {
+    private static final int STEP_BYTES = 256 << 10;
+    private static final int STEP_CHUNKS = 256;
+    private static final long STEP_NANOS = 1_000_000;
+
+    private final NodeContext context;
+    private final GroupStore store;
+    private final StateMachine.Snapshot snapshot;
+    private final CheckpointWriter writer;
+    private final Runnable onFailure;
+    private boolean snapshotOpen = true;
+    private boolean over;
+
+    CheckpointJob(NodeContext context, GroupStore store, StateMachine machine, Position position, Runnable onFailure) {
+        this.context = context;
+        this.store = store;
+        this.onFailure = onFailure;
+        this.snapshot = machine.snapshot();
+        this.writer = new CheckpointWriter(context.platform(), context.store(), store.id(), position, this::failed);
+    }
+
+    boolean isOver() {
+        return over;
+    }
+
+    void step() {
+        if (over) {
+            return;
+        }
+        long started = context.loop().nanoTime();
+        int chunks = 0;
+        do {
+            byte[] chunk = snapshot.next();
+            if (chunk == null) {
+                closeSnapshot();
+            } else {
+                writer.frame().blob(chunk);
+            }
+        } while (snapshotOpen
+                && ++chunks < STEP_CHUNKS
+                && writer.frameBytes() < STEP_BYTES
+                && context.loop().nanoTime() - started < STEP_NANOS);
+        long restMillis = Math.max(1, 2 * (context.loop().nanoTime() - started) / 1_000_000);
+        writer.writeFrame(snapshotOpen ? () -> context.loop().schedule(restMillis, this::step) : this::finish);
+    }
+
+    void cancel() {
+        over = true;
+        closeSnapshot();
+        writer.close();
+    }
+
+    private void finish() {
+        writer.finish(() -> {
+            cancel();
+            store.checkpointed(writer.position(), writer.size());
+        });
+    }
+
+    private void failed() {
+        cancel();
+        onFailure.run();
+    }
+
+    private void closeSnapshot() {
+        if (snapshotOpen) {
+            snapshotOpen = false;
+            snapshot.close();
+        }
+    }
+}

@@ -1,0 +1,96 @@
+package io.idgraph.replication.replica;
+
+import io.idgraph.replication.model.DiskMark;
+import io.idgraph.replication.model.Doubt;
+import io.idgraph.replication.model.Message.Marks;
+import io.idgraph.replication.storage.DiskHistory;
+import io.idgraph.replication.storage.NodeStore;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Catches a disk that has gone back in time. While anything is being written the disk's mark rises every heartbeat, and
+ * the nodes that share a group with it keep the mark on their own disks. An idle disk has nothing new to forget.
+ */
+public final class DiskWitness {
+    private static final Logger LOG = LoggerFactory.getLogger(DiskWitness.class);
+    private static final int IDLE_HEARTBEATS = 8;
+
+    private final NodeContext context;
+    private final NodeStore store;
+    private final DiskHistory history;
+    private final Runnable onDistrust;
+    private final Map<String, DiskMark> checked = new TreeMap<>();
+
+    private Set<String> groupMates = new TreeSet<>();
+    private boolean heardNews;
+    private boolean saving;
+    private int idleHeartbeats;
+
+    public DiskWitness(NodeContext context, Runnable onDistrust) {
+        this.context = context;
+        this.store = context.store();
+        this.history = store.history();
+        this.onDistrust = onDistrust;
+    }
+
+    public void heartbeat() {
+        if (saving) {
+            return;
+        }
+        boolean wrote = store.takeChanged();
+        if (wrote) {
+            history.advance();
+        }
+        if (wrote || heardNews) {
+            heardNews = false;
+            store.saveHistory();
+        }
+        if (wrote || ++idleHeartbeats >= IDLE_HEARTBEATS) {
+            idleHeartbeats = 0;
+            saving = true;
+            DiskMark mark = history.mark();
+            store.log().afterSync(() -> announce(mark));
+        }
+    }
+
+    public void receive(String node, Marks marks) {
+        check(node, marks.yours());
+        DiskMark known = history.markOf(node);
+        DiskMark claimed = marks.mine();
+        // The old mark is the evidence, so one from another run replaces it only once its owner has faced it.
+        boolean supersedes = claimed.isSameRun(known)
+                ? claimed.count() > known.count()
+                : claimed.generation() > known.generation() || marks.checked().equals(known);
+        if (supersedes) {
+            history.remember(node, claimed, groupMates);
+            heardNews = true;
+        }
+    }
+
+    /** Holds this disk against what another node remembers of it. */
+    public void check(String node, DiskMark remembered) {
+        if (!history.accountsFor(remembered)) {
+            LOG.warn("{} remembers more than this disk does, so the disk is out of date", node);
+            store.distrust(Doubt.OLD, remembered.generation() + 1);
+            onDistrust.run();
+        } else if (remembered.generation() == history.mark().generation()) {
+            checked.put(node, remembered);
+        }
+    }
+
+    private void announce(DiskMark durable) {
+        saving = false;
+        groupMates = new TreeSet<>();
+        store.groups().forEach(group -> groupMates.addAll(group.members().nodes()));
+        groupMates.remove(context.self());
+        checked.keySet().retainAll(groupMates);
+        for (String node : groupMates) {
+            context.send(node, 0, new Marks(durable, history.markOf(node), checked.getOrDefault(node, DiskMark.NONE)));
+        }
+    }
+}

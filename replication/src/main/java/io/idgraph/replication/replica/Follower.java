@@ -1,0 +1,40 @@
+package io.idgraph.replication.replica;
+
+import io.idgraph.replication.model.Message.ProbeAck;
+import io.idgraph.replication.model.Message.Stamp;
+
+/** What a leader has heard from one follower. */
+final class Follower {
+    long heardAtMillis;
+    long round;
+    long appliedIndex;
+    boolean isReady;
+    boolean canWrite;
+
+    /** It has said that it forgot something, and has not caught up since. */
+    boolean isRecovering;
+
+    /** Its newest stamp. */
+    Stamp stamp = Stamp.NONE;
+
+    /** An earlier stamp, and the commit index that is proven for it. */
+    Stamp freshAt = Stamp.NONE;
+
+    long freshIndex;
+
+    Follower(long nowMillis) {
+        heardAtMillis = nowMillis;
+    }
+
+    void heard(ProbeAck ack, long nowMillis) {
+        heardAtMillis = nowMillis;
+        if (ack.round() >= round) {
+            round = ack.round();
+            stamp = ack.now();
+            appliedIndex = ack.appliedIndex();
+            isReady = ack.isReady();
+            canWrite = ack.canWrite();
+            isRecovering &= !isReady;
+        }
+    }
+}

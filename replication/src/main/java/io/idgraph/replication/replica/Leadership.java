@@ -1,0 +1,217 @@
+package io.idgraph.replication.replica;
+
+import io.idgraph.replication.NotLeaderException;
+import io.idgraph.replication.model.Entry;
+import io.idgraph.replication.model.Membership;
+import io.idgraph.replication.model.Message.ProbeAck;
+import io.idgraph.replication.model.Message.TakeOver;
+import io.idgraph.replication.raft.RaftCore;
+import io.idgraph.replication.storage.GroupStore;
+import io.idgraph.replication.storage.StoredEntry;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One term as leader. It opens for business once its first entry is applied, and with it all earlier ones. */
+final class Leadership {
+    private static final Logger LOG = LoggerFactory.getLogger(Leadership.class);
+    private static final long UNSYNCED_BYTES_MAX = 64 << 20;
+
+    /** A leader that commits none of its proposals for this many heartbeats gives up, so that they fail. */
+    private static final int STALLED_HEARTBEATS_MAX = 20;
+
+    /** A follower is caught up if it has applied what was committed this many heartbeats ago. */
+    private static final int CAUGHT_UP_HEARTBEATS = 3;
+
+    private final NodeContext context;
+    private final GroupStore store;
+    private final RaftCore raft;
+    private final int term;
+    private final ProbeRounds rounds;
+    private final Proposals proposals = new Proposals();
+    private final long[] recentCommits = new long[CAUGHT_UP_HEARTBEATS];
+
+    private List<String> wanted = List.of();
+
+    /** The voter being handed the group. Proposals wait meanwhile, so that it can catch up fully. */
+    private @Nullable String successor;
+
+    private long successorDeadline;
+    private int heartbeats;
+    private int stalledHeartbeats;
+    private boolean appendScheduled;
+    private boolean open;
+    private boolean closed;
+
+    Leadership(NodeContext context, GroupStore store, RaftCore raft, ProbeRounds rounds) {
+        this.context = context;
+        this.store = store;
+        this.raft = raft;
+        this.term = store.term();
+        this.rounds = rounds;
+        Arrays.fill(recentCommits, store.log().lastIndex());
+    }
+
+    int term() {
+        return term;
+    }
+
+    ProbeRounds rounds() {
+        return rounds;
+    }
+
+    boolean isOpen() {
+        return open;
+    }
+
+    void open() {
+        open = true;
+        LOG.info("Leading group {} in term {}", store.id(), term);
+    }
+
+    void close() {
+        closed = true;
+        proposals.close();
+        rounds.close();
+    }
+
+    CompletableFuture<@Nullable Object> propose(byte[] entry) {
+        if (proposals.isOverfull() || !context.store().canWrite()) {
+            return CompletableFuture.failedFuture(new NotLeaderException());
+        }
+        CompletableFuture<@Nullable Object> result = proposals.add(entry);
+        wake();
+        return result;
+    }
+
+    void applied(long index, @Nullable Object result) {
+        stalledHeartbeats = 0;
+        proposals.applied(index, result);
+    }
+
+    /** Carries on in a later task, so that everything proposed meanwhile shares one append. */
+    void wake() {
+        if (!appendScheduled && (successor != null || mayAppend())) {
+            appendScheduled = true;
+            context.loop().execute(this::carryOn);
+        }
+    }
+
+    void moveTo(List<String> nodes) {
+        wanted = List.copyOf(nodes);
+    }
+
+    void handOver(String voter) {
+        if (successor == null && !isChanging() && isOtherVoter(voter) && isCaughtUp(voter)) {
+            successor = voter;
+            successorDeadline = context.now() + context.settings().silenceMillis();
+            wake();
+        }
+    }
+
+    boolean isSettled() {
+        List<String> voters = store.members().voters();
+        return !isChanging()
+                && successor == null
+                && voters.containsAll(wanted)
+                && voters.stream().noneMatch(voter -> isOtherVoter(voter) && rounds.follower(voter).isRecovering);
+    }
+
+    void acknowledged(String node, ProbeAck ack) {
+        if (ack.term() > term) {
+            raft.stepDown(ack.term());
+        } else if (ack.term() == term && store.members().contains(node)) {
+            raft.heardFromFollower(node, ack.commitIndex());
+            rounds.acknowledged(node, ack);
+        }
+    }
+
+    /** The least that any follower still in touch has of the log. */
+    long slowestMatchIndex() {
+        long slowest = Long.MAX_VALUE;
+        for (String node : store.members().nodes()) {
+            if (!node.equals(context.self()) && rounds.isAnswering(node)) {
+                slowest = Math.min(slowest, raft.matchIndex(node));
+            }
+        }
+        return slowest;
+    }
+
+    void heartbeat() {
+        stalledHeartbeats = proposals.isEmpty() && open ? 0 : stalledHeartbeats + 1;
+        boolean stalled = stalledHeartbeats > STALLED_HEARTBEATS_MAX
+                && store.commitIndex() == recentCommits[heartbeats % CAUGHT_UP_HEARTBEATS];
+        if (stalled || rounds.hasLostMajority() || context.store().log().isFailing()) {
+            raft.stepDown(term);
+            return;
+        }
+        rounds.heartbeat();
+        if (open && !closed) {
+            if (successor != null && context.now() > successorDeadline) {
+                successor = null;
+            }
+            if (context.store().canWrite()) {
+                reconcile();
+            } else {
+                store.members().voters().forEach(this::handOver);
+            }
+            wake();
+        }
+        recentCommits[heartbeats++ % CAUGHT_UP_HEARTBEATS] =
+                open ? store.commitIndex() : store.log().lastIndex();
+    }
+
+    private boolean mayAppend() {
+        return proposals.canTake() && successor == null && context.store().log().unsyncedBytes() < UNSYNCED_BYTES_MAX;
+    }
+
+    private void carryOn() {
+        appendScheduled = false;
+        if (closed) {
+            return;
+        }
+        long lastIndex = store.log().lastIndex();
+        if (mayAppend()) {
+            raft.append(proposals.take(term, lastIndex));
+        } else if (successor != null && store.commitIndex() == lastIndex && raft.matchIndex(successor) == lastIndex) {
+            context.send(successor, store.id(), new TakeOver(term, store.log().last()));
+        }
+    }
+
+    private void reconcile() {
+        if (isChanging() || successor != null) {
+            return;
+        }
+        switch (Reconciler.next(store.members(), context.self(), wanted, this::isCaughtUp)) {
+            case Reconciler.Change(Membership members) -> {
+                LOG.info("Group {} changes to {}", store.id(), members);
+                raft.append(List.of(Entry.of(term, members)));
+            }
+            case Reconciler.HandOver(String voter) -> handOver(voter);
+            case null -> {}
+        }
+    }
+
+    private boolean isChanging() {
+        StoredEntry change = store.log().lastMemberChange(store.log().lastIndex());
+        return change != null && change.index() > store.commitIndex();
+    }
+
+    private boolean isOtherVoter(String node) {
+        return !node.equals(context.self()) && store.members().voters().contains(node);
+    }
+
+    private boolean isCaughtUp(String node) {
+        Follower follower = rounds.follower(node);
+        StoredEntry change = store.log().lastMemberChange(store.commitIndex());
+        long needed = Math.max(recentCommits[heartbeats % CAUGHT_UP_HEARTBEATS], change == null ? 0 : change.index());
+        return rounds.isAnswering(node)
+                && follower.isReady
+                && follower.canWrite
+                && !follower.isRecovering
+                && Math.min(follower.appliedIndex, raft.matchIndex(node)) >= needed;
+    }
+}

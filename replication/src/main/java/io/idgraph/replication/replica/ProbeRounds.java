@@ -1,0 +1,177 @@
+package io.idgraph.replication.replica;
+
+import io.idgraph.platform.Loop;
+import io.idgraph.replication.NotLeaderException;
+import io.idgraph.replication.model.Membership;
+import io.idgraph.replication.model.Message.Probe;
+import io.idgraph.replication.model.Message.ProbeAck;
+import io.idgraph.replication.model.Message.Stamp;
+import io.idgraph.replication.storage.GroupStore;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Proves that a leader still leads: Raft's read index, with no lease. If a majority is still in this term after a round
+ * began, nothing was committed at that moment beyond the leader's commit index. MicroRaft's own round travels with
+ * appends, where every read would wait for a follower's fsync.
+ */
+final class ProbeRounds {
+    /** A read asks one follower, and the others only if that one takes this long. */
+    private static final int SECOND_OPINION_MILLIS = 3;
+
+    private record Round(
+            long number,
+            Stamp startedAt,
+            long commitIndex,
+            Map<Follower, Stamp> stamps,
+            List<CompletableFuture<Void>> readers) {}
+
+    private final NodeContext context;
+    private final GroupStore store;
+    private final Applier applier;
+    private final Freshness freshness;
+    private final int term;
+    private final Map<String, Follower> followers = new TreeMap<>();
+    private final ArrayDeque<Round> unproven = new ArrayDeque<>();
+    private final ArrayDeque<Round> unapplied = new ArrayDeque<>();
+
+    private List<CompletableFuture<Void>> waitingReaders = new ArrayList<>();
+    private long lastRound;
+    private @Nullable String quickestVoter;
+    private Loop.@Nullable Timer secondOpinion;
+    private boolean closed;
+
+    ProbeRounds(NodeContext context, GroupStore store, Applier applier, Freshness freshness) {
+        this.context = context;
+        this.store = store;
+        this.applier = applier;
+        this.freshness = freshness;
+        this.term = store.term();
+    }
+
+    Follower follower(String node) {
+        return followers.computeIfAbsent(node, key -> new Follower(context.now()));
+    }
+
+    boolean isAnswering(String node) {
+        return context.now() - follower(node).heardAtMillis < context.settings().silenceMillis();
+    }
+
+    boolean hasLostMajority() {
+        return !unproven.isEmpty()
+                && context.now() - unproven.getFirst().startedAt().millis()
+                        > context.settings().silenceMillis();
+    }
+
+    void heartbeat() {
+        followers.keySet().removeIf(node -> !store.members().contains(node));
+        Map<Follower, Stamp> stamps = new LinkedHashMap<>();
+        followers.values().forEach(follower -> stamps.put(follower, follower.stamp));
+        begin(stamps);
+        store.members().nodes().forEach(this::probe);
+        advance();
+    }
+
+    CompletableFuture<Void> readBarrier() {
+        CompletableFuture<Void> reader = new CompletableFuture<>();
+        waitingReaders.add(reader);
+        if (waitingReaders.size() == 1 && unproven.isEmpty()) {
+            context.loop().execute(this::beginForReaders);
+        }
+        return reader;
+    }
+
+    void acknowledged(String node, ProbeAck ack) {
+        follower(node).heard(ack, context.now());
+        if (!unproven.isEmpty()
+                && ack.round() >= unproven.getFirst().number()
+                && store.members().voters().contains(node)) {
+            quickestVoter = node;
+            advance();
+        }
+    }
+
+    void releaseReaders() {
+        while (!unapplied.isEmpty() && unapplied.getFirst().commitIndex() <= applier.appliedIndex()) {
+            unapplied.removeFirst().readers().forEach(reader -> reader.complete(null));
+        }
+    }
+
+    void close() {
+        closed = true;
+        List<CompletableFuture<Void>> readers = new ArrayList<>();
+        unapplied.forEach(round -> readers.addAll(round.readers()));
+        unproven.forEach(round -> readers.addAll(round.readers()));
+        readers.addAll(waitingReaders);
+        readers.forEach(reader -> reader.completeExceptionally(new NotLeaderException()));
+    }
+
+    private void beginForReaders() {
+        if (closed || waitingReaders.isEmpty() || !unproven.isEmpty()) {
+            return;
+        }
+        begin(Map.of());
+        if (quickestVoter != null) {
+            probe(quickestVoter);
+        }
+        secondOpinion = context.loop().schedule(SECOND_OPINION_MILLIS, () -> {
+            store.members().voters().stream()
+                    .filter(node -> !node.equals(quickestVoter))
+                    .forEach(this::probe);
+        });
+        advance();
+    }
+
+    private void begin(Map<Follower, Stamp> stamps) {
+        // Until an entry of its own term commits, a leader does not know how far its predecessors got.
+        long commitIndex = store.log().idAt(store.commitIndex()).term() == term
+                ? store.commitIndex()
+                : store.log().lastIndex();
+        unproven.add(new Round(++lastRound, freshness.stamp(), commitIndex, stamps, waitingReaders));
+        waitingReaders = new ArrayList<>();
+    }
+
+    private void probe(String node) {
+        if (!closed && !node.equals(context.self())) {
+            Follower follower = follower(node);
+            context.send(node, store.id(), new Probe(term, lastRound, follower.freshAt, follower.freshIndex));
+        }
+    }
+
+    private void advance() {
+        while (!unproven.isEmpty() && isProven(unproven.getFirst())) {
+            Round round = unproven.removeFirst();
+            round.stamps().forEach((follower, stamp) -> {
+                follower.freshAt = stamp;
+                follower.freshIndex = round.commitIndex();
+            });
+            freshness.learn(round.startedAt(), round.commitIndex(), applier.appliedIndex());
+            if (!round.readers().isEmpty()) {
+                unapplied.add(round);
+            }
+        }
+        if (unproven.isEmpty() && secondOpinion != null) {
+            secondOpinion.cancel();
+            secondOpinion = null;
+        }
+        if (unproven.isEmpty() && !waitingReaders.isEmpty()) {
+            context.loop().execute(this::beginForReaders);
+        }
+        releaseReaders();
+    }
+
+    private boolean isProven(Round round) {
+        Membership members = store.members();
+        int count = 0;
+        for (String voter : members.voters()) {
+            count += voter.equals(context.self()) || follower(voter).round >= round.number() ? 1 : 0;
+        }
+        return count >= members.majority();
+    }
+}

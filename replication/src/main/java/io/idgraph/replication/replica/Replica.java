@@ -1,0 +1,317 @@
+package io.idgraph.replication.replica;
+
+import io.idgraph.replication.Group;
+import io.idgraph.replication.StateMachine;
+import io.idgraph.replication.model.Doubt;
+import io.idgraph.replication.model.Membership;
+import io.idgraph.replication.model.Message;
+import io.idgraph.replication.model.Position;
+import io.idgraph.replication.raft.RaftCore;
+import io.idgraph.replication.raft.RaftOwner;
+import io.idgraph.replication.storage.CheckpointFiles;
+import io.idgraph.replication.storage.CorruptFileException;
+import io.idgraph.replication.storage.GroupStore;
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * This node's part in one group, and the wiring between its pieces. {@link Admission} says when Raft may run, Raft says
+ * what is committed, and the {@link Applier} follows at its own pace.
+ */
+public final class Replica implements RaftOwner {
+    private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
+
+    private final NodeContext context;
+    private final GroupStore store;
+    private final Applier applier;
+    private final Admission admission;
+    private final Checkpoints checkpoints;
+    private final Freshness freshness;
+    private final Group group;
+
+    private @Nullable RaftCore raft;
+    private @Nullable Leadership leadership;
+    private long raftStartedAt;
+
+    /** It answers only once it has applied as much as it held at its start, or had to catch up on. */
+    private long answerFromIndex;
+
+    public Replica(NodeContext context, GroupStore store) {
+        this.context = context;
+        this.store = store;
+        this.freshness = new Freshness(context.loop());
+        this.applier = new Applier(context, store, this);
+        this.admission = new Admission(context, store, this);
+        this.checkpoints = new Checkpoints(context, store, this, applier);
+        this.group = new ReplicaGroup(this, store, freshness);
+    }
+
+    public Group group() {
+        return group;
+    }
+
+    public Checkpoints checkpoints() {
+        return checkpoints;
+    }
+
+    public boolean mayAnswer() {
+        return raft != null && store.floor() == null && applier.appliedIndex() >= Math.max(1, answerFromIndex);
+    }
+
+    public void found(Membership founders) {
+        store.found(founders, context.store().history().wasEverForgetful() ? Doubt.OLD : Doubt.NONE);
+        rejoin();
+    }
+
+    /** Stops taking part until a new roll call allows it. */
+    public void rejoin() {
+        stopRaft();
+        admission.reset();
+        if (admission.isWanted()) {
+            applier.wake();
+            admission.call();
+        }
+    }
+
+    public void heartbeat() {
+        admission.heartbeat();
+        checkpoints.heartbeat();
+        applier.wake();
+        fetchIfStranded();
+        if (leadership != null) {
+            leadership.heartbeat();
+        }
+    }
+
+    public void suspect(String node) {
+        if (raft != null) {
+            raft.suspect(node);
+        }
+    }
+
+    public void receive(String from, Message message) {
+        switch (message) {
+            case Message.Raft m -> {
+                if (raft != null) {
+                    raft.receive(from, m);
+                }
+            }
+            case Message.Probe m -> probed(from, m);
+            case Message.ProbeAck m -> {
+                if (leadership != null) {
+                    leadership.acknowledged(from, m);
+                }
+            }
+            case Message.Call m -> {
+                if (leadership != null && m.caller().doubt() != Doubt.NONE) {
+                    leadership.rounds().follower(from).isRecovering = true;
+                }
+                admission.called(from, m);
+            }
+            case Message.Answer m -> admission.answered(from, m);
+            case Message.Fetch m -> checkpoints.serve(from, m);
+            case Message.Chunk m -> checkpoints.received(from, m);
+            case Message.Marks _ -> throw new IllegalArgumentException("marks belong to no group");
+        }
+    }
+
+    @Override
+    public void send(String node, Message message) {
+        context.send(node, store.id(), message);
+    }
+
+    @Override
+    public boolean isFitToLead() {
+        // The first voter has a head start, which spares a new group a split vote.
+        boolean mustWait = context.now() - raftStartedAt < context.settings().heartbeatMillis()
+                && !store.members().voters().getFirst().equals(context.self());
+        return !mustWait
+                && !checkpoints.isFetching()
+                && applier.appliedIndex() >= store.settled().index();
+    }
+
+    @Override
+    public boolean isAnswering(String follower) {
+        return leadership != null && leadership.rounds().isAnswering(follower);
+    }
+
+    @Override
+    public void raftChanged() {
+        if (leadership != null && (!isRaftLeader() || leadership.term() != store.term())) {
+            endLeadership();
+        }
+        if (leadership == null && raft != null && raft.isLeader()) {
+            leadership = new Leadership(context, store, raft, new ProbeRounds(context, store, applier, freshness));
+            leadership.rounds().heartbeat();
+        }
+        if (leadership != null) {
+            leadership.wake();
+        }
+        boolean isBehind = store.floor() != null || answerFromIndex == Long.MAX_VALUE;
+        long held = store.floor() != null ? Long.MAX_VALUE : store.log().lastIndex();
+        answerFromIndex = isBehind ? held : Math.min(answerFromIndex, held);
+        applier.wake();
+    }
+
+    @Override
+    public void needsCheckpoint(String leader, long minIndex) {
+        checkpoints.fetchFrom(leader, minIndex);
+    }
+
+    @Override
+    public void entryUnreadable(long index, IOException cause) {
+        LOG.warn("Cannot read entry {} of group {}: {}", index, store.id(), cause.toString());
+        if (cause instanceof CorruptFileException) {
+            context.loop().execute(() -> loseEntry(index));
+        }
+    }
+
+    int id() {
+        return store.id();
+    }
+
+    boolean isRaftLeader() {
+        return raft != null && raft.isLeader();
+    }
+
+    @Nullable
+    String leader() {
+        return raft == null ? null : raft.leader();
+    }
+
+    /** This term as leader, once it is open for business. */
+    @Nullable
+    Leadership openLeadership() {
+        return leadership != null && leadership.isOpen() ? leadership : null;
+    }
+
+    long slowestMatchIndex() {
+        return leadership == null ? Long.MAX_VALUE : leadership.slowestMatchIndex();
+    }
+
+    void restartRaft() {
+        stopRaft();
+        if (admission.isAdmitted() && store.hasLog()) {
+            raftStartedAt = context.now();
+            answerFromIndex = Long.MAX_VALUE;
+            raft = new RaftCore(context.platform(), context.settings(), context.store(), store, this);
+            raft.start();
+        }
+        fetchIfStranded();
+    }
+
+    void install(Position position, long bytes) {
+        LOG.info("Fetched a checkpoint of group {} at index {}", store.id(), position.index());
+        stopRaft();
+        store.checkpointed(position, bytes);
+        if (applier.appliedIndex() < position.index()) {
+            applier.discard();
+        }
+        applier.wake();
+        restartRaft();
+    }
+
+    void dismiss(Position removal) {
+        LOG.info("Group {} has left this node", store.id());
+        stopRaft();
+        checkpoints.cancelFetching();
+        applier.discard();
+        store.dismiss(removal);
+        context.store().discard(CheckpointFiles.name(store.id()));
+        admission.reset();
+    }
+
+    void applied(long index, @Nullable Object result) {
+        if (leadership != null) {
+            leadership.applied(index, result);
+        }
+    }
+
+    void afterApplying() {
+        freshness.applied(applier.appliedIndex());
+        store.evictThrough(Math.min(Math.min(applier.appliedIndex(), store.commitIndex()), slowestMatchIndex()));
+        StateMachine machine = applier.machine();
+        if (leadership == null || machine == null) {
+            return;
+        }
+        if (!leadership.isOpen() && applier.appliedTerm() == leadership.term()) {
+            leadership.open();
+            machine.leadershipChanged(true);
+        }
+        leadership.rounds().releaseReaders();
+        leadership.wake();
+    }
+
+    void machineClosing() {
+        checkpoints.cancelWriting();
+        freshness.forget();
+        if (raft != null && raft.isLeader()) {
+            raft.stepDown(store.term());
+        }
+    }
+
+    private void probed(String leader, Message.Probe probe) {
+        if (probe.term() >= store.term()) {
+            admission.heardFromLeader(leader);
+        }
+        if (raft == null) {
+            return;
+        }
+        raft.heardFromLeader(leader, probe.term());
+        freshness.learn(probe.freshAt(), probe.freshIndex(), applier.appliedIndex());
+        send(
+                leader,
+                new Message.ProbeAck(
+                        store.term(),
+                        probe.term() == store.term() ? probe.round() : 0,
+                        freshness.stamp(),
+                        store.commitIndex(),
+                        applier.appliedIndex(),
+                        mayAnswer(),
+                        context.store().canWrite()));
+    }
+
+    private void fetchIfStranded() {
+        if (admission.isAdmitted() && admission.isWanted() && applier.isStranded() && !checkpoints.isFetching()) {
+            String source = admission.likelySource();
+            if (source != null) {
+                checkpoints.fetchFrom(source, 0);
+            }
+        }
+    }
+
+    private void loseEntry(long index) {
+        if (index > store.log().baseIndex() && index <= store.log().lastIndex()) {
+            if (index > store.commitIndex()) {
+                stopRaft();
+                store.lose(index);
+                rejoin();
+            } else {
+                store.lose(index);
+            }
+            applier.wake();
+        }
+    }
+
+    private void stopRaft() {
+        if (raft != null) {
+            raft.stop();
+            raft = null;
+        }
+        endLeadership();
+    }
+
+    private void endLeadership() {
+        Leadership ended = leadership;
+        leadership = null;
+        if (ended != null) {
+            StateMachine machine = applier.machine();
+            if (ended.isOpen() && machine != null) {
+                machine.leadershipChanged(false);
+            }
+            ended.close();
+        }
+    }
+}

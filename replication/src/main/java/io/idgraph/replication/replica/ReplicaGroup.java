@@ -1,0 +1,95 @@
+package io.idgraph.replication.replica;
+
+import io.idgraph.replication.Group;
+import io.idgraph.replication.NotLeaderException;
+import io.idgraph.replication.model.Membership;
+import io.idgraph.replication.storage.GroupStore;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** A replica as its users see it. No call here runs Raft or the state machine, so all are safe from any callback. */
+final class ReplicaGroup implements Group {
+    private final Replica replica;
+    private final GroupStore store;
+    private final Freshness freshness;
+
+    ReplicaGroup(Replica replica, GroupStore store, Freshness freshness) {
+        this.replica = replica;
+        this.store = store;
+        this.freshness = freshness;
+    }
+
+    @Override
+    public int id() {
+        return store.id();
+    }
+
+    @Override
+    public boolean isLeader() {
+        return replica.openLeadership() != null;
+    }
+
+    @Override
+    public @Nullable String leader() {
+        return replica.leader();
+    }
+
+    @Override
+    public List<String> voters() {
+        return store.members().voters();
+    }
+
+    @Override
+    public CompletableFuture<@Nullable Object> propose(byte[] entry) {
+        if (entry.length > ENTRY_BYTES_MAX) {
+            throw new IllegalArgumentException("an entry of " + entry.length + " bytes is too large");
+        }
+        Leadership leadership = replica.openLeadership();
+        return leadership == null
+                ? CompletableFuture.failedFuture(new NotLeaderException())
+                : leadership.propose(entry);
+    }
+
+    @Override
+    public CompletableFuture<Void> readBarrier() {
+        Leadership leadership = replica.openLeadership();
+        return leadership == null
+                ? CompletableFuture.failedFuture(new NotLeaderException())
+                : leadership.rounds().readBarrier();
+    }
+
+    @Override
+    public long stalenessMillis() {
+        return replica.mayAnswer() ? freshness.stalenessMillis() : Long.MAX_VALUE;
+    }
+
+    @Override
+    public boolean isSettled() {
+        Membership members = store.members();
+        Leadership leadership = replica.openLeadership();
+        return members.voters().size() == Reconciler.VOTERS
+                && members.learners().isEmpty()
+                && members.equals(store.committed().members())
+                && (leadership == null || leadership.isSettled());
+    }
+
+    @Override
+    public void moveTo(List<String> nodes) {
+        if (nodes.size() > Reconciler.VOTERS || nodes.stream().distinct().count() != nodes.size()) {
+            throw new IllegalArgumentException("a group needs at most three different nodes, not " + nodes);
+        }
+        Leadership leadership = replica.openLeadership();
+        if (leadership != null) {
+            leadership.moveTo(nodes);
+        }
+    }
+
+    @Override
+    public void transferLeadership(String node) {
+        Leadership leadership = replica.openLeadership();
+        if (leadership != null) {
+            leadership.handOver(node);
+        }
+    }
+}

@@ -1,0 +1,28 @@
+package io.idgraph.replication;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/** The one sequence of values that every replica of a group must apply, and when each was first applied anywhere. */
+final class History {
+    private final List<Long> values = new ArrayList<>();
+    private final List<Long> firstAppliedMillis = new ArrayList<>();
+
+    int size() {
+        return values.size();
+    }
+
+    void applied(int position, long value, long nowMillis) {
+        if (position == values.size()) {
+            values.add(value);
+            firstAppliedMillis.add(nowMillis);
+        } else if (values.get(position) != value) {
+            throw new AssertionError("replicas differ at " + position + ": " + values.get(position) + " and " + value);
+        }
+    }
+
+    /** How long a replica that has applied this many values has been missing one. */
+    long stalenessMillis(int applied, long nowMillis) {
+        return applied == values.size() ? 0 : nowMillis - firstAppliedMillis.get(applied);
+    }
+}

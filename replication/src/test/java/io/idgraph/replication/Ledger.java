@@ -1,0 +1,112 @@
+package io.idgraph.replication;
+
+import io.idgraph.simulated.World;
+import io.idgraph.wire.ByteReader;
+import io.idgraph.wire.ByteWriter;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/** A state machine that lists the values it is given, and checks them and its own life cycle as it goes. */
+final class Ledger implements StateMachine {
+    private static final int CHUNK_VALUES = 3;
+
+    private final World world;
+    private final History history;
+    private final List<Long> values = new ArrayList<>();
+    private boolean started;
+    private boolean closed;
+    private boolean leading;
+    private int restored;
+
+    Ledger(World world, History history) {
+        this.world = world;
+        this.history = history;
+    }
+
+    static byte[] entry(long value, int padding) {
+        byte[] filler = new byte[padding];
+        Arrays.fill(filler, (byte) value);
+        return new ByteWriter().i64(value).raw(filler).toBytes();
+    }
+
+    int size() {
+        return values.size();
+    }
+
+    int restored() {
+        return restored;
+    }
+
+    boolean isClosed() {
+        return closed;
+    }
+
+    @Override
+    public Object apply(byte[] entry) {
+        require(started && !closed);
+        long value = new ByteReader(entry).i64();
+        require(Arrays.equals(entry, entry(value, entry.length - Long.BYTES)));
+        add(value);
+        return value;
+    }
+
+    @Override
+    public Snapshot snapshot() {
+        require(started && !closed);
+        int end = values.size();
+        return new Snapshot() {
+            private int next;
+
+            @Override
+            public byte[] next() {
+                require(!closed);
+                ByteWriter chunk = new ByteWriter();
+                for (int i = 0; i < CHUNK_VALUES && next < end; i++) {
+                    chunk.i64(values.get(next++));
+                }
+                return chunk.size() == 0 ? null : chunk.toBytes();
+            }
+
+            @Override
+            public void close() {}
+        };
+    }
+
+    @Override
+    public void restore(byte[] chunk) {
+        require(!started && !closed);
+        for (ByteReader in = new ByteReader(chunk); in.hasMore(); restored++) {
+            add(in.i64());
+        }
+    }
+
+    @Override
+    public void start(Group group) {
+        require(!started && !closed);
+        started = true;
+    }
+
+    @Override
+    public void leadershipChanged(boolean isLeading) {
+        require(started && !closed && leading != isLeading);
+        leading = isLeading;
+    }
+
+    @Override
+    public void close() {
+        require(!closed && !leading);
+        closed = true;
+    }
+
+    private void add(long value) {
+        history.applied(values.size(), value, world.millis());
+        values.add(value);
+    }
+
+    private static void require(boolean condition) {
+        if (!condition) {
+            throw new AssertionError("the state machine's contract was broken");
+        }
+    }
+}

@@ -1,0 +1,37 @@
+package io.idgraph.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/** Run more with {@code -Dseeds=10000}, or one with {@code -DfirstSeed=7 -Dseeds=1}. */
+class SeededFaultsTest {
+    @Test
+    void everySeedKeepsEveryPromiseAndHeals() {
+        long first = Long.getLong("firstSeed", 0);
+        List<String> failures = LongStream.range(first, first + Long.getLong("seeds", 60))
+                .parallel()
+                .mapToObj(SeededFaultsTest::failureOf)
+                .filter(Objects::nonNull)
+                .toList();
+
+        assertThat(failures).isEmpty();
+    }
+
+    @Test
+    void aSeedReplaysExactly() {
+        assertThat(new FaultRun(5).run()).isEqualTo(new FaultRun(5).run());
+    }
+
+    static String failureOf(long seed) {
+        try {
+            new FaultRun(seed).run();
+            return null;
+        } catch (AssertionError | RuntimeException failure) {
+            return "seed " + seed + ": " + failure + (failure.getCause() == null ? "" : ", from " + failure.getCause());
+        }
+    }
+}

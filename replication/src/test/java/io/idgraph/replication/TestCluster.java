@@ -1,0 +1,184 @@
+package io.idgraph.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.idgraph.replication.model.Envelope;
+import io.idgraph.replication.model.Message;
+import io.idgraph.simulated.Drive;
+import io.idgraph.simulated.Machine;
+import io.idgraph.simulated.World;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiPredicate;
+import java.util.function.BooleanSupplier;
+
+/** Simulated nodes a, b, c and so on. Every group is founded on the first three, or on all if there are fewer. */
+final class TestCluster {
+    static final List<String> ABC = List.of("a", "b", "c");
+
+    final World world;
+    final List<String> nodes = new ArrayList<>();
+
+    private final ReplicationSettings settings;
+    private final List<History> histories = new ArrayList<>();
+    private final Map<String, ReplicaHost> hosts = new TreeMap<>();
+    private final Map<String, Ledger> ledgers = new TreeMap<>();
+    private long lastValue;
+
+    TestCluster(long seed, int nodeCount, int groups, ReplicationSettings settings) {
+        this.world = new World(seed);
+        this.settings = settings;
+        for (int i = 0; i < groups; i++) {
+            histories.add(new History());
+        }
+        for (int i = 0; i < nodeCount; i++) {
+            nodes.add(String.valueOf((char) ('a' + i)));
+            Machine machine = world.addMachine(nodes.getLast());
+            world.await(ReplicaHost.format(machine.start().disk()), 1000);
+            machine.kill();
+        }
+        nodes.forEach(this::start);
+    }
+
+    /** Three nodes with one group, led by a, that holds a few values. */
+    static TestCluster ofThree(ReplicationSettings settings) {
+        TestCluster cluster = new TestCluster(1, 3, 1, settings);
+        cluster.write(5);
+        cluster.lead("a");
+        cluster.awaitAgreement();
+        return cluster;
+    }
+
+    void start(String node) {
+        var platform = machine(node).start();
+        ReplicaHost host = new ReplicaHost(platform, settings, id -> {
+            Ledger ledger = new Ledger(world, histories.get(id));
+            ledgers.put(node + id, ledger);
+            return ledger;
+        });
+        hosts.put(node, host);
+        host.start();
+        List<Member> founders = nodes.stream()
+                .limit(3)
+                .map(name -> new Member(name, Member.FOUNDER))
+                .toList();
+        platform.loop().every(100, () -> {
+            for (int id = 0; id < histories.size(); id++) {
+                host.found(id, founders);
+            }
+        });
+    }
+
+    Machine machine(String node) {
+        return world.machine(node);
+    }
+
+    Drive drive(String node) {
+        return machine(node).drive();
+    }
+
+    ReplicaHost host(String node) {
+        return hosts.get(node);
+    }
+
+    History history(int id) {
+        return histories.get(id);
+    }
+
+    Ledger ledger(String node, int id) {
+        return ledgers.get(node + id);
+    }
+
+    /** Null unless the node is running and its replica may answer. */
+    Group group(String node, int id) {
+        return machine(node).isRunning() && !machine(node).isPaused()
+                ? host(node).group(id)
+                : null;
+    }
+
+    List<String> leaders(int id) {
+        return nodes.stream()
+                .filter(node -> group(node, id) != null && group(node, id).isLeader())
+                .toList();
+    }
+
+    String awaitLeader(int id) {
+        await("a leader", () -> leaders(id).size() == 1);
+        return leaders(id).getFirst();
+    }
+
+    void lead(String node) {
+        for (int i = 0; i < 20 && !awaitLeader(0).equals(node); i++) {
+            group(awaitLeader(0), 0).transferLeadership(node);
+            world.runFor(250);
+        }
+        assertThat(awaitLeader(0)).isEqualTo(node);
+    }
+
+    CompletableFuture<Object> propose(String node, int id, int padding) {
+        return group(node, id).propose(Ledger.entry(++lastValue, padding));
+    }
+
+    void write(int count) {
+        write(0, count, 100);
+    }
+
+    /** Returns once that many values are acknowledged, one after another. */
+    void write(int id, int count, int padding) {
+        long deadline = world.millis() + 30_000 + 100L * count;
+        for (int done = 0; done < count; ) {
+            assertThat(world.millis()).as("time for the writes").isLessThan(deadline);
+            CompletableFuture<Object> result = propose(awaitLeader(id), id, padding);
+            await("an answer to a proposal", result::isDone);
+            if (result.isCompletedExceptionally()) {
+                world.runFor(10);
+            } else {
+                done++;
+            }
+        }
+    }
+
+    /** Waits until every voter of every group answers, with every value. */
+    void awaitAgreement() {
+        for (int id = 0; id < histories.size(); id++) {
+            awaitAgreement(id);
+        }
+    }
+
+    void awaitAgreement(int id) {
+        await(
+                "agreement in group " + id,
+                () -> leaders(id).size() == 1
+                        && group(leaders(id).getFirst(), id).voters().stream()
+                                .allMatch(node -> group(node, id) != null
+                                        && ledger(node, id).size()
+                                                == history(id).size()));
+    }
+
+    /** Repeats the request, as the cluster does, until the group is settled on these nodes. */
+    void move(int id, List<String> wanted) {
+        for (int i = 0; i < 300; i++) {
+            Group leader = group(awaitLeader(id), id);
+            leader.moveTo(wanted);
+            if (leader.isSettled() && leader.voters().containsAll(wanted)) {
+                return;
+            }
+            world.runFor(200);
+        }
+        throw new AssertionError("group " + id + " never settled on " + wanted);
+    }
+
+    /** Drops the messages that match, given their receiver. */
+    void drop(BiPredicate<String, Message> unwanted) {
+        world.network()
+                .setFilter(sent ->
+                        !unwanted.test(sent.to(), Envelope.decode(sent.bytes()).message()));
+    }
+
+    void await(String what, BooleanSupplier condition) {
+        assertThat(world.runUntil(condition, 30_000)).as(what).isTrue();
+    }
+}
