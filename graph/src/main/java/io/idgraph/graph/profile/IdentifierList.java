@@ -6,9 +6,7 @@ import io.idgraph.graph.identifier.PackedIdentifier;
 import io.idgraph.graph.table.Keys;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -73,16 +71,6 @@ public final class IdentifierList {
 
     public Identifier get(int number) {
         return Identifier.at(bytes, offsets[number]);
-    }
-
-    public List<Identifier> toList() {
-        List<Identifier> list = new ArrayList<>(size());
-        for (int number = 0; number < slots; number++) {
-            if (!isHole(number)) {
-                list.add(get(number));
-            }
-        }
-        return list;
     }
 
     public int indexOf(Identifier identifier) {

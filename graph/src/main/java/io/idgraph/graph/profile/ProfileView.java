@@ -13,12 +13,15 @@ import org.jspecify.annotations.Nullable;
  */
 public record ProfileView(
         String id, long version, int size, @Nullable List<Identifier> members) {
-    public static ProfileView of(ProfileIds ids, Profile profile, boolean withMembers) {
-        return new ProfileView(
-                ids.text(profile.id()),
-                profile.version(),
-                profile.size(),
-                withMembers ? profile.members().toList() : null);
+    /** Writes a profile for {@link #read}, without making an object of each member. */
+    public static void write(ProfileIds ids, Profile profile, boolean withMembers, ByteWriter out) {
+        out.string(ids.text(profile.id()))
+                .varint(profile.version())
+                .varint(profile.size())
+                .bool(withMembers);
+        if (withMembers) {
+            profile.members().writeTo(out.varint(profile.size()));
+        }
     }
 
     public static ProfileView read(ByteReader in) {

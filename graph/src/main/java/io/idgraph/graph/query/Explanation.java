@@ -4,6 +4,7 @@ import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,6 +14,17 @@ import org.jspecify.annotations.Nullable;
  * @param links one for each step of the path, in its direction
  */
 public record Explanation(long asOf, @Nullable List<Identifier> path, List<Link> links) {
+    static Explanation none(long asOf) {
+        return new Explanation(asOf, null, List.of());
+    }
+
+    static Explanation along(long asOf, Identifier start, List<Link> links) {
+        return new Explanation(
+                asOf,
+                Stream.concat(Stream.of(start), links.stream().map(Link::b)).toList(),
+                links);
+    }
+
     public static Explanation read(ByteReader in) {
         return new Explanation(in.varint(), in.bool() ? in.list(Identifier::read) : null, in.list(Link::read));
     }

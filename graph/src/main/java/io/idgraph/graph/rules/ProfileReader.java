@@ -15,18 +15,20 @@ public final class ProfileReader {
 
     /** Returns false if the slice has no such profile. A big profile that was stored as bytes is live from now on. */
     public boolean fetch(Slice slice, long handle) {
-        live = (Profile) slice.liveProfile(handle);
-        if (live != null) {
-            return true;
-        }
-        if (!slice.readProfile(handle, record)) {
+        if (!peek(slice, slice.keys().profile(handle))) {
             return false;
         }
-        if (!PackedProfile.isPacked(record.array(), 0)) {
+        if (live == null && !PackedProfile.isPacked(record.array(), 0)) {
             live = Profile.read(slice.keys(), reader());
             slice.keepLive(handle, live);
         }
         return true;
+    }
+
+    /** Like {@link #fetch}, by the profile's key, and leaves a big profile stored as it is. */
+    public boolean peek(Slice slice, long profileKey) {
+        live = (Profile) slice.liveProfileAt(profileKey);
+        return live != null || slice.readProfileAt(profileKey, record);
     }
 
     /** The profile fetched last: the live object if there is one, and else the spare, filled from the record. */

@@ -27,15 +27,16 @@ public final class RepairQueue {
      * A pass over the held pairs.
      *
      * @param splitFrom the position of the earliest split that it is for
+     * @param splitTo the position of the latest
      * @param nextKey the pair key at which it goes on; {@link Keys#END} once it is over
      */
-    public record Sweep(long number, long splitFrom, long nextKey) {
+    public record Sweep(long number, long splitFrom, long splitTo, long nextKey) {
         public static Sweep read(ByteReader in) {
-            return new Sweep(in.varint(), in.varint(), in.varint());
+            return new Sweep(in.varint(), in.varint(), in.varint(), in.varint());
         }
 
         public void writeTo(ByteWriter out) {
-            out.varint(number).varint(splitFrom).varint(nextKey);
+            out.varint(number).varint(splitFrom).varint(splitTo).varint(nextKey);
         }
 
         public boolean isOver() {
@@ -49,8 +50,9 @@ public final class RepairQueue {
 
     private final ArrayDeque<Piece> pieces = new ArrayDeque<>(0);
     private long piecesDone;
-    private Sweep sweep = new Sweep(0, 0, Keys.END);
+    private Sweep sweep = new Sweep(0, 0, 0, Keys.END);
     private long nextSweepFrom = NO_SWEEP;
+    private long nextSweepTo;
 
     RepairQueue() {}
 
@@ -85,7 +87,7 @@ public final class RepairQueue {
             pieces.remove();
         }
         if (progress.sweep() == sweep.number && progress.sweptTo() > sweep.nextKey) {
-            sweep = new Sweep(sweep.number, sweep.splitFrom, progress.sweptTo());
+            sweep = new Sweep(sweep.number, sweep.splitFrom, sweep.splitTo, progress.sweptTo());
         }
         if (isNews && progress.needsSweepFrom() != NO_SWEEP) {
             callForSweep(progress.needsSweepFrom());
@@ -96,7 +98,7 @@ public final class RepairQueue {
     void clear() {
         piecesDone += pieces.size();
         pieces.clear();
-        sweep = new Sweep(sweep.number, 0, Keys.END);
+        sweep = new Sweep(sweep.number, 0, 0, Keys.END);
         nextSweepFrom = NO_SWEEP;
     }
 
@@ -105,13 +107,14 @@ public final class RepairQueue {
     }
 
     void writeTo(ByteWriter out) {
-        out.varint(piecesDone).varint(nextSweepFrom).list(pieces, Piece::writeTo);
+        out.varint(piecesDone).varint(nextSweepFrom).varint(nextSweepTo).list(pieces, Piece::writeTo);
         sweep.writeTo(out);
     }
 
     void read(ByteReader in) {
         piecesDone = in.varint();
         nextSweepFrom = in.varint();
+        nextSweepTo = in.varint();
         pieces.addAll(in.list(Piece::read));
         sweep = Sweep.read(in);
     }
@@ -119,12 +122,13 @@ public final class RepairQueue {
     /** A sweep that has begun may have passed this split's pairs already, so the split waits for the next. */
     private void callForSweep(long position) {
         nextSweepFrom = nextSweepFrom == NO_SWEEP ? position : Math.min(nextSweepFrom, position);
+        nextSweepTo = Math.max(nextSweepTo, position);
         startSweepIfDue();
     }
 
     private void startSweepIfDue() {
         if (sweep.isOver() && nextSweepFrom != NO_SWEEP) {
-            sweep = new Sweep(sweep.number + 1, nextSweepFrom, 0);
+            sweep = new Sweep(sweep.number + 1, nextSweepFrom, nextSweepTo, 0);
             nextSweepFrom = NO_SWEEP;
         }
     }

@@ -1,0 +1,84 @@
+package io.idgraph.graph.query;
+
+import io.idgraph.graph.query.Question.Detail;
+import io.idgraph.graph.slice.Slice;
+import io.idgraph.graph.spread.Placement;
+import io.idgraph.wire.ByteReader;
+import io.idgraph.wire.ByteWriter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Function;
+
+/** Finds identifiers in two rounds, the index and then the profiles, and fetches one detail of each profile. */
+final class Finder<D> {
+    private static final byte[] NO_ARGUMENTS = {};
+
+    private record Seeker<D>(Target target, Finding<D> finding) {}
+
+    private final Rounds rounds;
+    private final Detail detail;
+    private final byte[] arguments;
+    private final Function<ByteReader, D> readDetail;
+    private final Map<Long, List<Seeker<D>>> seekersByHandle = new TreeMap<>();
+
+    Finder(Rounds rounds, Detail detail, Function<ByteReader, D> readDetail) {
+        this(rounds, detail, NO_ARGUMENTS, readDetail);
+    }
+
+    Finder(Rounds rounds, Detail detail, byte[] arguments, Function<ByteReader, D> readDetail) {
+        this.rounds = rounds;
+        this.detail = detail;
+        this.arguments = arguments;
+        this.readDetail = readDetail;
+        rounds.whenAnswered(() -> seekersByHandle.forEach(this::askProfile));
+    }
+
+    /** The finding is filled in as replies come. Several targets in one profile share one detail. */
+    Finding<D> find(Target target) {
+        Finding<D> finding = new Finding<>();
+        find(target, finding);
+        return finding;
+    }
+
+    void find(Target target, Finding<D> finding) {
+        rounds.askOwnerOf(target.key(), Question.CANDIDATES, (in, exactAt) -> {
+                    finding.indexRead(exactAt);
+                    for (int left = in.count(); left > 0; left--) {
+                        seekersByHandle
+                                .computeIfAbsent(in.varint(), _ -> new ArrayList<>(1))
+                                .add(new Seeker<>(target, finding));
+                    }
+                })
+                .i64(target.key());
+    }
+
+    private void askProfile(long handle, List<Seeker<D>> seekers) {
+        int shard = Slice.isGiant(handle) ? Placement.HOME : rounds.placement.shardOfKey(rounds.keys.profile(handle));
+        ByteWriter targets = new ByteWriter();
+        seekers.forEach(seeker -> seeker.target.writeTo(targets));
+        rounds.ask(shard, Question.PROFILE, (in, exactAt) -> takeProfile(seekers, in, exactAt))
+                .varint(handle)
+                .blob(targets.toBytes())
+                .constant(detail)
+                .blob(arguments);
+    }
+
+    private void takeProfile(List<Seeker<D>> seekers, ByteReader in, long exactAt) {
+        if (!in.bool()) {
+            seekers.forEach(seeker -> seeker.finding.notInCandidate(exactAt));
+            return;
+        }
+        ByteReader isMember = in.nested();
+        long version = in.varint();
+        D found = readDetail.apply(in);
+        for (Seeker<D> seeker : seekers) {
+            if (isMember.bool()) {
+                seeker.finding.found(found, version, exactAt);
+            } else {
+                seeker.finding.notInCandidate(exactAt);
+            }
+        }
+    }
+}

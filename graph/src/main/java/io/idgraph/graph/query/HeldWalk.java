@@ -1,0 +1,165 @@
+package io.idgraph.graph.query;
+
+import io.idgraph.graph.identifier.Identifier;
+import io.idgraph.graph.query.Question.Detail;
+import io.idgraph.graph.rules.HeldPair;
+import io.idgraph.graph.rules.PairRecord;
+import io.idgraph.graph.slice.Slice;
+import io.idgraph.graph.table.Keys;
+import io.idgraph.wire.ByteReader;
+import io.idgraph.wire.ByteWriter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+
+/** One page of held pairs, in the order of their keys, which stays the same however the tenant is spread. */
+final class HeldWalk {
+    private static final int MAX_ROUNDS = 64;
+    /** Retracted pairs share the table, so a slice may have to look at many to find a few. */
+    private static final int PAIRS_SEEN_PER_QUESTION = 8192;
+
+    private static final int PAIRS_PER_STEP = 512;
+
+    private final Rounds rounds;
+    private final int limit;
+    private final List<HeldPair> held = new ArrayList<>();
+    private long nextKey;
+    private int roundsLeft = MAX_ROUNDS;
+    private boolean overtaken;
+
+    /** Takes the pairs that touch one of the identifiers, or those that touch none. */
+    private record Filter(List<Identifier> identifiers, boolean touching) {
+        static Filter read(ByteReader in) {
+            return new Filter(in.list(Identifier::read), in.bool());
+        }
+
+        void writeTo(ByteWriter out) {
+            out.list(identifiers, Identifier::writeTo).bool(touching);
+        }
+
+        boolean takes(HeldPair pair) {
+            return touching == (identifiers.contains(pair.a()) || identifiers.contains(pair.b()));
+        }
+    }
+
+    HeldWalk(Rounds rounds, long fromKey, int limit) {
+        this.rounds = rounds;
+        this.limit = limit;
+        nextKey = fromKey;
+    }
+
+    void listAllBut(List<Identifier> unwanted) {
+        askNextRange(new Filter(unwanted, false));
+    }
+
+    /** Goes straight to the pairs if the identifier's profile lists them, and else looks through them all. */
+    void listThoseOf(Identifier identifier) {
+        List<Finding<Optional<List<Identifier>>>> findings = new ArrayList<>(1);
+        rounds.whenAnswered(() -> {
+            overtaken = !findings.getFirst().isProven();
+            Optional<List<Identifier>> partners = findings.getFirst().detail();
+            if (partners != null && partners.isEmpty()) {
+                askNextRange(new Filter(List.of(identifier), true));
+            } else {
+                askPairs(identifier, partners == null ? List.of() : partners.get());
+            }
+        });
+        findings.add(new Finder<>(rounds, Detail.HELD_PARTNERS, HeldWalk::readPartners)
+                .find(Target.of(rounds.keys, identifier)));
+    }
+
+    List<HeldPair> held() {
+        return held;
+    }
+
+    /** The key at which the next page starts; {@link Keys#END} after the last. */
+    long nextKey() {
+        return nextKey;
+    }
+
+    HeldPage page() {
+        if (overtaken) {
+            throw new OvertakenException();
+        }
+        return new HeldPage(held, nextKey == Keys.END ? null : Cursors.text(nextKey));
+    }
+
+    /** Answers {@link Question#HELD_PAIRS}: the pairs, the key to go on from, and whether the page is full. */
+    static void answer(Slice slice, ByteReader in, ByteWriter out) {
+        long key = in.varint();
+        long end = in.varint();
+        int room = in.smallVarint();
+        Filter filter = Filter.read(in);
+        TreeMap<Long, List<HeldPair>> found = new TreeMap<>();
+        for (int seen = 0; key < end && found.size() <= room && seen < PAIRS_SEEN_PER_QUESTION; ) {
+            key = slice.walkPairs(key, PAIRS_PER_STEP, (pairKey, name, value) -> {
+                HeldPair pair = pairKey < end ? PairRecord.heldPair(name, value) : null;
+                if (pair != null && filter.takes(pair)) {
+                    found.computeIfAbsent(pairKey, _ -> new ArrayList<>(1)).add(pair);
+                }
+            });
+            seen += PAIRS_PER_STEP;
+        }
+        List<HeldPair> taken = new ArrayList<>();
+        long firstLeftOut = take(found, room, taken);
+        out.list(taken, HeldPair::writeTo)
+                .varint(Math.min(firstLeftOut, Math.min(key, end)))
+                .bool(firstLeftOut != Keys.END);
+    }
+
+    /** Takes whole keys while there is room, and returns the first key left out, or {@link Keys#END}. */
+    private static <T> long take(TreeMap<Long, List<T>> byKey, int room, List<T> taken) {
+        for (Map.Entry<Long, List<T>> entry : byKey.entrySet()) {
+            if (taken.size() >= room) {
+                return entry.getKey();
+            }
+            taken.addAll(entry.getValue());
+        }
+        return Keys.END;
+    }
+
+    private void askNextRange(Filter filter) {
+        ByteWriter question = rounds.askOwnerOf(nextKey, Question.HELD_PAIRS, (in, _) -> {
+            held.addAll(in.list(HeldPair::read));
+            nextKey = in.varint();
+            boolean full = in.bool();
+            if (!full && nextKey != Keys.END && --roundsLeft > 0) {
+                askNextRange(filter);
+            }
+        });
+        question.varint(nextKey).varint(Keys.firstKeyOf(rounds.placement.rangeEnd(Keys.point(nextKey))));
+        filter.writeTo(question.varint(Math.max(0, limit - held.size())));
+    }
+
+    private void askPairs(Identifier identifier, List<Identifier> partners) {
+        TreeMap<Long, List<Pair>> byKey = new TreeMap<>();
+        for (Identifier partner : partners) {
+            Pair pair = Pair.of(identifier, partner);
+            if (pair.key(rounds.keys) >= nextKey) {
+                byKey.computeIfAbsent(pair.key(rounds.keys), _ -> new ArrayList<>(1))
+                        .add(pair);
+            }
+        }
+        List<Pair> wanted = new ArrayList<>();
+        nextKey = take(byKey, limit, wanted);
+        Map<Pair, HeldPair> replies = new TreeMap<>();
+        rounds.whenAnswered(() -> held.addAll(replies.values()));
+        for (Pair pair : wanted) {
+            long key = pair.key(rounds.keys);
+            rounds.askOwnerOf(key, Question.PAIR, (in, _) -> {
+                        if (in.bool()) {
+                            replies.put(pair, HeldPair.read(in));
+                        }
+                    })
+                    .i64(key)
+                    .blob(PairRecord.name(pair.a(), pair.b()));
+        }
+    }
+
+    /** Empty if there are too many for the profile to list. */
+    private static Optional<List<Identifier>> readPartners(ByteReader in) {
+        return in.bool() ? Optional.of(in.list(Identifier::read)) : Optional.empty();
+    }
+}

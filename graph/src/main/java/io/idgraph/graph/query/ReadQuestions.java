@@ -1,0 +1,103 @@
+package io.idgraph.graph.query;
+
+import io.idgraph.graph.identifier.Identifier;
+import io.idgraph.graph.profile.ProfileIds;
+import io.idgraph.graph.rules.Blocklist;
+import io.idgraph.graph.rules.HeldPair;
+import io.idgraph.graph.rules.Home;
+import io.idgraph.graph.rules.PairRecord;
+import io.idgraph.graph.slice.Owner;
+import io.idgraph.graph.slice.Slice;
+import io.idgraph.wire.ByteReader;
+import io.idgraph.wire.ByteWriter;
+import io.idgraph.wire.MalformedException;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Answers the questions of {@link Inquiries}. Nothing here changes a tenant's state. */
+public final class ReadQuestions {
+    private ReadQuestions() {}
+
+    public static byte[] answer(Slice slice, byte[] questions) {
+        ByteWriter out = new ByteWriter();
+        ProfileQuestions profiles = new ProfileQuestions(slice);
+        for (ByteReader in = new ByteReader(questions); in.hasMore(); ) {
+            switch (in.constant(Question.values())) {
+                case CANDIDATES -> writeCandidates(slice, in.i64(), out);
+                case OWNER -> writeOwner(slice, in.varint(), out);
+                case PROFILE -> profiles.answer(in, out);
+                case PAIR -> writePair(slice, in.i64(), in.blob(), out);
+                case HELD_PAIRS -> HeldWalk.answer(slice, in, out);
+                default -> throw new MalformedException("not a question for a slice");
+            }
+        }
+        return out.toBytes();
+    }
+
+    public static byte[] answer(Home home, byte[] questions) {
+        ByteWriter out = new ByteWriter();
+        ProfileQuestions giants = new ProfileQuestions(home.giants());
+        for (ByteReader in = new ByteReader(questions); in.hasMore(); ) {
+            switch (in.constant(Question.values())) {
+                case PROFILE -> giants.answer(in, out);
+                case BLOCKED_PAGE ->
+                    blockedPage(home.blocklist(), in.smallVarint(), in.smallVarint())
+                            .writeTo(out);
+                case IS_BLOCKED -> out.bool(home.blocklist().isBlocked(Identifier.read(in)));
+                case HOTSPOTS -> hotspots(home).writeTo(out);
+                case REPAIR_BACKLOG -> RepairBacklog.of(home).writeTo(out);
+                default -> throw new MalformedException("not a question for a home");
+            }
+        }
+        return out.toBytes();
+    }
+
+    private static void writeCandidates(Slice slice, long key, ByteWriter out) {
+        int count = slice.candidates(key);
+        out.varint(count);
+        for (int i = 0; i < count; i++) {
+            out.varint(slice.candidate(i));
+        }
+    }
+
+    private static void writeOwner(Slice slice, long counter, ByteWriter out) {
+        Owner owner = slice.owner(counter);
+        out.bool(owner != null);
+        if (owner != null) {
+            out.i64(owner.key()).varint(owner.age());
+        }
+    }
+
+    private static void writePair(Slice slice, long key, byte[] name, ByteWriter out) {
+        byte[] value = slice.pair(key, name);
+        HeldPair pair = value == null ? null : PairRecord.heldPair(name, value);
+        out.bool(pair != null);
+        if (pair != null) {
+            pair.writeTo(out);
+        }
+    }
+
+    private static BlockedPage blockedPage(Blocklist blocklist, int from, int limit) {
+        List<Identifier> page = new ArrayList<>();
+        int next = blocklist.nextBlocked(from);
+        for (; next >= 0 && page.size() < limit; next = blocklist.nextBlocked(next + 1)) {
+            page.add(blocklist.get(next));
+        }
+        return new BlockedPage(page, next < 0 ? null : Cursors.text(next));
+    }
+
+    private static Hotspots hotspots(Home home) {
+        ProfileIds ids = new ProfileIds(home.keys());
+        return new Hotspots(
+                home.position(),
+                home.largestProfiles().highest().stream()
+                        .map(entry -> new Hotspots.LargeProfile(ids.text(entry.key()), (int) entry.count()))
+                        .toList(),
+                home.busiestHubs().highest().stream()
+                        .map(entry -> new Hotspots.Hub(
+                                entry.identifier(),
+                                entry.count(),
+                                home.blocklist().isBlocked(entry.identifier())))
+                        .toList());
+    }
+}

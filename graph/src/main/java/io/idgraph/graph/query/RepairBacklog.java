@@ -1,0 +1,60 @@
+package io.idgraph.graph.query;
+
+import io.idgraph.graph.identifier.Identifier;
+import io.idgraph.graph.rules.Home;
+import io.idgraph.graph.rules.Policy;
+import io.idgraph.graph.rules.RepairQueue;
+import io.idgraph.graph.rules.RepairQueue.Piece;
+import io.idgraph.graph.rules.RepairQueue.Sweep;
+import io.idgraph.graph.rules.TopList;
+import io.idgraph.wire.ByteReader;
+import io.idgraph.wire.ByteWriter;
+import java.util.List;
+
+/**
+ * The head of what a home has waiting for automatic repair.
+ *
+ * @param blockedHubs the busiest blocked identifiers. Their pairs may be most of all held pairs, and cannot link
+ */
+record RepairBacklog(
+        Policy policy,
+        List<Identifier> suspects,
+        long piecesDone,
+        List<Piece> pieces,
+        Sweep sweep,
+        List<Identifier> blockedHubs) {
+
+    private static final int SUSPECTS_PER_STEP = 64;
+    private static final int PIECES_PER_STEP = 256;
+
+    static RepairBacklog of(Home home) {
+        RepairQueue queue = home.repairs();
+        return new RepairBacklog(
+                home.policy(),
+                home.blocklist().suspects(SUSPECTS_PER_STEP),
+                queue.piecesDone(),
+                queue.pieces(PIECES_PER_STEP),
+                queue.sweep(),
+                home.busiestHubs().highest().stream()
+                        .map(TopList.Entry::identifier)
+                        .filter(home.blocklist()::isBlocked)
+                        .toList());
+    }
+
+    static RepairBacklog read(ByteReader in) {
+        return new RepairBacklog(
+                Policy.read(in),
+                in.list(Identifier::read),
+                in.varint(),
+                in.list(Piece::read),
+                Sweep.read(in),
+                in.list(Identifier::read));
+    }
+
+    void writeTo(ByteWriter out) {
+        policy.writeTo(out);
+        out.list(suspects, Identifier::writeTo).varint(piecesDone).list(pieces, Piece::writeTo);
+        sweep.writeTo(out);
+        out.list(blockedHubs, Identifier::writeTo);
+    }
+}
