@@ -6,6 +6,7 @@ import io.idgraph.cli.data.ExportCommand;
 import io.idgraph.cli.data.FeedCommands;
 import io.idgraph.cli.data.ImportCommand;
 import io.idgraph.cli.data.KafkaCommand;
+import io.idgraph.cli.demo.DemoCommand;
 import io.idgraph.cli.graph.EventCommands;
 import io.idgraph.cli.graph.KeysCommand;
 import io.idgraph.cli.graph.LookupCommands;
@@ -35,6 +36,7 @@ import picocli.CommandLine.ScopeType;
         sortOptions = false,
         abbreviateSynopsis = true,
         subcommands = {
+            DemoCommand.class,
             UpCommand.class,
             DownCommand.class,
             TenantCommand.class,

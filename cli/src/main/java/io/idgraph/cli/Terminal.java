@@ -3,10 +3,12 @@ package io.idgraph.cli;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.PrintWriter;
 import java.util.regex.Pattern;
+import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Spec;
 
 /** A command's output. Results go to standard output, and remarks to standard error. */
+@Command
 public final class Terminal {
     private static final Pattern CONTROL = Pattern.compile("\\p{Cc}");
 

@@ -29,7 +29,7 @@ public final class TextFile {
                 .setInputStream(bytes)
                 .setByteOrderMarks(ByteOrderMark.UTF_8, ByteOrderMark.UTF_16LE, ByteOrderMark.UTF_16BE)
                 .get();
-        Charset charset = Charset.forName(marked.getBOMCharsetName(), encoding);
+        Charset charset = marked.hasBOM() ? Charset.forName(marked.getBOMCharsetName()) : encoding;
         this.reader = new BufferedReader(new Metered(new InputStreamReader(marked, charset)), 1 << 16);
     }
 

@@ -1,0 +1,130 @@
+package io.idgraph.client;
+
+import static java.nio.charset.StandardCharsets.UTF_16LE;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.idgraph.client.FakeNode.Reply;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(60)
+class EventWriterTest {
+    @AutoClose
+    private final FakeNode node = new FakeNode();
+
+    private final Tenant tenant = node.client().build().tenant("shop");
+
+    @Test
+    void keepsOrderAndMatchesResultsWhileEveryOtherRequestFails() {
+        List<String> saved = new CopyOnWriteArrayList<>();
+        node.behaviour = call -> {
+            if (node.calls.size() % 2 == 1) {
+                return Reply.error(node.calls.size() % 4 == 1 ? 429 : 503, "busy");
+            }
+            saved.addAll(call.body().lines().toList());
+            return Reply.applied(call);
+        };
+        List<Event> events = links(25_000);
+        List<CompletableFuture<Result>> results = new ArrayList<>();
+
+        try (EventWriter writer = tenant.writer()) {
+            events.forEach(event -> results.add(writer.add(event)));
+        }
+
+        assertThat(saved)
+                .isEqualTo(events.stream()
+                        .map(event -> new String(Json.write(event), UTF_8))
+                        .toList());
+        assertThat(results.stream().map(result -> result.join().position()).toList())
+                .isEqualTo(events.stream().map(Event::ts).toList());
+        assertThat(node.calls).allMatch(call -> call.body().lines().count() <= 10_000);
+        assertThat(tenant.position()).isEqualTo(25_000);
+    }
+
+    @Test
+    void blocksWhenTheBufferIsFull() throws InterruptedException {
+        CountDownLatch answer = new CountDownLatch(1);
+        node.behaviour = call -> {
+            answer.await();
+            return Reply.applied(call);
+        };
+        AtomicInteger added = new AtomicInteger();
+        try (EventWriter writer = tenant.writer(EventFormat.NATIVE, 1_000)) {
+            Thread producer = new Thread(() -> links(30).forEach(event -> {
+                writer.add(event);
+                added.incrementAndGet();
+            }));
+            producer.start();
+            do {
+                producer.join(20);
+            } while (producer.isAlive() && producer.getState() != Thread.State.WAITING);
+
+            assertThat(added.get()).isLessThan(10);
+            answer.countDown();
+            producer.join();
+        }
+        assertThat(tenant.position()).isEqualTo(30);
+    }
+
+    @Test
+    void sendsNothingAfterAnEventThatFailed() {
+        CountDownLatch reject = new CountDownLatch(1);
+        node.behaviour = call -> {
+            reject.await();
+            return Reply.error(401, "bad_key");
+        };
+        EventWriter writer = tenant.writer();
+        List<CompletableFuture<Result>> results =
+                links(15_000).stream().map(writer::add).toList();
+        reject.countDown();
+
+        assertThatThrownBy(writer::close)
+                .isInstanceOfSatisfying(
+                        IdgraphException.class, e -> assertThat(e.code()).isEqualTo("bad_key"));
+        assertThatThrownBy(() -> writer.add(Event.link(1, "cookie:c"))).isInstanceOf(IdgraphException.class);
+        assertThat(results).allMatch(CompletableFuture::isCompletedExceptionally);
+        assertThat(node.calls).hasSize(1);
+    }
+
+    @Test
+    void anEventThatSinksItsRequestIsRefusedAlone() {
+        node.behaviour =
+                call -> call.body().contains("cookie:5\"") ? Reply.error(413, "too_large") : Reply.applied(call);
+
+        List<Result> results = tenant.send(links(8));
+
+        assertThat(results).extracting(Result::position).containsExactly(1L, 2L, 3L, 4L, 0L, 6L, 7L, 8L);
+        assertThat(results.get(4).reason()).isEqualTo("too_large");
+    }
+
+    @Test
+    void takesJsonOverSeveralLinesAndRefusesAnythingButOneObject() {
+        try (EventWriter writer = tenant.writer()) {
+            for (String bad : List.of("", "{", "[{}]", "{} {}", "{}x", "7", "\uFEFF{}")) {
+                assertThat(writer.addJson(bad.getBytes(UTF_8)).join().reason()).isEqualTo("malformed_json");
+            }
+            assertThat(writer.addJson("{}".getBytes(UTF_16LE)).join().isSaved()).isFalse();
+            assertThat(writer.addJson("{\r\n\"ts\": 9\n}".getBytes(UTF_8))
+                            .join()
+                            .position())
+                    .isEqualTo(9);
+        }
+        assertThat(node.calls).hasSize(1);
+    }
+
+    private static List<Event> links(int count) {
+        return LongStream.rangeClosed(1, count)
+                .mapToObj(ts -> Event.link(ts, "cookie:" + ts))
+                .toList();
+    }
+}

@@ -1,0 +1,135 @@
+package io.idgraph.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.idgraph.client.FakeNode.Call;
+import io.idgraph.client.FakeNode.Reply;
+import java.net.URI;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CountDownLatch;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(60)
+class IdgraphClientTest {
+    private static final String EVENTS = "/v1/tenants/shop/events";
+    private static final List<Event> ONE_LINK = List.of(Event.link(7, "cookie:c"));
+
+    @AutoClose
+    private final FakeNode seed = new FakeNode();
+
+    @AutoClose
+    private final FakeNode leader = new FakeNode();
+
+    @Test
+    void goesStraightToTheLeaderAndBackToAnyNodeWhenItFails() {
+        seed.behaviour = this::knowsTheLeader;
+        Tenant tenant = seed.client().routeToLeaders(true).build().tenant("shop");
+
+        tenant.send(ONE_LINK);
+        assertThat(leader.targets()).containsExactly(EVENTS);
+        assertThat(seed.targets()).doesNotContain(EVENTS);
+
+        leader.close();
+        assertThat(tenant.send(ONE_LINK).get(0).isSaved()).isTrue();
+        assertThat(seed.targets()).endsWith(EVENTS);
+    }
+
+    @Test
+    void aKeyThatMayNotSeeTheClusterAsksOnce() {
+        seed.behaviour = call -> call.target().endsWith("/events") ? Reply.applied(call) : Reply.error(403, "scope");
+        IdgraphClient client = seed.client().routeToLeaders(true).build();
+
+        client.tenant("shop").send(ONE_LINK);
+        client.tenant("other").send(ONE_LINK);
+
+        assertThat(seed.targets()).containsExactly("/v1/cluster", EVENTS, "/v1/tenants/other/events");
+    }
+
+    @Test
+    void leavesALeaderThatIsSilent() {
+        seed.behaviour = this::knowsTheLeader;
+        leader.behaviour = call -> {
+            new CountDownLatch(1).await();
+            return Reply.applied(call);
+        };
+        Tenant tenant = seed.client()
+                .routeToLeaders(true)
+                .timeout(Duration.ofSeconds(1))
+                .build()
+                .tenant("shop");
+
+        assertThat(tenant.send(ONE_LINK).get(0).position()).isEqualTo(7);
+    }
+
+    @Test
+    void waitsAsLongAsRetryAfterSays() {
+        seed.behaviour = call -> seed.calls.size() == 1 ? new Reply(429, "{}", "1", false) : Reply.applied(call);
+        Tenant tenant = seed.client().build().tenant("shop");
+        long began = System.nanoTime();
+
+        tenant.send(ONE_LINK);
+
+        assertThat(Duration.ofNanos(System.nanoTime() - began)).isGreaterThanOrEqualTo(Duration.ofSeconds(1));
+    }
+
+    @Test
+    void givesUpWithTheLastFailure() {
+        seed.behaviour = call -> new Reply(503, "<html>proxy</html>", "0", false);
+        Tenant tenant = seed.client().retryFor(Duration.ofMillis(100)).build().tenant("shop");
+
+        assertThatThrownBy(() -> tenant.send(ONE_LINK)).isInstanceOfSatisfying(IdgraphException.class, e -> {
+            assertThat(e.status()).isEqualTo(503);
+            assertThat(e.isTemporary()).isTrue();
+        });
+    }
+
+    @Test
+    void sessionReadsCarryTheHighestPositionWrittenOrRead() {
+        Tenant tenant = seed.client().consistency(Consistency.SESSION).build().tenant("shop");
+        tenant.send(ONE_LINK);
+        seed.behaviour = call -> Reply.ok("{'as_of':9,'profile_id':'p','profiles':[null]}");
+
+        assertThat(tenant.resolve("cookie:unknown")).isEmpty();
+        tenant.profile("a/b c", false);
+
+        assertThat(seed.calls.get(1).body()).contains("\"at_least\":7");
+        assertThat(seed.targets()).endsWith("/v1/tenants/shop/profiles/a%2Fb%20c?members=false&at_least=9");
+    }
+
+    @Test
+    void anExportThatIsCutShortThrows() {
+        seed.behaviour = call -> new Reply(200, "{\"as_of\":3}\n{\"profile_id\":\"p\"}\n", "0", true);
+        Tenant tenant = seed.client().retryFor(Duration.ZERO).build().tenant("shop");
+
+        assertThatThrownBy(() -> {
+                    try (Export export = tenant.export()) {
+                        export.forEach(profile -> {});
+                    }
+                })
+                .isInstanceOf(IdgraphException.class);
+    }
+
+    @Test
+    void rejectsSettingsThatCannotWork() {
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> IdgraphClient.builder(List.of(URI.create("localhost:7400")), "key"));
+        assertThatIllegalArgumentException().isThrownBy(() -> IdgraphClient.builder(List.of(seed.url()), "a\nb"));
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> seed.client().build().tenant("../other"));
+    }
+
+    private Reply knowsTheLeader(Call call) {
+        return switch (call.target()) {
+            case "/v1/cluster" ->
+                Reply.ok("{'nodes':[{'id':'b','state':'up','url':'" + leader.url() + "'}],"
+                        + "'shards':[{'id':1,'leader':null},{'id':2,'leader':'b','replicas':['b']}]}");
+            case "/v1/tenants/shop" -> Reply.ok("{'home':2,'shards':[2]}");
+            default -> Reply.applied(call);
+        };
+    }
+}

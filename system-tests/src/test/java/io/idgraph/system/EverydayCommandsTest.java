@@ -1,0 +1,105 @@
+package io.idgraph.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.idgraph.cli.Exit;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.api.io.TempDir;
+
+@ExtendWith(SharedCluster.class)
+class EverydayCommandsTest {
+    @Test
+    void createsATenantAndChangesItsPolicy() throws IOException {
+        run("tenant create policy --limit email=2 --phone-region DE").succeeded();
+        run("tenant policy policy --limit phone=none --weak-types= --auto-repair false")
+                .succeeded();
+
+        JsonNode shown = run("tenant show policy").json();
+        assertThat(shown.get("limits").properties())
+                .extracting(limit -> limit.getKey() + "=" + limit.getValue())
+                .containsExactlyInAnyOrder("login=1", "email=2");
+        assertThat(shown.get("weak_types")).isEmpty();
+        assertThat(shown.get("auto_repair").asBoolean(true)).isFalse();
+        assertThat(run("tenant policy mistyped --partitions 2").exitCode()).isEqualTo(Exit.FAILED);
+        assertThat(run("tenant list").out()).contains("policy").doesNotContain("mistyped");
+    }
+
+    @Test
+    void linksHoldsExplainsAndRetracts(@TempDir Path directory) throws IOException {
+        SharedCluster.newTenant("day", Map.of("auto_repair", false));
+        assertThat(status("link -t day login:zoë+1&x device:k")).isEqualTo("applied");
+        assertThat(status("link -t day login:bob device:k")).isEqualTo("held");
+        assertThat(run("held -t day login:bob").json().at("/held/0/reason").asText())
+                .isEqualTo("type_limit");
+        assertThat(status("retry -t day login:bob device:k")).isEqualTo("held");
+        assertThat(status("release -t day login:bob device:k")).isEqualTo("applied");
+        assertThat(run("explain -t day login:zoë+1&x login:bob").json().get("path"))
+                .extracting(JsonNode::asText)
+                .containsExactly("login:zoë+1&x", "device:k", "login:bob");
+        String id = run("resolve -t day login:bob").json().get("profile_id").asText();
+        assertThat(run("profile -t day --members " + id).json().get("identifiers"))
+                .hasSize(3);
+
+        assertThat(status("unlink -t day --id one login:bob device:k")).isEqualTo("applied");
+        assertThat(status("unlink -t day --id one login:bob device:k")).isEqualTo("duplicate");
+        assertThat(status("block -t day device:k")).isEqualTo("applied");
+        assertThat(run("blocked -t day").out()).contains("device:k");
+        assertThat(status("unblock -t day device:k")).isEqualTo("applied");
+        assertThat(run("link -t day login:null").exitCode()).isEqualTo(Exit.REFUSED);
+
+        assertThat(run("resolve -t day login:bob login:nobody")
+                        .json()
+                        .at("/profiles/1")
+                        .isNull())
+                .isTrue();
+        assertThat(run("log -t day --limit 2").succeeded().out()).hasLineCount(2);
+        assertThat(run("changes -t day").succeeded().out()).contains("created", "merged", "split");
+        assertThat(run("hotspots -t day").json()).isNotEmpty();
+        assertThat(run("refusals -t day").json()).isNotEmpty();
+        run("export -t day -o " + directory.resolve("all.jsonl")).succeeded();
+        assertThat(Files.readAllLines(directory.resolve("all.jsonl"))).hasSize(1 + 3);
+    }
+
+    @Test
+    void aWriteKeyLinksAndDoesNothingElse() throws IOException {
+        SharedCluster.newTenant("keyed", Map.of());
+        JsonNode made = run("keys create -t keyed --scope write").json();
+        String withKey = " -t keyed --key=" + made.get("key").asText();
+        String keyId = made.get("key_id").asText();
+
+        assertThat(status("link login:a" + withKey)).isEqualTo("saved");
+        assertThat(run("resolve login:a" + withKey).exitCode()).isEqualTo(Exit.FAILED);
+        assertThat(run("keys list -t keyed").out()).contains(keyId);
+        run("keys revoke -t keyed " + keyId).succeeded();
+        assertThat(run("keys list -t keyed").succeeded().out()).doesNotContain(keyId);
+    }
+
+    @Test
+    void showsTheCluster() {
+        assertThat(run("status").succeeded().out())
+                .containsPattern("node-2 +up")
+                .contains("each with a leader");
+    }
+
+    @Test
+    void keepsTheLocalAdminKeyFromOtherAddresses() {
+        String sameNodeByAnotherName =
+                "http://localhost:" + SharedCluster.cluster().url(0).getPort();
+
+        assertThat(run("status --url " + sameNodeByAnotherName).err()).contains("give a key");
+    }
+
+    private static String status(String command) throws IOException {
+        return run(command).json().get("status").asText();
+    }
+
+    private static Run run(String command) {
+        return Run.onSharedCluster(command.split(" ", -1));
+    }
+}

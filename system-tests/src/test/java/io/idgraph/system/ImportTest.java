@@ -1,0 +1,80 @@
+package io.idgraph.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.idgraph.cli.Exit;
+import io.idgraph.client.Event;
+import io.idgraph.client.Tenant;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.api.io.TempDir;
+
+@ExtendWith(SharedCluster.class)
+class ImportTest {
+    @TempDir
+    Path directory;
+
+    @Test
+    void importsASpreadsheetAndNeverUndoesARetractionOnASecondRun() throws IOException {
+        Tenant tenant = SharedCluster.newTenant("sheet", Map.of("phone_region", "US"));
+        String sheet = "\uFEFFLogin;Email;Phone\r\n007;Ada@Example.com;(415) 555-2671\r\n;;\r\n008;NULL;\r\n";
+
+        Run first = importing("sheet", sheet).succeeded();
+        assertThat(first.out()).startsWith("2 events: 2 applied; 1 value ignored");
+        assertThat(first.err()).contains("line 4: ignored email:NULL");
+        assertThat(tenant.resolveAll(List.of("login:007"), true)
+                        .getFirst()
+                        .orElseThrow()
+                        .identifiers())
+                .containsExactlyInAnyOrder("login:007", "email:ada@example.com", "phone:+14155552671");
+
+        tenant.send(List.of(Event.unlink("u", "login:007", "email:ada@example.com", "phone:+14155552671")));
+        assertThat(importing("sheet", sheet).succeeded().out()).startsWith("2 events: 1 applied, 1 stale");
+        assertThat(tenant.resolve("login:007").orElseThrow().size()).isEqualTo(1);
+    }
+
+    @Test
+    void namesEachRefusedLineAndSavesTheRest() throws IOException {
+        Tenant tenant = SharedCluster.newTenant("lines", Map.of());
+
+        Run run = importing("lines", """
+                {"ts": 1, "identifiers": ["login:a", "cookie:a"]}
+
+                {"ts": 1, "identifiers": ["login:b"
+                {"op": "merge", "identifiers": ["login:c"]}
+                {"ts": 1, "identifiers": ["login:d"]}
+                """);
+
+        assertThat(run.exitCode()).isEqualTo(Exit.REFUSED);
+        assertThat(run.out()).startsWith("4 events: 2 applied, 2 refused");
+        assertThat(run.err().lines().filter(line -> line.contains("refused")).map(line -> line.split(":", 2)[0]))
+                .containsExactly("line 3", "line 4");
+        assertThat(tenant.info().identifiers()).isEqualTo(3);
+    }
+
+    @Test
+    void savesAndReportsWhatCameBeforeABrokenQuote() throws IOException {
+        Tenant tenant = SharedCluster.newTenant("broken", Map.of());
+
+        Run run = importing("broken", "login\na\nb\n\"c\nd\n");
+
+        assertThat(run.exitCode()).isEqualTo(Exit.FAILED);
+        assertThat(run.err()).contains("Stopped after line 3", "line 4: a quoted cell does not end");
+        assertThat(tenant.info().identifiers()).isEqualTo(2);
+    }
+
+    @Test
+    void saysHowToMakeAMissingTenant() throws IOException {
+        assertThat(importing("nobody", "login\na\n").err()).contains("idgraph tenant create nobody");
+    }
+
+    private Run importing(String tenant, String content) throws IOException {
+        Path file = Files.writeString(directory.resolve("file"), content);
+        return Run.onSharedCluster("import", file.toString(), "--tenant", tenant);
+    }
+}

@@ -1,0 +1,193 @@
+package io.idgraph.system;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.idgraph.client.Change;
+import io.idgraph.client.Tenant;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.serialization.StringDeserializer;
+import org.apache.kafka.common.serialization.StringSerializer;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.api.io.TempDir;
+
+@ExtendWith(SharedCluster.class)
+@Timeout(180)
+class KafkaSourceTest {
+    private static final int PEOPLE = 6_000;
+
+    @TempDir
+    static Path directory;
+
+    @AutoClose
+    static Broker broker;
+
+    private Process source;
+
+    @BeforeAll
+    static void startBroker() throws IOException {
+        broker = new Broker(directory);
+    }
+
+    @AfterEach
+    void killSource() throws InterruptedException {
+        if (source != null) {
+            source.destroyForcibly().waitFor();
+        }
+    }
+
+    @Test
+    void killingTheSourceMidStreamLosesNothingAndChangesNothingTwice() throws Exception {
+        Tenant tenant = SharedCluster.newTenant("killed", Map.of());
+        List<String> events = new ArrayList<>();
+        for (int person = 0; person < PEOPLE; person++) {
+            String pair = "\"identifiers\":[\"login:u%1$d\",\"cookie:c%1$d\"]}".formatted(person);
+            events.add("{\"ts\":1," + pair);
+            events.add("{\"op\":\"unlink\",\"id\":\"x\",\"ts\":2," + pair);
+        }
+        produce("killed", events);
+
+        for (int kill = 0; kill < 2; kill++) {
+            long before = tenant.info().position();
+            startSource("killed", "native");
+            await(() -> tenant.info().position() > before + 500);
+            killSource();
+            assertThat(committed("killed"))
+                    .as("offsets are behind what is saved, and the stream is not over")
+                    .isLessThanOrEqualTo(tenant.info().identifiers())
+                    .isLessThan(events.size());
+        }
+        startSource("killed", "native");
+        await(() -> committed("killed") == events.size());
+
+        assertThat(tenant.info().profiles()).isEqualTo(2L * PEOPLE);
+        List<Change> changes = new ArrayList<>();
+        for (var page = tenant.changes(0, Duration.ZERO);
+                !page.isEmpty();
+                page = tenant.changes(page.getLast().position(), Duration.ZERO)) {
+            changes.addAll(page);
+        }
+        assertThat(changes).hasSize(2 * PEOPLE);
+        assertThat(changes).filteredOn(change -> change.kind().equals("split")).hasSize(PEOPLE);
+    }
+
+    @Test
+    void segmentEventsAreLinkedAndRefusalsGoToTheDeadLetterTopic() throws Exception {
+        Tenant tenant = SharedCluster.newTenant("segment", Map.of());
+        String identify = """
+                {"type": "identify", "userId": 42, "anonymousId": "a1",
+                 "traits": {"email": "Ada@Example.com"}, "timestamp": "2026-01-01T00:00:00Z"}""";
+        String nobody = "{\"type\":\"track\",\"userId\":\"null\"}";
+        produce("segment", Arrays.asList("not json", null, identify, nobody));
+
+        startSource("segment", "segment");
+        await(() -> committed("segment") == 4);
+        source.destroy();
+        source.waitFor();
+
+        assertThat(tenant.resolveAll(List.of("cookie:a1"), true)
+                        .getFirst()
+                        .orElseThrow()
+                        .identifiers())
+                .containsExactlyInAnyOrder("login:42", "email:ada@example.com", "cookie:a1");
+        List<ConsumerRecord<String, String>> letters = consume("idgraph-segment-refused");
+        assertThat(letters).extracting(ConsumerRecord::value).containsExactly("not json", nobody);
+        assertThat(header(letters.getFirst(), "idgraph.reason")).isEqualTo("malformed_json");
+        assertThat(header(letters.getLast(), "idgraph.offset")).isEqualTo("3");
+        assertThat(Files.readString(directory.resolve("segment.log"))).contains("3 events: 1 applied, 2 refused");
+    }
+
+    /** Small polls leave room for a kill, and a fixed instance ID lets the next process take over at once. */
+    private void startSource(String name, String format) throws IOException {
+        Path config = Files.writeString(directory.resolve("source.properties"), """
+                max.poll.records=200
+                group.instance.id=only
+                """);
+        source = Run.inBackground(
+                directory.resolve(name + ".log"),
+                SharedCluster.command(
+                        "kafka",
+                        "--tenant=" + name,
+                        "--topic=" + name,
+                        "--format=" + format,
+                        "--brokers=" + broker.address(),
+                        "--config=" + config));
+    }
+
+    private void await(Callable<Boolean> condition) throws Exception {
+        while (!condition.call()) {
+            assertThat(source.isAlive()).as("the source is running").isTrue();
+            Thread.sleep(20);
+        }
+    }
+
+    private static Map<String, Object> config() {
+        return Map.of("bootstrap.servers", broker.address());
+    }
+
+    private static void produce(String topic, List<String> values) throws Exception {
+        try (Admin admin = Admin.create(config());
+                var producer = new KafkaProducer<>(config(), new StringSerializer(), new StringSerializer())) {
+            admin.createTopics(List.of(
+                            new NewTopic(topic, 1, (short) 1),
+                            new NewTopic("idgraph-" + topic + "-refused", 1, (short) 1)))
+                    .all()
+                    .get();
+            for (String value : values) {
+                producer.send(new ProducerRecord<>(topic, value));
+            }
+        }
+    }
+
+    private static long committed(String name) throws Exception {
+        try (Admin admin = Admin.create(config())) {
+            return admin
+                    .listConsumerGroupOffsets("idgraph-" + name)
+                    .partitionsToOffsetAndMetadata()
+                    .get()
+                    .values()
+                    .stream()
+                    .mapToLong(OffsetAndMetadata::offset)
+                    .sum();
+        }
+    }
+
+    private static List<ConsumerRecord<String, String>> consume(String topic) {
+        TopicPartition partition = new TopicPartition(topic, 0);
+        List<ConsumerRecord<String, String>> records = new ArrayList<>();
+        try (var consumer = new KafkaConsumer<>(config(), new StringDeserializer(), new StringDeserializer())) {
+            consumer.assign(List.of(partition));
+            consumer.seekToBeginning(List.of(partition));
+            long end = consumer.endOffsets(List.of(partition)).get(partition);
+            while (consumer.position(partition) < end) {
+                consumer.poll(Duration.ofMillis(100)).forEach(records::add);
+            }
+        }
+        return records;
+    }
+
+    private static String header(ConsumerRecord<?, ?> record, String name) {
+        return new String(record.headers().lastHeader(name).value(), UTF_8);
+    }
+}

@@ -1,0 +1,86 @@
+package io.idgraph.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.idgraph.cli.Exit;
+import io.idgraph.cli.local.LocalCluster;
+import io.idgraph.client.Event;
+import io.idgraph.client.Tenant;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.apache.commons.io.file.PathUtils;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class UpAndDownTest {
+    @TempDir
+    Path directory;
+
+    @AfterEach
+    void down() {
+        Run.of("down", "--dir=" + directory).succeeded();
+    }
+
+    @Test
+    void upStartsOnlyWhatIsMissingAndDownKeepsTheData() throws IOException {
+        int port = LocalCluster.onFreePorts(directory, 4).url(0).getPort();
+        up("--port=" + port).succeeded();
+        LocalCluster cluster = new LocalCluster(directory, port);
+        Tenant tenant = cluster.client().tenant("kept");
+        tenant.put(Map.of());
+        tenant.send(List.of(Event.link(1, "login:a", "cookie:a")));
+        String untouched = Files.readString(directory.resolve("node-0.pid"));
+
+        cluster.kill(1);
+        PathUtils.deleteDirectory(cluster.nodeDir(1));
+        assertThat(up("--nodes=4").succeeded().out().lines().filter(line -> line.endsWith("started")))
+                .map(line -> line.substring(0, "node-N".length()))
+                .containsExactly("node-1", "node-3");
+        assertThat(directory.resolve("node-0.pid")).hasContent(untouched);
+        assertThat(cluster.client().cluster().nodes()).hasSize(4);
+
+        assertThat(Run.of("down", "--dir=" + directory).out()).startsWith("Stopped 4 of 4");
+        assertThat(cluster.process(0)).isEmpty();
+        up().succeeded();
+        assertThat(tenant.resolve("cookie:a").orElseThrow().size()).isEqualTo(2);
+    }
+
+    @Test
+    void aPortInUseStartsNothing() throws IOException {
+        int port = LocalCluster.onFreePorts(directory, 3).url(0).getPort();
+        try (ServerSocket taken = new ServerSocket(port + 2, 1, InetAddress.getLoopbackAddress())) {
+            Run run = up("--port=" + port);
+
+            assertThat(run.exitCode()).isEqualTo(Exit.FAILED);
+            assertThat(run.err()).contains("port " + taken.getLocalPort(), "--port");
+            assertThat(directory).isDirectoryNotContaining("glob:**/node-*");
+        }
+    }
+
+    @Test
+    void downLeavesAloneAStrangerThatHasANodesOldProcessId() throws IOException {
+        Process stranger = new ProcessBuilder("sleep", "60").start();
+        try {
+            Files.writeString(directory.resolve("cluster.properties"), "format=1\nport=7400\nnodes=3\n");
+            Files.writeString(directory.resolve("node-0.pid"), Long.toString(stranger.pid()));
+
+            assertThat(Run.of("down", "--dir=" + directory).out()).startsWith("Stopped 0 of 3");
+            assertThat(stranger.isAlive()).isTrue();
+        } finally {
+            stranger.destroy();
+        }
+    }
+
+    private Run up(String... options) {
+        List<String> arguments = new ArrayList<>(List.of("up", "--dir=" + directory));
+        arguments.addAll(List.of(options));
+        return Run.of(arguments.toArray(String[]::new));
+    }
+}
