@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads what {@link ByteWriter} wrote. Bad input raises {@link MalformedException}, and no length is believed beyond
@@ -110,6 +111,10 @@ public final class ByteReader {
             items.add(readItem.apply(this));
         }
         return items;
+    }
+
+    public <T> @Nullable T optional(Function<ByteReader, T> readItem) {
+        return bool() ? readItem.apply(this) : null;
     }
 
     /** Passes over bytes and returns the offset in {@link #array} at which they start. */

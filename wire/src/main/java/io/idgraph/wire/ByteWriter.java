@@ -5,6 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** A growing buffer. {@link ByteReader} has the matching method for each one here. */
 public final class ByteWriter {
@@ -90,6 +92,25 @@ public final class ByteWriter {
         varint(items.size());
         items.forEach(item -> writeItem.accept(item, this));
         return this;
+    }
+
+    public <T> ByteWriter optional(@Nullable T item, BiConsumer<T, ByteWriter> writeItem) {
+        bool(item != null);
+        if (item != null) {
+            writeItem.accept(item, this);
+        }
+        return this;
+    }
+
+    /** Lets a value write itself in the middle of a chain. */
+    public ByteWriter add(Consumer<ByteWriter> value) {
+        value.accept(this);
+        return this;
+    }
+
+    /** Reads what has been written so far, in place. */
+    public ByteReader reader() {
+        return new ByteReader(bytes, 0, size);
     }
 
     public int size() {

@@ -46,9 +46,9 @@ public final class Calls {
         var reply = new CompletableFuture<ByteReader>();
         pending.put(callId, new Pending(node, reply, loop.schedule(timeoutMillis, () -> giveUp(callId))));
         if (node.equals(localNode())) {
-            loop.execute(() -> run(method, node, reader(request)).whenComplete((body, thrown) -> {
+            loop.execute(() -> run(method, node, request.reader()).whenComplete((body, thrown) -> {
                 if (thrown == null) {
-                    take(callId).complete(reader(body));
+                    take(callId).complete(body.reader());
                 } else {
                     take(callId).completeExceptionally(ServiceException.of(thrown));
                 }
@@ -131,10 +131,6 @@ public final class Calls {
                 node,
                 Network.Lane.CALLS,
                 message.raw(body.array(), 0, body.size()).toBytes());
-    }
-
-    private static ByteReader reader(ByteWriter written) {
-        return new ByteReader(written.array(), 0, written.size());
     }
 
     /** Answers one method. It may throw in place of returning a failed future. */

@@ -18,5 +18,9 @@ public enum Method {
     PIN_EXPORT,
     PULL_EXPORT,
     ADOPT_HOME,
-    REFUSALS
+    REFUSALS,
+    READ_WHILE_STILL,
+    READ_FORMER_HISTORY,
+    CLOSE_EXPORT,
+    SHARD_FULL
 }

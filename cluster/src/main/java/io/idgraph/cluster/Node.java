@@ -1,0 +1,91 @@
+package io.idgraph.cluster;
+
+import io.idgraph.cluster.call.Calls;
+import io.idgraph.cluster.call.GroupCalls;
+import io.idgraph.cluster.control.Administration;
+import io.idgraph.cluster.control.Control;
+import io.idgraph.cluster.control.NodeInfo;
+import io.idgraph.cluster.control.ShardLoad;
+import io.idgraph.cluster.gateway.Gateway;
+import io.idgraph.cluster.history.ScratchFile;
+import io.idgraph.cluster.home.Capacity;
+import io.idgraph.cluster.home.HistoryReads;
+import io.idgraph.cluster.home.HomeContext;
+import io.idgraph.cluster.home.HomeReads;
+import io.idgraph.cluster.home.HomeWrites;
+import io.idgraph.cluster.home.Sequencers;
+import io.idgraph.cluster.read.ExportPins;
+import io.idgraph.cluster.read.Questions;
+import io.idgraph.cluster.shard.ShardContext;
+import io.idgraph.cluster.shard.Shards;
+import io.idgraph.cluster.shard.WorkScheduler;
+import io.idgraph.graph.table.Memory;
+import io.idgraph.platform.Loop;
+import io.idgraph.platform.Platform;
+import io.idgraph.replication.ReplicaHost;
+import io.idgraph.replication.Replicas;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+
+/** One node's protocol code, put together and started. It runs until its loop stops. */
+public final class Node {
+    private final Control control;
+    private final ReplicaHost replicas;
+    private final Shards shards;
+    private final Gateway gateway;
+
+    /** Call it on the loop. The seeds map node IDs to peer addresses; a founder's are the three founders. */
+    public Node(Platform platform, NodeInfo self, Map<String, String> seeds, NodeSettings settings) throws IOException {
+        Loop loop = platform.loop();
+        var calls = new Calls(loop, platform.network());
+        var scratch = new ScratchFile(
+                platform.disk(),
+                damage -> loop.execute(() -> {
+                    throw damage;
+                }));
+        var scheduler = new WorkScheduler(loop, settings.shards().workPerTurn());
+        var context = new ShardContext(loop, settings.shards(), new Memory(), scratch, scheduler);
+        control = new Control(platform, calls, self, seeds, settings.control());
+        shards = new Shards(context);
+        replicas = new ReplicaHost(
+                platform,
+                settings.replication(),
+                group -> group == Control.GROUP ? control.newMachine() : shards.create(group));
+
+        var groups = new GroupCalls(loop, calls, replicas, control.directory()::nodesOf);
+        var questions = new Questions(shards, calls, groups);
+        var capacity = new Capacity(context, shards, calls, groups, replicas, self.memoryBytes());
+        var homes = new HomeContext(loop, settings.shards(), groups, questions, control.directory(), capacity);
+        var sequencers = new Sequencers(homes);
+        new HomeWrites(shards, sequencers, capacity).serve(calls);
+        new HomeReads(homes, shards, sequencers, new ExportPins(loop, calls, groups, questions)).serve(calls);
+        new HistoryReads(shards).serve(calls);
+        gateway = new Gateway(loop, calls, groups, control.directory(), questions);
+
+        shards.start(replicas, sequencers::leadershipChanged);
+        control.start(replicas, groups, shards::loads);
+        replicas.start();
+    }
+
+    public IdentityService service() {
+        return gateway;
+    }
+
+    public Administration administration() {
+        return control.administration();
+    }
+
+    /** Whether clients should be sent here. Any thread. */
+    public boolean isReady() {
+        return control.isReady();
+    }
+
+    public Replicas replicas() {
+        return replicas;
+    }
+
+    public List<ShardLoad> loads() {
+        return shards.loads();
+    }
+}

@@ -1,0 +1,20 @@
+package io.idgraph.cluster;
+
+import io.idgraph.wire.ByteReader;
+import io.idgraph.wire.ByteWriter;
+
+/**
+ * An event, or a part of one, that was turned away.
+ *
+ * @param source the way in, such as "segment"
+ * @param eventId empty if the event had none
+ */
+public record Refusal(long receivedMillis, String source, String eventId, String reason) {
+    public static Refusal read(ByteReader in) {
+        return new Refusal(in.zigzag(), in.string(), in.string(), in.string());
+    }
+
+    public void writeTo(ByteWriter out) {
+        out.zigzag(receivedMillis).string(source).string(eventId).string(reason);
+    }
+}

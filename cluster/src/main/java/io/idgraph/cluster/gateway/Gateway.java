@@ -1,0 +1,198 @@
+package io.idgraph.cluster.gateway;
+
+import io.idgraph.cluster.IdentityService;
+import io.idgraph.cluster.Refusal;
+import io.idgraph.cluster.TenantInfo;
+import io.idgraph.cluster.call.Calls;
+import io.idgraph.cluster.call.Failure;
+import io.idgraph.cluster.call.Futures;
+import io.idgraph.cluster.call.GroupCalls;
+import io.idgraph.cluster.call.Method;
+import io.idgraph.cluster.call.ServiceException;
+import io.idgraph.cluster.control.Directory;
+import io.idgraph.cluster.control.TenantEntry;
+import io.idgraph.cluster.history.LogEntry;
+import io.idgraph.cluster.read.Query;
+import io.idgraph.cluster.read.Questions;
+import io.idgraph.graph.event.EventBatch;
+import io.idgraph.graph.rules.Change;
+import io.idgraph.graph.rules.Outcomes;
+import io.idgraph.graph.rules.PolicyChange;
+import io.idgraph.platform.Loop;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** Serves clients from any node by calling the shards that hold their tenant. */
+public final class Gateway implements IdentityService {
+    /** Clients are promised an answer within 8 seconds. */
+    static final long CALL_MILLIS_MAX = 7_000;
+
+    private static final long SHED_MILLIS = 50;
+    private static final long SPREAD_WAIT_MILLIS = 3_000;
+    private static final long SPREAD_POLL_MILLIS = 25;
+
+    private final Loop loop;
+    private final Calls calls;
+    private final Directory directory;
+    private final Questions questions;
+    private final HomeRouter router;
+    private final HistoryReader history;
+    private final Refusals refusals;
+    private final Map<Integer, TenantReader> readers = new HashMap<>();
+    private final Map<Integer, String> fixedPhoneRegions = new ConcurrentHashMap<>();
+    private final Set<Integer> overloaded = ConcurrentHashMap.newKeySet();
+
+    public Gateway(Loop loop, Calls calls, GroupCalls groups, Directory directory, Questions questions) {
+        this.loop = loop;
+        this.calls = calls;
+        this.directory = directory;
+        this.questions = questions;
+        router = new HomeRouter(loop, groups);
+        history = new HistoryReader(loop, router, groups);
+        refusals = new Refusals(loop, calls, directory);
+    }
+
+    @Override
+    public CompletableFuture<TenantEntry> tenant(String name) {
+        return directory.tenant(name, deadline());
+    }
+
+    @Override
+    public CompletableFuture<TenantInfo> putTenant(String name, PolicyChange change) {
+        long deadline = deadline();
+        long spreadBy = loop.millis() + SPREAD_WAIT_MILLIS;
+        int partitions = Objects.requireNonNullElse(change.partitions(), 1);
+        return directory
+                .ensureTenant(name, partitions, deadline)
+                .thenCompose(tenant -> router.toLeader(
+                                tenant,
+                                Method.CHANGE_POLICY,
+                                (out, forwarded) ->
+                                        change.writeTo(out.i64(tenant.seed()).bool(!forwarded)),
+                                deadline)
+                        .thenCompose(_ -> describeOnceSpread(tenant, partitions, spreadBy, deadline)));
+    }
+
+    @Override
+    public CompletableFuture<TenantInfo> describe(TenantEntry tenant) {
+        return describe(tenant, LATEST, deadline());
+    }
+
+    /** A replica that has identifiers has the final region, so the leader is needed only for an empty tenant. */
+    @Override
+    public CompletableFuture<String> phoneRegion(TenantEntry tenant) {
+        if (fixedPhoneRegion(tenant) instanceof String fixed) {
+            return CompletableFuture.completedFuture(fixed);
+        }
+        long deadline = deadline();
+        CompletableFuture<TenantInfo> certain = describe(tenant, LATEST, deadline);
+        describe(tenant, 0, deadline).thenAccept(info -> {
+            if (info.counts().identifiers() > 0) {
+                certain.complete(info);
+            }
+        });
+        return certain.thenApply(Gateway::phoneRegionOf);
+    }
+
+    @Override
+    public @Nullable String fixedPhoneRegion(TenantEntry tenant) {
+        return fixedPhoneRegions.get(tenant.id());
+    }
+
+    @Override
+    public boolean isOverloaded(TenantEntry tenant) {
+        return overloaded.contains(tenant.id());
+    }
+
+    @Override
+    public CompletableFuture<Outcomes> write(TenantEntry tenant, String phoneRegion, EventBatch batch) {
+        return router.toLeader(
+                        tenant, Method.WRITE_EVENTS, (out, _) -> batch.writeTo(out.string(phoneRegion)), deadline())
+                .handle((reply, thrown) -> {
+                    if (thrown != null) {
+                        throw writeFailure(tenant, batch, ServiceException.of(thrown));
+                    }
+                    return Outcomes.read(reply);
+                });
+    }
+
+    @Override
+    public <R> CompletableFuture<R> read(TenantEntry tenant, Query<R> query, long atLeast) {
+        return reader(tenant).read(query, atLeast, deadline());
+    }
+
+    @Override
+    public CompletableFuture<List<LogEntry>> log(TenantEntry tenant, long after, int limit) {
+        return history.log(tenant, after, limit);
+    }
+
+    @Override
+    public CompletableFuture<List<Change>> changes(TenantEntry tenant, long after, int limit, long waitMillis) {
+        return history.changes(tenant, reader(tenant).keys(), after, limit, loop.millis() + waitMillis);
+    }
+
+    @Override
+    public CompletableFuture<Export> export(TenantEntry tenant) {
+        return router.toLeader(tenant, Method.OPEN_EXPORT, (_, _) -> {}, deadline())
+                .thenApply(opened -> new ExportStream(calls, opened));
+    }
+
+    @Override
+    public void noteRefusal(TenantEntry tenant, Refusal refusal) {
+        refusals.note(tenant, refusal);
+    }
+
+    @Override
+    public CompletableFuture<List<Refusal>> refusals(TenantEntry tenant) {
+        return refusals.recent(tenant);
+    }
+
+    private ServiceException writeFailure(TenantEntry tenant, EventBatch batch, ServiceException error) {
+        if (error.failure() == Failure.OVERLOADED && batch.hasLinks() && overloaded.add(tenant.id())) {
+            loop.schedule(SHED_MILLIS, () -> overloaded.remove(tenant.id()));
+        }
+        // The events must be normalised again with the new region, which sending them again does.
+        return error.failure() == Failure.CONFLICT
+                ? new ServiceException(Failure.UNAVAILABLE, error.getMessage())
+                : error;
+    }
+
+    /** A small tenant spreads in moments, and its answer should show that. A large one carries on afterwards. */
+    private CompletableFuture<TenantInfo> describeOnceSpread(
+            TenantEntry tenant, int partitions, long spreadBy, long deadline) {
+        return describe(tenant, LATEST, deadline)
+                .thenCompose(info -> info.shards().size() >= partitions || loop.millis() >= spreadBy
+                        ? CompletableFuture.completedFuture(info)
+                        : Futures.sleep(loop, SPREAD_POLL_MILLIS)
+                                .thenCompose(_ -> describeOnceSpread(tenant, partitions, spreadBy, deadline)));
+    }
+
+    private CompletableFuture<TenantInfo> describe(TenantEntry tenant, long atLeast, long deadline) {
+        return router.call(tenant, Method.DESCRIBE_TENANT, (out, _) -> out.zigzag(atLeast), atLeast, deadline)
+                .thenApply(reply -> {
+                    var info = TenantInfo.read(reply);
+                    if (info.counts().identifiers() > 0) {
+                        fixedPhoneRegions.put(tenant.id(), phoneRegionOf(info));
+                    }
+                    return info;
+                });
+    }
+
+    private static String phoneRegionOf(TenantInfo info) {
+        return Objects.requireNonNullElse(info.policy().phoneRegion(), "");
+    }
+
+    private TenantReader reader(TenantEntry tenant) {
+        return readers.computeIfAbsent(tenant.id(), _ -> new TenantReader(loop, router, questions, tenant));
+    }
+
+    private long deadline() {
+        return loop.millis() + CALL_MILLIS_MAX;
+    }
+}

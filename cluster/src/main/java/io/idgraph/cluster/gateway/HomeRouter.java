@@ -1,0 +1,95 @@
+package io.idgraph.cluster.gateway;
+
+import io.idgraph.cluster.IdentityService;
+import io.idgraph.cluster.call.Failure;
+import io.idgraph.cluster.call.Futures;
+import io.idgraph.cluster.call.GroupCalls;
+import io.idgraph.cluster.call.Method;
+import io.idgraph.cluster.call.ServiceException;
+import io.idgraph.cluster.control.TenantEntry;
+import io.idgraph.cluster.read.Address;
+import io.idgraph.platform.Loop;
+import io.idgraph.wire.ByteReader;
+import io.idgraph.wire.ByteWriter;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/** Gets calls to a tenant's home, following it when it has moved. */
+final class HomeRouter {
+    private static final long PAUSE_MILLIS = 10;
+
+    private final Loop loop;
+    private final GroupCalls groups;
+    private final Map<Integer, Integer> homes = new HashMap<>();
+
+    HomeRouter(Loop loop, GroupCalls groups) {
+        this.loop = loop;
+        this.groups = groups;
+    }
+
+    /** A shard that has been the home. */
+    Address lastKnown(TenantEntry tenant) {
+        return new Address(homes.getOrDefault(tenant.id(), tenant.home()), tenant.id());
+    }
+
+    CompletableFuture<ByteReader> toLeader(TenantEntry tenant, Method method, Body body, long deadline) {
+        return call(tenant, method, body, IdentityService.LATEST, deadline);
+    }
+
+    /** With a least position any replica may answer; without one, only the leader. */
+    CompletableFuture<ByteReader> call(TenantEntry tenant, Method method, Body body, long atLeast, long deadline) {
+        return new Call(method, body, atLeast != IdentityService.LATEST, deadline).attempt(lastKnown(tenant), 0);
+    }
+
+    /** Writes what follows the address. {@code forwarded} says that a former home named this shard. */
+    interface Body {
+        void writeTo(ByteWriter out, boolean forwarded);
+    }
+
+    private final class Call {
+        private final Method method;
+        private final Body body;
+        private final boolean anyReplica;
+        private final long deadline;
+
+        Call(Method method, Body body, boolean anyReplica, long deadline) {
+            this.method = method;
+            this.body = body;
+            this.anyReplica = anyReplica;
+            this.deadline = deadline;
+        }
+
+        CompletableFuture<ByteReader> attempt(Address to, int hops) {
+            ByteWriter request = to.request();
+            body.writeTo(request, hops > 0);
+            var reply = anyReplica
+                    ? groups.toAnyReplica(to.shard(), method, request, deadline)
+                    : groups.toLeader(to.shard(), method, request, deadline);
+            return (hops == 0 ? reply : reply.whenComplete((_, thrown) -> remember(to, thrown == null)))
+                    .exceptionallyCompose(thrown -> follow(to, hops, ServiceException.of(thrown)));
+        }
+
+        private void remember(Address home, boolean answered) {
+            if (answered) {
+                homes.put(home.tenant(), home.shard());
+            }
+        }
+
+        private CompletableFuture<ByteReader> follow(Address from, int hops, ServiceException error) {
+            boolean moved = error.failure() == Failure.HOME_MOVED;
+            boolean stillOnItsWay = hops > 0 && error.failure() == Failure.UNKNOWN_TENANT;
+            // An earlier hop may have saved the events without saying so, and "overloaded" would deny that.
+            boolean inDoubt = hops > 0 && error.failure() == Failure.OVERLOADED;
+            if (!moved && !stillOnItsWay && !inDoubt) {
+                return CompletableFuture.failedFuture(error);
+            }
+            if (inDoubt || loop.millis() + PAUSE_MILLIS >= deadline) {
+                remember(from, inDoubt);
+                return ServiceException.failed(Failure.UNAVAILABLE, "the tenant is moving to another shard");
+            }
+            Address next = moved ? new Address(Integer.parseInt(error.getMessage()), from.tenant()) : from;
+            return Futures.sleep(loop, hops == 0 ? 0 : PAUSE_MILLIS).thenCompose(_ -> attempt(next, hops + 1));
+        }
+    }
+}

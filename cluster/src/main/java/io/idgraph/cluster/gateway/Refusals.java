@@ -1,0 +1,83 @@
+package io.idgraph.cluster.gateway;
+
+import io.idgraph.cluster.Refusal;
+import io.idgraph.cluster.call.Calls;
+import io.idgraph.cluster.call.Futures;
+import io.idgraph.cluster.call.Method;
+import io.idgraph.cluster.control.Directory;
+import io.idgraph.cluster.control.TenantEntry;
+import io.idgraph.platform.Loop;
+import io.idgraph.wire.ByteWriter;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/** Gathers each tenant's recent refusals from all gateways in the memory of its home's nodes. They are not logged. */
+final class Refusals {
+    private static final int KEPT_PER_TENANT = 100;
+    private static final long SEND_AFTER_MILLIS = 100;
+    private static final long CALL_MILLIS = 1_000;
+
+    private final Loop loop;
+    private final Calls calls;
+    private final Directory directory;
+    private final Map<Integer, List<Refusal>> unsent = new HashMap<>();
+    private final Map<Integer, List<Refusal>> kept = new HashMap<>();
+
+    Refusals(Loop loop, Calls calls, Directory directory) {
+        this.loop = loop;
+        this.calls = calls;
+        this.directory = directory;
+        calls.serve(Method.REFUSALS, (_, in) -> {
+            int tenant = in.smallVarint();
+            List<Refusal> added = in.list(Refusal::read);
+            List<Refusal> all = kept.merge(tenant, added, (old, more) -> newest(List.of(more, old)));
+            return CompletableFuture.completedFuture(
+                    new ByteWriter().list(added.isEmpty() ? all : List.of(), Refusal::writeTo));
+        });
+    }
+
+    void note(TenantEntry tenant, Refusal refusal) {
+        List<Refusal> waiting = unsent.computeIfAbsent(tenant.id(), id -> {
+            loop.schedule(SEND_AFTER_MILLIS, () -> flush(tenant));
+            return new ArrayList<>();
+        });
+        if (waiting.size() < KEPT_PER_TENANT) {
+            waiting.addFirst(refusal);
+        }
+    }
+
+    CompletableFuture<List<Refusal>> recent(TenantEntry tenant) {
+        return flush(tenant).thenCompose(_ -> exchange(tenant, List.of()));
+    }
+
+    private CompletableFuture<?> flush(TenantEntry tenant) {
+        List<Refusal> waiting = unsent.remove(tenant.id());
+        return waiting == null ? CompletableFuture.completedFuture(null) : exchange(tenant, waiting);
+    }
+
+    /** Adds refusals at each of the home's nodes, or with none to add, asks what they have. */
+    private CompletableFuture<List<Refusal>> exchange(TenantEntry tenant, List<Refusal> added) {
+        var request = new ByteWriter().varint(tenant.id()).list(added, Refusal::writeTo);
+        List<CompletableFuture<List<Refusal>>> replies = directory.nodesOf(tenant.home()).stream()
+                .map(node -> calls.call(node, Method.REFUSALS, request, CALL_MILLIS)
+                        .thenApply(reply -> reply.list(Refusal::read))
+                        .exceptionally(_ -> List.of()))
+                .toList();
+        return Futures.all(replies)
+                .thenApply(_ ->
+                        newest(replies.stream().map(CompletableFuture::join).toList()));
+    }
+
+    private static List<Refusal> newest(List<List<Refusal>> lists) {
+        return lists.stream()
+                .flatMap(List::stream)
+                .distinct()
+                .sorted(Comparator.comparingLong(Refusal::receivedMillis).reversed())
+                .limit(KEPT_PER_TENANT)
+                .toList();
+    }
+}

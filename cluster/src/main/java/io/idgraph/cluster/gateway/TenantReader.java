@@ -1,0 +1,158 @@
+package io.idgraph.cluster.gateway;
+
+import io.idgraph.cluster.IdentityService;
+import io.idgraph.cluster.call.Failure;
+import io.idgraph.cluster.call.Futures;
+import io.idgraph.cluster.call.Method;
+import io.idgraph.cluster.call.ServiceException;
+import io.idgraph.cluster.control.TenantEntry;
+import io.idgraph.cluster.read.Query;
+import io.idgraph.cluster.read.Questions;
+import io.idgraph.cluster.read.Rounds;
+import io.idgraph.cluster.shard.View;
+import io.idgraph.graph.query.Inquiries;
+import io.idgraph.graph.table.Keys;
+import io.idgraph.platform.Loop;
+import io.idgraph.wire.ByteReader;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads one tenant. A whole tenant's home answers in one call. For a spread one the home gives only a view, and this
+ * node asks the slices. Slices keep no old versions, so a read that meets a later change starts again; one that keeps
+ * meeting them is answered by the home in a pause between epochs.
+ */
+final class TenantReader {
+    private static final int TRIES_BEFORE_PAUSING_WRITES = 3;
+    private static final long OLDER_VIEW_AFTER_MILLIS = 15;
+
+    private final Loop loop;
+    private final HomeRouter router;
+    private final Questions questions;
+    private final TenantEntry tenant;
+    private final Keys keys;
+
+    /** Null while the tenant is believed to be whole. */
+    private @Nullable View lastView;
+
+    private boolean fetchingView;
+    private @Nullable CompletableFuture<@Nullable Views> nextViews;
+
+    TenantReader(Loop loop, HomeRouter router, Questions questions, TenantEntry tenant) {
+        this.loop = loop;
+        this.router = router;
+        this.questions = questions;
+        this.tenant = tenant;
+        keys = new Keys(tenant.seed());
+    }
+
+    Keys keys() {
+        return keys;
+    }
+
+    <R> CompletableFuture<R> read(Query<R> query, long atLeast, long deadline) {
+        return attempt(query, atLeast, deadline, 1);
+    }
+
+    private <R> CompletableFuture<R> attempt(Query<R> query, long atLeast, long deadline, int tries) {
+        CompletableFuture<R> result;
+        if (tries > TRIES_BEFORE_PAUSING_WRITES) {
+            result = readWhileStill(query, deadline);
+        } else if (atLeast == IdentityService.LATEST && lastView != null) {
+            result = sharedViews()
+                    .thenCompose(views ->
+                            views == null ? askHome(query, atLeast, deadline) : askSlices(query, views, deadline));
+        } else {
+            result = askHome(query, atLeast, deadline);
+        }
+        return result.exceptionallyCompose(thrown -> {
+            var error = ServiceException.of(thrown);
+            if (error.failure() != Failure.OVERTAKEN && error.failure() != Failure.HOME_MOVED) {
+                return CompletableFuture.failedFuture(error);
+            }
+            return loop.millis() < deadline
+                    ? Futures.sleep(loop, tries - 1).thenCompose(_ -> attempt(query, atLeast, deadline, tries + 1))
+                    : ServiceException.failed(Failure.UNAVAILABLE, "the profiles kept changing during the read");
+        });
+    }
+
+    /** The earlier tries got a view at the least position, so the leader is there too. */
+    private <R> CompletableFuture<R> readWhileStill(Query<R> query, long deadline) {
+        return router.toLeader(tenant, Method.READ_WHILE_STILL, (out, _) -> query.writeTo(out), deadline)
+                .thenApply(query::readResult);
+    }
+
+    private <R> CompletableFuture<R> askHome(Query<R> query, long atLeast, long deadline) {
+        View known = lastView;
+        return callHome(query, known, atLeast, deadline)
+                .thenCompose(reply -> readViews(reply, known) instanceof Views views
+                        ? askSlices(query, views, deadline)
+                        : CompletableFuture.completedFuture(query.readResult(reply)));
+    }
+
+    private <R> CompletableFuture<R> askSlices(Query<R> query, Views views, long deadline) {
+        CompletableFuture<R> result = askSlices(query, views.newest(), deadline);
+        if (views.older() instanceof View older && !result.isDone()) {
+            Loop.Timer fallback = loop.schedule(
+                    OLDER_VIEW_AFTER_MILLIS,
+                    () -> askSlices(query, older, deadline).thenAccept(result::complete));
+            result.whenComplete((_, _) -> fallback.cancel());
+        }
+        return result;
+    }
+
+    private <R> CompletableFuture<R> askSlices(Query<R> query, View view, long deadline) {
+        var inquiry = query.open(new Inquiries(keys, view.placement(), view.position()));
+        return Rounds.run(inquiry, questions.forReader(router.lastKnown(tenant), view, deadline));
+    }
+
+    /** A view asked for before a read began is too old for it, so reads share the next one. */
+    private CompletableFuture<@Nullable Views> sharedViews() {
+        CompletableFuture<@Nullable Views> waiting = nextViews != null ? nextViews : new CompletableFuture<>();
+        nextViews = waiting;
+        fetchViews();
+        return waiting;
+    }
+
+    private void fetchViews() {
+        CompletableFuture<@Nullable Views> waiting = nextViews;
+        if (fetchingView || waiting == null) {
+            return;
+        }
+        fetchingView = true;
+        nextViews = null;
+        View known = lastView;
+        // Half the time of a call, since a read may wait for the fetch before its own.
+        long deadline = loop.millis() + Gateway.CALL_MILLIS_MAX / 2;
+        CompletableFuture<@Nullable Views> fetched =
+                callHome(null, known, IdentityService.LATEST, deadline).thenApply(reply -> readViews(reply, known));
+        fetched.whenComplete((_, _) -> {
+            fetchingView = false;
+            fetchViews();
+        });
+        Futures.forward(fetched, waiting);
+    }
+
+    private CompletableFuture<ByteReader> callHome(
+            @Nullable Query<?> query, @Nullable View known, long atLeast, long deadline) {
+        HomeRouter.Body body = (out, _) -> {
+            out.zigzag(atLeast).zigzag(known == null ? -1 : known.placedEpoch());
+            if (query != null) {
+                query.writeTo(out);
+            }
+        };
+        return router.call(tenant, Method.READ, body, atLeast, deadline);
+    }
+
+    private @Nullable Views readViews(ByteReader reply, @Nullable View known) {
+        if (reply.bool()) {
+            lastView = null;
+            return null;
+        }
+        View newest = View.read(reply, known);
+        lastView = newest;
+        return new Views(newest, reply.optional(in -> View.read(in, newest)));
+    }
+
+    private record Views(View newest, @Nullable View older) {}
+}

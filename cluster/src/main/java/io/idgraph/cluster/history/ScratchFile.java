@@ -1,0 +1,88 @@
+package io.idgraph.cluster.history;
+
+import io.idgraph.platform.Disk;
+import io.idgraph.platform.DiskFile;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.function.Consumer;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Swap space for bytes that a checkpoint and the log can rebuild, so it is never synced and never outlives the process.
+ * Freed slots are written again, which is cheaper than growing a file.
+ */
+public final class ScratchFile {
+    static final int SLOT_BYTES = 64 << 10;
+    private static final String NAME = "scratch-history";
+
+    private final DiskFile file;
+    private final Consumer<RuntimeException> stopNode;
+    private final IntArrayList freeSlots = new IntArrayList();
+    private int slotCount;
+
+    /** Damage cannot be repaired in place, so it goes to {@code stopNode}; a restart rebuilds the file. */
+    public ScratchFile(Disk disk, Consumer<RuntimeException> stopNode) throws IOException {
+        disk.delete(NAME);
+        this.file = disk.open(NAME);
+        this.stopNode = stopNode;
+    }
+
+    /** Null if the disk will not take the bytes. */
+    @Nullable
+    Extent write(byte[] bytes, int length) {
+        int[] slots = new int[Math.ceilDiv(length, SLOT_BYTES)];
+        for (int i = 0; i < slots.length; i++) {
+            slots[i] = freeSlots.isEmpty() ? slotCount++ : freeSlots.popInt();
+        }
+        var extent = new Extent(slots, length, checksum(bytes, length));
+        try {
+            transfer(extent, bytes, file::write);
+            return extent;
+        } catch (IOException e) {
+            free(extent);
+            return null;
+        }
+    }
+
+    byte[] read(Extent extent) {
+        byte[] bytes = new byte[extent.length()];
+        try {
+            transfer(extent, bytes, file::read);
+            if (checksum(bytes, bytes.length) != extent.checksum()) {
+                throw new IOException(NAME + " is damaged");
+            }
+            return bytes;
+        } catch (IOException e) {
+            var fatal = new UncheckedIOException(e);
+            stopNode.accept(fatal);
+            throw fatal;
+        }
+    }
+
+    void free(Extent extent) {
+        freeSlots.addElements(freeSlots.size(), extent.slots());
+    }
+
+    private static void transfer(Extent extent, byte[] bytes, Transfer transfer) throws IOException {
+        for (int i = 0; i < extent.slots().length; i++) {
+            int offset = i * SLOT_BYTES;
+            int length = Math.min(SLOT_BYTES, extent.length() - offset);
+            transfer.run((long) extent.slots()[i] * SLOT_BYTES, bytes, offset, length);
+        }
+    }
+
+    private static int checksum(byte[] bytes, int length) {
+        var crc = new CRC32C();
+        crc.update(bytes, 0, length);
+        return (int) crc.getValue();
+    }
+
+    /** Where some bytes went. */
+    record Extent(int[] slots, int length, int checksum) {}
+
+    private interface Transfer {
+        void run(long position, byte[] bytes, int offset, int length) throws IOException;
+    }
+}

@@ -1,0 +1,81 @@
+package io.idgraph.cluster.home;
+
+import io.idgraph.cluster.call.Calls;
+import io.idgraph.cluster.call.GroupCalls;
+import io.idgraph.cluster.call.Method;
+import io.idgraph.cluster.shard.Shard;
+import io.idgraph.cluster.shard.ShardContext;
+import io.idgraph.cluster.shard.Shards;
+import io.idgraph.cluster.shard.TenantReplica;
+import io.idgraph.platform.Loop;
+import io.idgraph.replication.Replicas;
+import io.idgraph.wire.ByteReader;
+import io.idgraph.wire.ByteWriter;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Knows when a shard must take no more links. Every replica has to hold whatever is committed, so a node that runs
+ * short of memory tells the leaders of all its shards, while there is still room for what is on its way.
+ */
+public final class Capacity {
+    private static final long CHECK_MILLIS = 250;
+    private static final long REPORT_LASTS_MILLIS = 2_000;
+
+    private final Loop loop;
+    private final ShardContext context;
+    private final Shards shards;
+    private final GroupCalls groups;
+    private final Replicas replicas;
+    private final long tableBytesMax;
+    private final Map<Integer, Long> fullUntil = new HashMap<>();
+    private boolean nodeIsFull;
+
+    /** A fifth of the memory is left for the heap, buffers and writes under way. */
+    public Capacity(
+            ShardContext context, Shards shards, Calls calls, GroupCalls groups, Replicas replicas, long memoryBytes) {
+        this.loop = context.loop();
+        this.context = context;
+        this.shards = shards;
+        this.groups = groups;
+        this.replicas = replicas;
+        this.tableBytesMax = memoryBytes / 5 * 4;
+        calls.serve(Method.SHARD_FULL, (_, in) -> {
+            int shard = shards.leader(in.smallVarint()).id();
+            if (in.bool()) {
+                fullUntil.put(shard, loop.millis() + REPORT_LASTS_MILLIS);
+            }
+            return CompletableFuture.completedFuture(new ByteWriter().bool(isFull(shard)));
+        });
+        loop.every(CHECK_MILLIS, this::check);
+    }
+
+    /** For a shard that this node leads. */
+    boolean isFull(int shard) {
+        return nodeIsFull || loop.millis() < fullUntil.getOrDefault(shard, Long.MIN_VALUE);
+    }
+
+    boolean diskTakesWrites() {
+        return replicas.canWrite();
+    }
+
+    /** Tells a shard's leader whether this node is full, and learns whether the shard is. */
+    CompletableFuture<Boolean> exchange(int shard, boolean full) {
+        var request = new ByteWriter().varint(shard).bool(full);
+        return groups.toLeader(shard, Method.SHARD_FULL, request, loop.millis() + CHECK_MILLIS)
+                .thenApply(ByteReader::bool);
+    }
+
+    private void check() {
+        long bytes = shards.all().stream()
+                .flatMap(shard -> shard.tenants().stream())
+                .mapToLong(TenantReplica::bytes)
+                .sum();
+        long heapBytes = bytes - context.memory().usedBytes();
+        nodeIsFull = bytes > tableBytesMax || heapBytes > context.settings().heapBytesMax();
+        if (nodeIsFull) {
+            shards.all().stream().map(Shard::id).toList().forEach(shard -> exchange(shard, true));
+        }
+    }
+}

@@ -1,0 +1,31 @@
+package io.idgraph.cluster.home;
+
+import io.idgraph.cluster.call.Method;
+import io.idgraph.cluster.shard.Command;
+import io.idgraph.cluster.shard.EpochHeader;
+import io.idgraph.cluster.shard.HomeReplica;
+import io.idgraph.cluster.shard.Shard;
+import io.idgraph.cluster.shard.TenantReplica;
+import io.idgraph.replication.StateMachine.Snapshot;
+import io.idgraph.wire.ByteWriter;
+import java.util.concurrent.CompletableFuture;
+
+/** Moves a tenant's home to another shard. Its slices stay where they are, so there is little to send. */
+record Handover(HomeContext context, Shard shard, TenantReplica tenant) {
+    /** Stops the home here for good. The last epoch must have been delivered. */
+    CompletableFuture<?> stop(HomeReplica home, int successor) {
+        var header = EpochHeader.after(home.view()).moving(shard.id(), successor);
+        return shard.propose(Command.of(Command.Kind.HAND_OVER, tenant.ref(), header.writeTo(new ByteWriter())));
+    }
+
+    /** Sends the stopped home to its successor, and then frees it. Any later leader may do this again. */
+    CompletableFuture<?> send(HomeReplica leaving) {
+        Snapshot chunks = leaving.snapshot();
+        int move = leaving.moves();
+        return new Transfer(context, tenant.ref(), tenant.succession().successor(), Method.ADOPT_HOME, move)
+                .send(chunks::next)
+                .whenComplete((_, _) -> chunks.close())
+                .thenCompose(_ ->
+                        shard.propose(Command.of(Command.Kind.FORGET, tenant.ref(), new ByteWriter().varint(move))));
+    }
+}

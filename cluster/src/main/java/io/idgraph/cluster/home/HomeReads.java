@@ -1,0 +1,138 @@
+package io.idgraph.cluster.home;
+
+import io.idgraph.cluster.IdentityService;
+import io.idgraph.cluster.TenantInfo;
+import io.idgraph.cluster.call.Calls;
+import io.idgraph.cluster.call.Failure;
+import io.idgraph.cluster.call.Method;
+import io.idgraph.cluster.call.ServiceException;
+import io.idgraph.cluster.read.Address;
+import io.idgraph.cluster.read.ExportPins;
+import io.idgraph.cluster.read.Query;
+import io.idgraph.cluster.read.Questions;
+import io.idgraph.cluster.read.Rounds;
+import io.idgraph.cluster.shard.HomeReplica;
+import io.idgraph.cluster.shard.Shard;
+import io.idgraph.cluster.shard.Shards;
+import io.idgraph.cluster.shard.TenantReplica;
+import io.idgraph.cluster.shard.View;
+import io.idgraph.graph.query.Inquiries;
+import io.idgraph.graph.rules.Home;
+import io.idgraph.wire.ByteReader;
+import io.idgraph.wire.ByteWriter;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+
+/** Serves the start of every read: picks the position it is for, and answers it outright for a whole tenant. */
+public final class HomeReads {
+    /** The promise is 10 seconds. The rest allows for clocks that run at different rates. */
+    private static final long STALE_MILLIS_MAX = 8_000;
+
+    private final HomeContext context;
+    private final Shards shards;
+    private final Sequencers sequencers;
+    private final ExportPins exports;
+
+    public HomeReads(HomeContext context, Shards shards, Sequencers sequencers, ExportPins exports) {
+        this.context = context;
+        this.shards = shards;
+        this.sequencers = sequencers;
+        this.exports = exports;
+    }
+
+    public void serve(Calls calls) {
+        calls.serve(Method.DESCRIBE_TENANT, (_, in) -> describe(in));
+        calls.serve(Method.READ, (_, in) -> read(in));
+        calls.serve(Method.READ_WHILE_STILL, (_, in) -> readWhileStill(Address.read(in), Query.read(in)));
+        calls.serve(Method.OPEN_EXPORT, (_, in) -> openExport(Address.read(in)));
+    }
+
+    private CompletableFuture<ByteWriter> describe(ByteReader in) {
+        var address = Address.read(in);
+        return whenReadable(address, in.zigzag(), (_, home) -> {
+            Home rules = home.rules();
+            var info = new TenantInfo(
+                    rules.policy(),
+                    rules.position(),
+                    rules.counts(),
+                    address.shard(),
+                    home.view().placement().shards());
+            return CompletableFuture.completedFuture(info.writeTo(new ByteWriter()));
+        });
+    }
+
+    /** The reply says whether the tenant is whole. If so the result of any query follows, and if not the views. */
+    private CompletableFuture<ByteWriter> read(ByteReader in) {
+        var address = Address.read(in);
+        long atLeast = in.zigzag();
+        long placedEpochKnown = in.zigzag();
+        return whenReadable(address, atLeast, (tenant, home) -> {
+            var reply = new ByteWriter().bool(home.isWhole());
+            if (!home.isWhole()) {
+                writeViews(home, atLeast, placedEpochKnown, reply);
+            } else if (in.hasMore()) {
+                return answerInPlace(tenant, home, Query.read(in), reply);
+            }
+            return CompletableFuture.completedFuture(reply);
+        });
+    }
+
+    /** A reader who allows it also gets the view before, which slices can serve while one of them has no leader. */
+    private void writeViews(HomeReplica home, long atLeast, long placedEpochKnown, ByteWriter reply) {
+        View view = home.view();
+        view.writeTo(reply, placedEpochKnown);
+        View previous = atLeast == IdentityService.LATEST ? null : home.previousView(freshnessRequired());
+        reply.optional(
+                previous != null && previous.position() >= atLeast ? previous : null,
+                (older, out) -> older.writeTo(out, view.placedEpoch()));
+    }
+
+    private static <R> CompletableFuture<ByteWriter> answerInPlace(
+            TenantReplica tenant, HomeReplica home, Query<R> query, ByteWriter reply) {
+        var inquiries = new Inquiries(
+                tenant.keys(), home.view().placement(), home.rules().position());
+        return Rounds.run(query.open(inquiries), Questions.inPlace(tenant, home))
+                .thenApply(result -> query.writeResult(result, reply));
+    }
+
+    private <R> CompletableFuture<ByteWriter> readWhileStill(Address address, Query<R> query) {
+        return whenReadable(address, IdentityService.LATEST, (tenant, _) -> {
+            Sequencer sequencer = sequencers.of(shards.leader(address.shard()), tenant);
+            return sequencer
+                    .readWhileStill(home -> sequencer.inquire(home, query::open))
+                    .thenApply(result -> query.writeResult(result, new ByteWriter()));
+        });
+    }
+
+    private CompletableFuture<ByteWriter> openExport(Address address) {
+        return whenReadable(
+                address,
+                IdentityService.LATEST,
+                (tenant, _) -> sequencers
+                        .of(shards.leader(address.shard()), tenant)
+                        .readWhileStill(home -> {
+                            var reply = new ByteWriter().varint(home.rules().position());
+                            return exports.pinAll(address.shard(), tenant, home, context.deadline())
+                                    .thenApply(pins -> reply.list(pins, ExportPins.Pin::writeTo));
+                        }));
+    }
+
+    private CompletableFuture<ByteWriter> whenReadable(
+            Address address, long atLeast, BiFunction<TenantReplica, HomeReplica, CompletableFuture<ByteWriter>> read) {
+        Shard shard = shards.replica(address.shard());
+        if (atLeast == IdentityService.LATEST) {
+            return shard.latest(address.tenant())
+                    .thenCompose(
+                            tenant -> read.apply(tenant, tenant.succession().require()));
+        }
+        TenantReplica tenant = shard.requireTenant(address.tenant());
+        if (tenant.freshAt(shard.logFreshAt()) < freshnessRequired()) {
+            throw new ServiceException(Failure.TRY_OTHER_NODE, "");
+        }
+        return tenant.homeAtLeast(atLeast).thenCompose(home -> read.apply(tenant, home));
+    }
+
+    private long freshnessRequired() {
+        return context.loop().millis() - STALE_MILLIS_MAX;
+    }
+}

@@ -1,0 +1,291 @@
+package io.idgraph.cluster.home;
+
+import io.idgraph.cluster.call.Failure;
+import io.idgraph.cluster.call.Futures;
+import io.idgraph.cluster.call.ServiceException;
+import io.idgraph.cluster.control.TenantEntry;
+import io.idgraph.cluster.read.Address;
+import io.idgraph.cluster.read.Questions;
+import io.idgraph.cluster.read.Rounds;
+import io.idgraph.cluster.shard.Command;
+import io.idgraph.cluster.shard.HomeReplica;
+import io.idgraph.cluster.shard.Shard;
+import io.idgraph.cluster.shard.TenantReplica;
+import io.idgraph.cluster.shard.View;
+import io.idgraph.graph.event.EventBatch;
+import io.idgraph.graph.query.Inquiries;
+import io.idgraph.graph.rules.Outcomes;
+import io.idgraph.graph.spread.Inquiry;
+import io.idgraph.graph.spread.RangeMove;
+import io.idgraph.wire.ByteWriter;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides what enters one tenant's log next, for as long as this node leads its home. A whole tenant's batches flow
+ * freely. Everything else is a <em>step</em> that has the tenant to itself, and steps take turns with the writes.
+ */
+final class Sequencer {
+    private static final int BYTES_IN_FLIGHT_MAX = 512 << 10;
+    private static final long RETRY_MILLIS = 50;
+
+    private final HomeContext context;
+    private final Shard shard;
+    private final TenantReplica tenant;
+    private final WriteQueue queue;
+    private final Epochs epochs;
+    private final Handover handover;
+    private final StillTasks stillTasks = new StillTasks();
+
+    private boolean inStep;
+    private boolean caughtUp;
+    private boolean closed;
+    private boolean writesTurn;
+    private boolean repairDue;
+    private boolean repairing;
+    private boolean relocationDue;
+    private int bytesInFlight;
+
+    Sequencer(HomeContext context, Shard shard, TenantReplica tenant, WriteQueue.NodeBudget budget) {
+        this.context = context;
+        this.shard = shard;
+        this.tenant = tenant;
+        queue = new WriteQueue(context.loop(), budget);
+        epochs = new Epochs(context, shard, tenant);
+        handover = new Handover(context, shard, tenant);
+    }
+
+    static String phoneRegion(HomeReplica home) {
+        return Objects.requireNonNullElse(home.rules().policy().phoneRegion(), "");
+    }
+
+    /** Shares outcomes, which come in pieces and in order, among the parts they are for. */
+    static void answer(List<Write.Part> parts, CompletableFuture<List<Outcomes>> decided) {
+        decided.whenComplete((pieces, thrown) -> {
+            if (thrown != null) {
+                // Whatever went wrong, the events may be in the log.
+                var unknown = new ServiceException(
+                        Failure.UNAVAILABLE, ServiceException.of(thrown).getMessage());
+                parts.forEach(part -> part.write().result().completeExceptionally(unknown));
+                return;
+            }
+            Iterator<Outcomes> remaining = pieces.iterator();
+            for (Write.Part part : parts) {
+                List<Outcomes> own = new ArrayList<>();
+                for (int events = 0;
+                        events < part.events().count();
+                        events += own.getLast().count()) {
+                    own.add(remaining.next());
+                }
+                part.saved(own);
+            }
+        });
+    }
+
+    CompletableFuture<Outcomes> write(EventBatch batch, String phoneRegion) {
+        if (!context.capacity().diskTakesWrites()) {
+            throw new ServiceException(Failure.TRY_OTHER_NODE, "");
+        }
+        if (batch.hasLinks()
+                && tenant.succession().active() instanceof HomeReplica home
+                && (context.capacity().isFull(shard.id()) || epochs.anySliceIsFull(home))) {
+            throw new ServiceException(Failure.OVERLOADED, "a shard of this tenant is out of memory; add nodes");
+        }
+        var write = new Write(batch, phoneRegion, context.loop().millis());
+        queue.admit(write);
+        advance();
+        return write.result();
+    }
+
+    /** Runs a read while nothing changes the tenant and every slice is up to date. */
+    <T> CompletableFuture<T> readWhileStill(Function<HomeReplica, CompletableFuture<T>> read) {
+        CompletableFuture<T> result = stillTasks.addRead(read);
+        advance();
+        return result;
+    }
+
+    /** Commits a command between epochs, so that no plan is spoilt by it. */
+    CompletableFuture<?> commitWhileStill(Command command) {
+        CompletableFuture<?> result = stillTasks.addChange(_ -> shard.propose(command));
+        advance();
+        return result;
+    }
+
+    <R> CompletableFuture<R> inquire(HomeReplica home, Function<Inquiries, Inquiry<R>> opener) {
+        View view = home.view();
+        var asker = home.isWhole()
+                ? Questions.inPlace(tenant, home)
+                : context.questions()
+                        .forReader(new Address(shard.id(), tenant.ref().id()), view, context.deadline());
+        return Rounds.run(opener.apply(new Inquiries(tenant.keys(), view.placement(), view.position())), asker);
+    }
+
+    /** Looks for work that no request announces. */
+    void tick() {
+        queue.expire();
+        epochs.recheckFullShards();
+        caughtUp &= !epochs.deliveryFailed();
+        if (tenant.succession().active() instanceof HomeReplica home) {
+            repairDue = !repairing && home.rules().needsRepair();
+            relocationDue = wish() instanceof TenantEntry wish
+                    && (wish.wantedHome() != shard.id() || nextMove(home, wish) != null);
+        }
+        advance();
+    }
+
+    void close() {
+        closed = true;
+        turnAway();
+    }
+
+    private void advance() {
+        if (closed) {
+            // A step that was under way may have put writes back.
+            turnAway();
+        }
+        if (inStep || closed) {
+            return;
+        }
+        HomeReplica home = tenant.succession().active();
+        if (!caughtUp || home == null) {
+            if (bytesInFlight == 0) {
+                recover();
+            }
+            return;
+        }
+        boolean choresDue = !stillTasks.isEmpty() || repairDue || relocationDue;
+        if (home.isWhole() && (writesTurn || !choresDue)) {
+            writesTurn = false;
+            proposeBatches(home);
+        }
+        if (bytesInFlight > 0) {
+            return;
+        }
+        if (!queue.isEmpty() && (writesTurn || !choresDue)) {
+            writesTurn = false;
+            step(() -> epochs.decide(home, queue));
+        } else if (choresDue) {
+            writesTurn = true;
+            step(() -> doChores(home));
+        }
+    }
+
+    private void proposeBatches(HomeReplica home) {
+        while (bytesInFlight < BYTES_IN_FLIGHT_MAX && !queue.isEmpty()) {
+            for (Write.Part part : queue.take(Integer.MAX_VALUE, 1, phoneRegion(home))) {
+                int bytes = part.events().byteSize();
+                var body = new ByteWriter(bytes + 16);
+                part.events().writeTo(body);
+                bytesInFlight += bytes;
+                var decided = Futures.attempt(() -> shard.propose(Command.of(Command.Kind.EVENTS, tenant.ref(), body)));
+                answer(List.of(part), decided);
+                decided.whenCompleteAsync(
+                        (_, thrown) -> {
+                            bytesInFlight -= bytes;
+                            caughtUp &= thrown == null;
+                            advance();
+                        },
+                        context.loop());
+            }
+        }
+    }
+
+    /** After taking office or any failure: learn what was committed, and finish what it left owing. */
+    private void recover() {
+        if (caughtUp && tenant.succession().leaving() == null && queue.isEmpty() && stillTasks.isEmpty()) {
+            return;
+        }
+        step(() -> shard.latest(tenant.ref().id()).thenCompose(_ -> {
+            caughtUp = true;
+            if (tenant.succession().active() instanceof HomeReplica home) {
+                epochs.deliver(home);
+                return CompletableFuture.completedFuture(null);
+            }
+            turnAway();
+            return tenant.succession().leaving() instanceof HomeReplica leaving
+                    ? handover.send(leaving).thenAccept(_ -> {})
+                    : CompletableFuture.completedFuture(null);
+        }));
+    }
+
+    /** Repairs come last, so that nothing gets between working them out and their place at the head of the queue. */
+    private CompletableFuture<?> doChores(HomeReplica home) {
+        return epochs.deliver(home)
+                .thenCompose(_ -> stillTasks.runAll(home))
+                .thenCompose(_ -> relocationDue ? relocate(home) : CompletableFuture.completedFuture(null))
+                .thenCompose(_ -> repairDue && tenant.succession().active() != null
+                        ? repair(home)
+                        : CompletableFuture.completedFuture(null));
+    }
+
+    private CompletableFuture<?> relocate(HomeReplica home) {
+        TenantEntry wish = wish();
+        if (wish != null && nextMove(home, wish) instanceof RangeMove move) {
+            return epochs.move(home, move);
+        }
+        relocationDue = false;
+        return wish != null && wish.wantedHome() != shard.id()
+                ? handover.stop(home, wish.wantedHome())
+                : CompletableFuture.completedFuture(null);
+    }
+
+    private CompletableFuture<?> repair(HomeReplica home) {
+        return inquire(home, Inquiries::nextRepairs).thenCompose(repairs -> {
+            repairDue = false;
+            CompletableFuture<?> saved = CompletableFuture.completedFuture(null);
+            if (repairs.events().count() > 0) {
+                var write = new Write(
+                        repairs.events(), phoneRegion(home), context.loop().millis());
+                queue.addFirst(write);
+                saved = write.result();
+            }
+            var progress = new ByteWriter();
+            repairs.progress().writeTo(progress);
+            repairing = true;
+            saved.thenCompose(_ -> commitWhileStill(Command.of(Command.Kind.REPAIRS_DONE, tenant.ref(), progress)))
+                    .whenComplete((_, thrown) -> {
+                        repairing = false;
+                        repairDue = thrown == null && home.rules().needsRepair();
+                    });
+            return CompletableFuture.completedFuture(null);
+        });
+    }
+
+    private @Nullable TenantEntry wish() {
+        return context.directory().cachedTenant(tenant.ref().id());
+    }
+
+    private @Nullable RangeMove nextMove(HomeReplica home, TenantEntry wish) {
+        RangeMove move = home.view().placement().nextMove(wish.wantedShards());
+        return move == null || epochs.isFull(move.to()) ? null : move;
+    }
+
+    private void step(Supplier<CompletableFuture<?>> work) {
+        inStep = true;
+        Futures.attempt(() -> work.get().thenAccept(_ -> {})).whenComplete((_, thrown) -> {
+            Runnable next = () -> {
+                inStep = false;
+                advance();
+            };
+            if (thrown == null) {
+                context.loop().execute(next);
+            } else {
+                ServiceException.of(thrown);
+                caughtUp = false;
+                context.loop().schedule(RETRY_MILLIS, next);
+            }
+        });
+    }
+
+    /** The callers ask again, and then learn who leads or where the home went. */
+    private void turnAway() {
+        queue.close();
+        stillTasks.close();
+    }
+}

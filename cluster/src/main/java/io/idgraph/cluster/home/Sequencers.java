@@ -1,0 +1,56 @@
+package io.idgraph.cluster.home;
+
+import io.idgraph.cluster.call.Failure;
+import io.idgraph.cluster.call.ServiceException;
+import io.idgraph.cluster.shard.Shard;
+import io.idgraph.cluster.shard.TenantReplica;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/** A {@link Sequencer} for each tenant whose home this node leads. None outlives the term it began in. */
+public final class Sequencers {
+    private static final long TICK_MILLIS = 200;
+
+    private final HomeContext context;
+    private final WriteQueue.NodeBudget budget = new WriteQueue.NodeBudget();
+    private final SortedMap<Integer, Term> terms = new TreeMap<>();
+
+    public Sequencers(HomeContext context) {
+        this.context = context;
+        context.loop().every(TICK_MILLIS, () -> List.copyOf(terms.values()).forEach(this::tick));
+    }
+
+    public void leadershipChanged(Shard shard, boolean leading) {
+        Term ended = leading ? terms.put(shard.id(), new Term(shard, new TreeMap<>())) : terms.remove(shard.id());
+        if (ended != null) {
+            ended.sequencers().values().forEach(Sequencer::close);
+        }
+        if (leading) {
+            // Slices may be owed an epoch, and reads are waiting for it.
+            shard.group().readBarrier().thenRun(() -> {
+                if (terms.get(shard.id()) instanceof Term term) {
+                    tick(term);
+                }
+            });
+        }
+    }
+
+    Sequencer of(Shard shard, TenantReplica tenant) {
+        Term term = terms.get(shard.id());
+        if (term == null || !term.shard().equals(shard)) {
+            throw new ServiceException(Failure.TRY_OTHER_NODE, "");
+        }
+        return term.sequencers().computeIfAbsent(tenant.ref().id(), _ -> new Sequencer(context, shard, tenant, budget));
+    }
+
+    private void tick(Term term) {
+        for (TenantReplica tenant : List.copyOf(term.shard().tenants())) {
+            if (tenant.succession().active() != null || tenant.succession().leaving() != null) {
+                of(term.shard(), tenant).tick();
+            }
+        }
+    }
+
+    private record Term(Shard shard, SortedMap<Integer, Sequencer> sequencers) {}
+}

@@ -1,0 +1,69 @@
+package io.idgraph.cluster.home;
+
+import io.idgraph.graph.event.EventBatch;
+import io.idgraph.graph.rules.Outcomes;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** One request's events on their way into the log. A large request takes several epochs, in order. */
+final class Write {
+    private final EventBatch batch;
+    private final String phoneRegion;
+    private final long arrivedAt;
+    private final List<Outcomes> outcomes = new ArrayList<>();
+    private final CompletableFuture<Outcomes> result = new CompletableFuture<>();
+    private int taken;
+    private int saved;
+
+    Write(EventBatch batch, String phoneRegion, long arrivedAt) {
+        this.batch = batch;
+        this.phoneRegion = phoneRegion;
+        this.arrivedAt = arrivedAt;
+    }
+
+    EventBatch batch() {
+        return batch;
+    }
+
+    String phoneRegion() {
+        return phoneRegion;
+    }
+
+    long arrivedAt() {
+        return arrivedAt;
+    }
+
+    CompletableFuture<Outcomes> result() {
+        return result;
+    }
+
+    boolean isUntouched() {
+        return taken == 0;
+    }
+
+    boolean isAllTaken() {
+        return taken == batch.count();
+    }
+
+    Part take(int eventsMax) {
+        int from = taken;
+        taken += Math.min(eventsMax, batch.count() - from);
+        return new Part(this, taken - from == batch.count() ? batch : batch.slice(from, taken));
+    }
+
+    /** Some consecutive events of a write. */
+    record Part(Write write, EventBatch events) {
+        void putBack() {
+            write.taken -= events.count();
+        }
+
+        void saved(List<Outcomes> pieces) {
+            write.outcomes.addAll(pieces);
+            write.saved += events.count();
+            if (write.saved == write.batch.count()) {
+                write.result.complete(Outcomes.concat(write.outcomes));
+            }
+        }
+    }
+}

@@ -1,0 +1,136 @@
+package io.idgraph.cluster.read;
+
+import io.idgraph.cluster.call.Calls;
+import io.idgraph.cluster.call.Failure;
+import io.idgraph.cluster.call.Futures;
+import io.idgraph.cluster.call.GroupCalls;
+import io.idgraph.cluster.call.Method;
+import io.idgraph.cluster.call.ServiceException;
+import io.idgraph.cluster.shard.HomeReplica;
+import io.idgraph.cluster.shard.TenantReplica;
+import io.idgraph.graph.query.ProfileExport;
+import io.idgraph.platform.Loop;
+import io.idgraph.wire.ByteReader;
+import io.idgraph.wire.ByteWriter;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/** Holds slices' profiles as they were at one instant, for an export to pull page by page. */
+public final class ExportPins {
+    private static final int PINS_PER_TENANT_MAX = 16;
+    private static final long IDLE_MILLIS_MAX = 120_000;
+
+    private final Loop loop;
+    private final GroupCalls groups;
+    private final String node;
+    private final Map<Long, Pinned> pinned = new LinkedHashMap<>();
+
+    public ExportPins(Loop loop, Calls calls, GroupCalls groups, Questions questions) {
+        this.loop = loop;
+        this.groups = groups;
+        this.node = calls.localNode();
+        calls.serve(
+                Method.PIN_EXPORT,
+                (_, in) -> questions
+                        .sliceAtExactly(Address.read(in), in.varint())
+                        .thenApply(tenant -> pinSlice(tenant).writeTo(new ByteWriter())));
+        calls.serve(Method.PULL_EXPORT, (_, in) -> CompletableFuture.completedFuture(pull(in.i64(), in.smallVarint())));
+        calls.serve(Method.CLOSE_EXPORT, (_, in) -> {
+            release(in.i64());
+            return CompletableFuture.completedFuture(new ByteWriter());
+        });
+    }
+
+    /** Pins all of a tenant. The caller must keep it from changing until this completes. */
+    public CompletableFuture<List<Pin>> pinAll(int homeShard, TenantReplica tenant, HomeReplica home, long deadline) {
+        List<CompletableFuture<Pin>> pins = new ArrayList<>();
+        pins.add(CompletableFuture.completedFuture(pin(tenant, () -> new ProfileExport(home.rules()))));
+        for (int shard : home.view().placement().shards()) {
+            var request = new Address(shard, tenant.ref().id())
+                    .request()
+                    .varint(home.view().epochOf(shard));
+            pins.add(
+                    shard == homeShard
+                            ? CompletableFuture.completedFuture(pinSlice(tenant))
+                            : groups.toLeader(shard, Method.PIN_EXPORT, request, deadline)
+                                    .thenApply(Pin::read));
+        }
+        return Futures.all(pins)
+                .thenApply(_ -> pins.stream().map(CompletableFuture::join).toList());
+    }
+
+    private Pin pinSlice(TenantReplica tenant) {
+        return pin(tenant, () -> new ProfileExport(tenant.slice().records()));
+    }
+
+    private Pin pin(TenantReplica tenant, Supplier<ProfileExport> profiles) {
+        int tenantId = tenant.ref().id();
+        if (pinned.values().stream().filter(other -> other.tenant == tenantId).count() >= PINS_PER_TENANT_MAX) {
+            throw new ServiceException(Failure.OVERLOADED, "the tenant has too many exports running");
+        }
+        long id = loop.random().nextLong();
+        var added = new Pinned(tenantId, profiles.get());
+        pinned.put(id, added);
+        keepAlive(id, added);
+        return new Pin(node, id);
+    }
+
+    /** The last page is kept, since its reply may have been lost. */
+    private ByteWriter pull(long id, int page) {
+        Pinned source = pinned.get(id);
+        if (source == null || page > source.pagesRead || page < source.pagesRead - 1) {
+            throw new ServiceException(Failure.GONE, "the export was interrupted; start it again");
+        }
+        if (page == source.pagesRead) {
+            try {
+                source.lastPage = new ByteWriter().optional(source.profiles.next(), (bytes, out) -> out.blob(bytes));
+            } catch (IllegalStateException lost) {
+                release(id);
+                throw new ServiceException(Failure.GONE, String.valueOf(lost.getMessage()));
+            }
+            source.pagesRead++;
+        }
+        keepAlive(id, source);
+        return source.lastPage;
+    }
+
+    private void keepAlive(long id, Pinned source) {
+        source.expiry.cancel();
+        source.expiry = loop.schedule(IDLE_MILLIS_MAX, () -> release(id));
+    }
+
+    private void release(long id) {
+        if (pinned.remove(id) instanceof Pinned source) {
+            source.expiry.cancel();
+            source.profiles.close();
+        }
+    }
+
+    /** Where to pull one part of an export from. */
+    public record Pin(String node, long id) {
+        public static Pin read(ByteReader in) {
+            return new Pin(in.string(), in.i64());
+        }
+
+        public ByteWriter writeTo(ByteWriter out) {
+            return out.string(node).i64(id);
+        }
+    }
+
+    private static final class Pinned {
+        final int tenant;
+        final ProfileExport profiles;
+        int pagesRead;
+        ByteWriter lastPage = new ByteWriter(0);
+        Loop.Timer expiry = () -> {};
+
+        Pinned(int tenant, ProfileExport profiles) {
+            this.tenant = tenant;
+            this.profiles = profiles;
+        }
+    }
+}

@@ -1,0 +1,48 @@
+package io.idgraph.cluster.shard;
+
+import io.idgraph.cluster.call.Failure;
+import io.idgraph.cluster.call.ServiceException;
+import io.idgraph.wire.ByteReader;
+import io.idgraph.wire.ByteWriter;
+
+/** Lets each {@link Chunk} of a transfer through once and in order, however often and by whomever it is sent. */
+final class Arrival {
+    private long completedSerial;
+    private long attempt;
+    private int nextIndex;
+
+    long completedSerial() {
+        return completedSerial;
+    }
+
+    void skipTo(long serial) {
+        completedSerial = serial;
+    }
+
+    /** False for a repeat. When a chunk of index 0 is admitted, the caller discards any earlier attempt. */
+    boolean admit(Chunk chunk) {
+        int expected = chunk.attempt() == attempt ? nextIndex : 0;
+        if (chunk.serial() <= completedSerial || chunk.index() < expected) {
+            return false;
+        }
+        if (chunk.index() > expected) {
+            throw new ServiceException(Failure.OVERTAKEN, "another sender came between");
+        }
+        attempt = chunk.attempt();
+        nextIndex = chunk.last() ? 0 : chunk.index() + 1;
+        if (chunk.last()) {
+            completedSerial = chunk.serial();
+        }
+        return true;
+    }
+
+    void writeTo(ByteWriter out) {
+        out.varint(completedSerial).i64(attempt).varint(nextIndex);
+    }
+
+    void restore(ByteReader in) {
+        completedSerial = in.varint();
+        attempt = in.i64();
+        nextIndex = in.smallVarint();
+    }
+}

@@ -1,0 +1,20 @@
+package io.idgraph.cluster.shard;
+
+import io.idgraph.wire.ByteReader;
+import io.idgraph.wire.ByteWriter;
+
+/**
+ * A piece of something that one shard sends another, and that may be too large for one log entry.
+ *
+ * @param serial which write set or which move of the home it is part of; it only rises
+ * @param attempt tells one sender's chunks from another's, which may be cut differently
+ */
+public record Chunk(long serial, long attempt, int index, boolean last, byte[] bytes) {
+    static Chunk read(ByteReader in) {
+        return new Chunk(in.varint(), in.i64(), in.smallVarint(), in.bool(), in.blob());
+    }
+
+    public ByteWriter writeTo(ByteWriter out) {
+        return out.varint(serial).i64(attempt).varint(index).bool(last).blob(bytes);
+    }
+}

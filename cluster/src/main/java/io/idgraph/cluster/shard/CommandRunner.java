@@ -1,0 +1,145 @@
+package io.idgraph.cluster.shard;
+
+import io.idgraph.cluster.call.Failure;
+import io.idgraph.cluster.call.ServiceException;
+import io.idgraph.graph.event.EventBatch;
+import io.idgraph.graph.rules.Decided;
+import io.idgraph.graph.rules.Home;
+import io.idgraph.graph.rules.Outcomes;
+import io.idgraph.graph.rules.PolicyChange;
+import io.idgraph.graph.rules.RepairProgress;
+import io.idgraph.graph.rules.Rules;
+import io.idgraph.graph.spread.EpochPlan;
+import io.idgraph.graph.spread.EpochRun;
+import io.idgraph.graph.table.Memory;
+import io.idgraph.wire.ByteReader;
+import io.idgraph.wire.ByteWriter;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gives each {@link Command} of one tenant its effect, the long ones in steps. A command that cannot apply throws a
+ * {@link ServiceException} before changing anything, on every replica alike.
+ */
+final class CommandRunner {
+    private static final int BYTES_PER_WORK_UNIT = 16;
+
+    private final int tenant;
+    private final SliceReplica slice;
+    private final Succession succession;
+    private final Histories histories;
+    private final Memory memory;
+
+    private int nextEvent;
+    private @Nullable EpochRun epochRun;
+    private List<Outcomes> outcomes = new ArrayList<>();
+    private long work;
+
+    CommandRunner(int tenant, SliceReplica slice, Succession succession, Histories histories, Memory memory) {
+        this.tenant = tenant;
+        this.slice = slice;
+        this.succession = succession;
+        this.histories = histories;
+        this.memory = memory;
+    }
+
+    /** Starts or continues the command, and says whether it has ended. */
+    boolean step(Command command, long budget, long freshAt) {
+        ByteReader body = command.body();
+        switch (command.kind()) {
+            case EVENTS -> stepEvents(EventBatch.of(body), budget);
+            case EPOCH -> stepEpoch(EpochHeader.read(body), body, budget, freshAt);
+            case POLICY -> changePolicy(PolicyChange.read(body));
+            case WRITE_SET -> {
+                work += command.length() / BYTES_PER_WORK_UNIT;
+                slice.receive(Chunk.read(body));
+            }
+            case REPAIRS_DONE -> succession.require().rules().repairsDone(RepairProgress.read(body));
+            case HAND_OVER -> succession.handOver(EpochHeader.read(body), slice);
+            case ADOPT -> succession.adopt(Chunk.read(body));
+            case FORGET -> succession.forget(body.smallVarint());
+        }
+        return nextEvent == 0 && epochRun == null;
+    }
+
+    /** While this holds, the home's state is ahead of the slices' and no view describes it. */
+    boolean isMidEpoch() {
+        return epochRun != null;
+    }
+
+    /** The outcomes of the events of the command that just ended, in pieces and in order. */
+    List<Outcomes> takeOutcomes() {
+        List<Outcomes> taken = outcomes;
+        outcomes = new ArrayList<>();
+        return taken;
+    }
+
+    long takeWork() {
+        long done = work + 1;
+        work = 0;
+        return done;
+    }
+
+    void writeProgress(ByteWriter out) {
+        out.varint(nextEvent).bool(epochRun != null);
+        if (epochRun != null) {
+            epochRun.writeTo(out);
+        }
+    }
+
+    void readProgress(ByteReader in) {
+        nextEvent = in.smallVarint();
+        if (in.bool()) {
+            epochRun = EpochRun.read(in, succession.require().rules(), memory);
+        }
+    }
+
+    void close() {
+        if (epochRun != null) {
+            epochRun.close();
+        }
+    }
+
+    private void stepEvents(EventBatch batch, long budget) {
+        HomeReplica home = succession.require();
+        if (!home.isWhole()) {
+            throw new ServiceException(Failure.OVERTAKEN, "the tenant has spread");
+        }
+        Decided piece = Rules.decide(home.rules(), slice.records(), batch, nextEvent, null, budget);
+        slice.changedInPlace(home.rules().position());
+        record(batch, nextEvent, piece);
+        nextEvent = (nextEvent + piece.eventCount()) % batch.count();
+    }
+
+    private void stepEpoch(EpochHeader header, ByteReader plan, long budget, long freshAt) {
+        HomeReplica home = succession.require();
+        EpochRun run = epochRun;
+        if (run == null) {
+            home.requireAt(header);
+            work += plan.remaining() / BYTES_PER_WORK_UNIT;
+            run = new EpochRun(home.rules(), home.view().placement(), memory, EpochPlan.read(plan));
+            epochRun = run;
+        }
+        if (run.step(budget, (_, batch, firstEvent, piece) -> record(batch, firstEvent, piece))) {
+            home.finishEpoch(header, run.placement(), run.writeSets(), slice, freshAt);
+            run.close();
+            epochRun = null;
+        }
+    }
+
+    private void record(EventBatch batch, int firstEvent, Decided piece) {
+        histories.decided(tenant, batch, firstEvent, piece);
+        outcomes.add(piece.outcomes());
+        work += piece.work();
+    }
+
+    private void changePolicy(PolicyChange change) {
+        Home rules = succession.requireOrCreate().rules();
+        if (rules.objectionTo(change) instanceof String objection) {
+            throw new ServiceException(Failure.CONFLICT, objection);
+        }
+        rules.changePolicy(change);
+        histories.policyChanged(tenant, rules.position(), rules.policy());
+    }
+}

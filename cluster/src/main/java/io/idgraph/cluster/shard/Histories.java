@@ -1,0 +1,58 @@
+package io.idgraph.cluster.shard;
+
+import io.idgraph.cluster.history.History;
+import io.idgraph.cluster.history.HistoryRecord;
+import io.idgraph.cluster.history.LogEntry;
+import io.idgraph.graph.event.EventBatch;
+import io.idgraph.graph.rules.Decided;
+import io.idgraph.graph.rules.Policy;
+import io.idgraph.wire.ByteReader;
+import io.idgraph.wire.ByteWriter;
+
+/** Records what a shard's tenants did: the events, and their effects. */
+public final class Histories {
+    /** Changes are weighed in bytes, and one takes about this many. */
+    public static final int BYTES_PER_CHANGE = 64;
+
+    private final History log;
+    private final History changes;
+
+    Histories(ShardContext context) {
+        long eventsKept = context.settings().eventsKept();
+        log = new History(context.scratch(), eventsKept);
+        changes = new History(context.scratch(), eventsKept * BYTES_PER_CHANGE);
+    }
+
+    public History log() {
+        return log;
+    }
+
+    public History changes() {
+        return changes;
+    }
+
+    /** A batch may be decided in several pieces. It enters the log with the last. */
+    void decided(int tenant, EventBatch batch, int firstEvent, Decided piece) {
+        long lastPosition = piece.firstPosition() + piece.eventCount() - 1;
+        byte[] effects = piece.changes();
+        if (effects.length > 0) {
+            changes.append(new HistoryRecord(tenant, lastPosition, effects.length, new ByteReader(effects)));
+        }
+        if (firstEvent + piece.eventCount() == batch.count()) {
+            appendToLog(tenant, lastPosition, batch.count(), LogEntry.encode(batch));
+        }
+    }
+
+    void policyChanged(int tenant, long position, Policy policy) {
+        appendToLog(tenant, position, 1, LogEntry.encode(policy));
+    }
+
+    void close() {
+        log.close();
+        changes.close();
+    }
+
+    private void appendToLog(int tenant, long lastPosition, int events, ByteWriter content) {
+        log.append(new HistoryRecord(tenant, lastPosition, events, content.reader()));
+    }
+}

@@ -1,0 +1,137 @@
+package io.idgraph.cluster.shard;
+
+import io.idgraph.cluster.call.Failure;
+import io.idgraph.cluster.call.ServiceException;
+import io.idgraph.graph.rules.Home;
+import io.idgraph.graph.spread.Placement;
+import io.idgraph.replication.StateMachine.Snapshot;
+import io.idgraph.wire.ByteReader;
+import io.idgraph.wire.ByteWriter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** What only a tenant's home knows: the rules' own state, where the slices are, and what they are still owed. */
+public final class HomeReplica {
+    private final int shard;
+    private final Home rules;
+    private final List<FormerHome> formerHomes = new ArrayList<>();
+    private SortedMap<Integer, byte[]> outbox = new TreeMap<>();
+    private View view;
+    private boolean ledgerRestored;
+    private int users = 1;
+
+    // Not stored: a restored replica can do without them.
+    private @Nullable View previousView;
+    private long previousViewFreshAt;
+
+    HomeReplica(int shard, Home rules) {
+        this.shard = shard;
+        this.rules = rules;
+        this.view = new View(0, 0, 0, Placement.single(shard), new TreeMap<>());
+    }
+
+    public Home rules() {
+        return rules;
+    }
+
+    /** Right only between epochs. */
+    public View view() {
+        return view.at(rules.position());
+    }
+
+    /** The view before the last epoch, if it was still the newest at the given time. Every slice can serve it. */
+    public @Nullable View previousView(long freshAtLeast) {
+        return previousViewFreshAt >= freshAtLeast ? previousView : null;
+    }
+
+    /** Whether the only slice is on this shard, so that batches need no epochs. */
+    public boolean isWhole() {
+        List<Integer> shards = view.placement().shards();
+        return shards.size() == 1 && shards.getFirst() == shard;
+    }
+
+    /** The last epoch's write sets for other shards. They may or may not have been delivered. */
+    public SortedMap<Integer, byte[]> outbox() {
+        return outbox;
+    }
+
+    public List<FormerHome> formerHomes() {
+        return formerHomes;
+    }
+
+    public int moves() {
+        return formerHomes.size();
+    }
+
+    void requireAt(EpochHeader header) {
+        if (header.afterEpoch() != view.epoch() || header.afterPosition() != rules.position()) {
+            throw new ServiceException(Failure.OVERTAKEN, "the epoch was planned against an older state");
+        }
+    }
+
+    /** This shard's own part is applied at once, and the others wait in the outbox. */
+    void finishEpoch(
+            EpochHeader header, Placement placement, Map<Integer, byte[]> mutations, SliceReplica own, long freshAt) {
+        long epoch = view.epoch() + 1;
+        boolean movesRange = header.losing() != EpochHeader.NO_SHARD;
+        var written = new TreeMap<>(mutations);
+        if (movesRange) {
+            written.putIfAbsent(header.losing(), new byte[0]);
+            written.putIfAbsent(header.gaining(), new byte[0]);
+        }
+        var sliceEpochs = new TreeMap<>(view.sliceEpochs());
+        outbox = new TreeMap<>();
+        written.forEach((target, bytes) -> {
+            sliceEpochs.put(target, epoch);
+            outbox.put(target, WriteSet.encode(rules.position(), target == header.losing(), bytes));
+        });
+        if (outbox.remove(shard) instanceof byte[] ownPart) {
+            own.receive(new Chunk(epoch, 0, 0, true, ownPart));
+        }
+        previousView = movesRange ? null : view.at(header.afterPosition());
+        previousViewFreshAt = freshAt;
+        view = new View(rules.position(), epoch, movesRange ? epoch : view.placedEpoch(), placement, sliceEpochs);
+    }
+
+    /** Ends with an empty epoch on the own slice, by which the successor can tell a replica that has everything. */
+    void handOver(SliceReplica own) {
+        finishEpoch(EpochHeader.after(view()), view.placement(), Map.of(shard, new byte[0]), own, Long.MIN_VALUE);
+        formerHomes.add(new FormerHome(shard, rules.position()));
+    }
+
+    /** The first chunk is the ledger kept here, and the rest are the rules' state. */
+    public Snapshot snapshot() {
+        var ledger = new ByteWriter();
+        view.writeTo(ledger, -1);
+        ledger.list(formerHomes, FormerHome::writeTo).varint(outbox.size());
+        outbox.forEach((target, writeSet) -> ledger.varint(target).blob(writeSet));
+        users++;
+        return Snapshots.concat(
+                List.of(Snapshots.of(ledger), Snapshots.of(rules.scan()), Snapshots.onClose(this::release)));
+    }
+
+    /** The home may be replaced while a snapshot is still reading it. The last to let go frees it. */
+    void release() {
+        if (--users == 0) {
+            rules.close();
+        }
+    }
+
+    void restore(byte[] chunk) {
+        if (ledgerRestored) {
+            rules.restore(chunk);
+            return;
+        }
+        ledgerRestored = true;
+        var in = new ByteReader(chunk);
+        view = View.read(in, null);
+        formerHomes.addAll(in.list(FormerHome::read));
+        for (int targets = in.count(); targets > 0; targets--) {
+            outbox.put(in.smallVarint(), in.blob());
+        }
+    }
+}

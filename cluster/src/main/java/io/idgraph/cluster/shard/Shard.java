@@ -1,0 +1,174 @@
+package io.idgraph.cluster.shard;
+
+import io.idgraph.cluster.call.Failure;
+import io.idgraph.cluster.call.GroupCalls;
+import io.idgraph.cluster.call.ServiceException;
+import io.idgraph.graph.rules.Outcomes;
+import io.idgraph.replication.Group;
+import io.idgraph.replication.StateMachine;
+import io.idgraph.wire.ByteReader;
+import io.idgraph.wire.ByteWriter;
+import io.idgraph.wire.MalformedException;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** One replica of one shard: hands each committed command to its tenant, and checkpoints them all together. */
+public final class Shard implements StateMachine {
+    private static final int FORMAT_VERSION = 1;
+    private static final Section[] SECTIONS = Section.values();
+
+    private final int id;
+    private final ShardContext context;
+    private final Listener listener;
+    private final Histories histories;
+    private final SortedMap<Integer, TenantReplica> tenants = new TreeMap<>();
+    private @Nullable Group group;
+    private @Nullable Proposer proposer;
+
+    Shard(int id, ShardContext context, Listener listener) {
+        this.id = id;
+        this.context = context;
+        this.listener = listener;
+        histories = new Histories(context);
+    }
+
+    public int id() {
+        return id;
+    }
+
+    public Group group() {
+        return Objects.requireNonNull(group);
+    }
+
+    public Histories histories() {
+        return histories;
+    }
+
+    public Collection<TenantReplica> tenants() {
+        return tenants.values();
+    }
+
+    public @Nullable TenantReplica tenant(int tenantId) {
+        return tenants.get(tenantId);
+    }
+
+    /** For calls that any replica may answer. One that has not heard of the tenant is merely behind. */
+    public TenantReplica requireTenant(int tenantId) {
+        if (tenants.get(tenantId) instanceof TenantReplica tenant) {
+            return tenant;
+        }
+        throw new ServiceException(Failure.TRY_OTHER_NODE, "");
+    }
+
+    /** Completes once the command has run here, with the outcomes of any events in it. */
+    public CompletableFuture<List<Outcomes>> propose(Command command) {
+        GroupCalls.requireLeader(group);
+        return Objects.requireNonNull(proposer).propose(command);
+    }
+
+    /** Completes once this leader has run all that was committed for the tenant before the call. */
+    public CompletableFuture<TenantReplica> latest(int tenantId) {
+        return GroupCalls.requireLeader(group).readBarrier().thenCompose(_ -> {
+            TenantReplica tenant = tenants.get(tenantId);
+            if (tenant == null) {
+                throw Succession.unknownTenant();
+            }
+            return tenant.untilCaughtUp().thenApply(_ -> tenant);
+        });
+    }
+
+    /** A time, on the loop's clock, at which this replica's log lacked nothing committed. */
+    public long logFreshAt() {
+        long staleness = group().stalenessMillis();
+        return staleness == Long.MAX_VALUE ? Long.MIN_VALUE : context.loop().millis() - staleness;
+    }
+
+    @Override
+    public Object apply(byte[] entry) {
+        long freshAt = logFreshAt();
+        List<CompletableFuture<List<Outcomes>>> results = new ArrayList<>();
+        for (var in = new ByteReader(entry); in.hasMore(); ) {
+            var command = Command.read(in);
+            results.add(tenantFor(command.tenant()).accept(command, freshAt));
+        }
+        return new Proposer.Accepted(results);
+    }
+
+    @Override
+    public Snapshot snapshot() {
+        List<Snapshot> parts = new ArrayList<>();
+        for (TenantReplica tenant : tenants.values()) {
+            parts.add(Snapshots.labelled(tenant.ref().writeTo(Section.TENANT.label()), tenant.snapshot()));
+        }
+        parts.add(Snapshots.labelled(Section.LOG.label(), histories.log().snapshot()));
+        parts.add(
+                Snapshots.labelled(Section.CHANGES.label(), histories.changes().snapshot()));
+        return Snapshots.concat(parts);
+    }
+
+    @Override
+    public void restore(byte[] chunk) {
+        var in = new ByteReader(chunk);
+        int version = in.u8();
+        if (version != FORMAT_VERSION) {
+            throw new MalformedException("shard checkpoint format " + version + " is not known to this release");
+        }
+        switch (in.constant(SECTIONS)) {
+            case TENANT -> tenantFor(TenantRef.read(in)).restore(in);
+            case LOG -> histories.log().restore(in);
+            case CHANGES -> histories.changes().restore(in);
+        }
+    }
+
+    @Override
+    public void start(Group started) {
+        group = started;
+        proposer = new Proposer(context.loop(), started);
+        tenants.values().stream().filter(TenantReplica::hasWork).forEach(context.scheduler()::wake);
+        listener.started(this);
+    }
+
+    @Override
+    public void leadershipChanged(boolean leading) {
+        listener.leadershipChanged(this, leading);
+    }
+
+    @Override
+    public void close() {
+        listener.closed(this);
+        tenants.values().forEach(TenantReplica::close);
+        tenants.clear();
+        histories.close();
+        group = null;
+    }
+
+    private TenantReplica tenantFor(TenantRef ref) {
+        return tenants.computeIfAbsent(ref.id(), _ -> new TenantReplica(id, ref, context, histories));
+    }
+
+    /** Follows a replica's life. */
+    interface Listener {
+        void started(Shard shard);
+
+        void leadershipChanged(Shard shard, boolean leading);
+
+        void closed(Shard shard);
+    }
+
+    /** The ordinal is stored. */
+    private enum Section {
+        TENANT,
+        LOG,
+        CHANGES;
+
+        ByteWriter label() {
+            return new ByteWriter().u8(FORMAT_VERSION).constant(this);
+        }
+    }
+}

@@ -1,0 +1,32 @@
+package io.idgraph.cluster.shard;
+
+/**
+ * Limits of the data path. No result depends on them.
+ *
+ * @param eventsKept how many events each shard's log keeps; its changes get 64 bytes for each
+ * @param workPerTurn how much a tenant may do before others get the loop, in units of about one repeated link
+ * @param epochEventsMax the most events in one epoch of a spread tenant
+ * @param chunkBytes the most of a write set in one log entry; a step of a range move carries about half this
+ * @param heapBytesMax how much of the Java heap large profiles may take before links are refused
+ */
+public record ShardSettings(long eventsKept, long workPerTurn, int epochEventsMax, int chunkBytes, long heapBytesMax) {
+    public ShardSettings {
+        if (eventsKept < 1 || workPerTurn < 1 || epochEventsMax < 1 || chunkBytes < 1) {
+            throw new IllegalArgumentException("every shard setting must be positive");
+        }
+    }
+
+    public static ShardSettings defaults() {
+        return new ShardSettings(
+                1_000_000, 4_000, 30_000, 2 << 20, Runtime.getRuntime().maxMemory() / 2);
+    }
+
+    /** So small that a short test meets half-run batches, split requests and moves of many steps. */
+    public static ShardSettings tiny() {
+        return new ShardSettings(1_000_000, 5, 12, 400, Long.MAX_VALUE);
+    }
+
+    public ShardSettings withEventsKept(long events) {
+        return new ShardSettings(events, workPerTurn, epochEventsMax, chunkBytes, heapBytesMax);
+    }
+}

@@ -1,0 +1,94 @@
+package io.idgraph.cluster.shard;
+
+import io.idgraph.cluster.call.Failure;
+import io.idgraph.cluster.call.GroupCalls;
+import io.idgraph.cluster.call.ServiceException;
+import io.idgraph.cluster.control.ShardLoad;
+import io.idgraph.cluster.control.ShardLoad.TenantLoad;
+import io.idgraph.replication.Replicas;
+import java.util.Collection;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import java.util.function.IntPredicate;
+
+/** The shard replicas on this node. */
+public final class Shards {
+    private final ShardContext context;
+    private final SortedMap<Integer, Shard> running = new TreeMap<>();
+    private IntPredicate mayAnswer = _ -> false;
+    private BiConsumer<Shard, Boolean> onLeadership = (_, _) -> {};
+
+    public Shards(ShardContext context) {
+        this.context = context;
+    }
+
+    public void start(Replicas replicas, BiConsumer<Shard, Boolean> leadershipListener) {
+        mayAnswer = id -> replicas.group(id) != null;
+        onLeadership = leadershipListener;
+    }
+
+    public Shard create(int id) {
+        return new Shard(id, context, new Shard.Listener() {
+            @Override
+            public void started(Shard shard) {
+                running.put(id, shard);
+            }
+
+            @Override
+            public void leadershipChanged(Shard shard, boolean leading) {
+                onLeadership.accept(shard, leading);
+            }
+
+            @Override
+            public void closed(Shard shard) {
+                if (running.remove(id, shard)) {
+                    onLeadership.accept(shard, false);
+                }
+            }
+        });
+    }
+
+    public Collection<Shard> all() {
+        return running.values();
+    }
+
+    /** For handlers: the replica here, or else the failure that sends the caller to another node. */
+    public Shard replica(int id) {
+        Shard shard = running.get(id);
+        if (shard == null || !mayAnswer.test(id)) {
+            throw new ServiceException(Failure.TRY_OTHER_NODE, "");
+        }
+        return shard;
+    }
+
+    /** The same, if it leads. */
+    public Shard leader(int id) {
+        Shard shard = replica(id);
+        GroupCalls.requireLeader(shard.group());
+        return shard;
+    }
+
+    public List<ShardLoad> loads() {
+        return running.values().stream().map(Shards::load).toList();
+    }
+
+    private static ShardLoad load(Shard shard) {
+        List<TenantLoad> tenants = shard.tenants().stream().map(Shards::load).toList();
+        return new ShardLoad(
+                shard.id(), tenants.stream().mapToLong(TenantLoad::bytes).sum(), tenants);
+    }
+
+    private static TenantLoad load(TenantReplica tenant) {
+        int id = tenant.ref().id();
+        return tenant.succession().active() instanceof HomeReplica home
+                ? new TenantLoad(
+                        id,
+                        tenant.bytes(),
+                        home.moves(),
+                        home.rules().position(),
+                        home.view().placement().shards())
+                : new TenantLoad(id, tenant.bytes(), -1, 0, List.of());
+    }
+}

@@ -1,0 +1,74 @@
+package io.idgraph.cluster.shard;
+
+import io.idgraph.graph.slice.Scan;
+import io.idgraph.replication.StateMachine.Snapshot;
+import io.idgraph.wire.ByteWriter;
+import java.util.ArrayDeque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Builds one snapshot out of many parts, all begun at the same instant. */
+final class Snapshots {
+    private Snapshots() {}
+
+    static Snapshot of(ByteWriter onlyChunk) {
+        var remaining = new ArrayDeque<>(List.of(onlyChunk.toBytes()));
+        return of(remaining::poll, () -> {});
+    }
+
+    static Snapshot of(Scan scan) {
+        return of(scan::next, scan::close);
+    }
+
+    static Snapshot onClose(Runnable action) {
+        return of(() -> null, action);
+    }
+
+    /** Puts the label before each chunk, so that restoring can tell whose it is. */
+    static Snapshot labelled(ByteWriter label, Snapshot part) {
+        return of(
+                () -> part.next() instanceof byte[] chunk
+                        ? new ByteWriter(label.size() + chunk.length)
+                                .raw(label.toBytes())
+                                .raw(chunk)
+                                .array()
+                        : null,
+                part::close);
+    }
+
+    static Snapshot concat(List<Snapshot> parts) {
+        var remaining = new ArrayDeque<>(parts);
+        return of(
+                () -> {
+                    while (!remaining.isEmpty()) {
+                        if (remaining.getFirst().next() instanceof byte[] chunk) {
+                            return chunk;
+                        }
+                        remaining.removeFirst().close();
+                    }
+                    return null;
+                },
+                () -> {
+                    remaining.forEach(Snapshot::close);
+                    remaining.clear();
+                });
+    }
+
+    private static Snapshot of(Chunks chunks, Runnable release) {
+        return new Snapshot() {
+            @Override
+            public byte @Nullable [] next() {
+                return chunks.next();
+            }
+
+            @Override
+            public void close() {
+                release.run();
+            }
+        };
+    }
+
+    private interface Chunks {
+        byte @Nullable [] next();
+    }
+}

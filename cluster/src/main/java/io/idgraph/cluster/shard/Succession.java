@@ -1,0 +1,142 @@
+package io.idgraph.cluster.shard;
+
+import io.idgraph.cluster.call.Failure;
+import io.idgraph.cluster.call.ServiceException;
+import io.idgraph.replication.StateMachine.Snapshot;
+import io.idgraph.wire.ByteReader;
+import io.idgraph.wire.ByteWriter;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Whether a shard is a tenant's home, and how that passes on. The old home stops for good before the new one hears of
+ * it, so there are never two; in between, callers wait.
+ */
+public final class Succession {
+    private static final Phase[] PHASES = Phase.values();
+
+    private final Supplier<HomeReplica> emptyHome;
+    private final Arrival moves = new Arrival();
+    private Phase phase = Phase.NONE;
+    private @Nullable HomeReplica home;
+    private int successor = EpochHeader.NO_SHARD;
+
+    Succession(Supplier<HomeReplica> emptyHome) {
+        this.emptyHome = emptyHome;
+    }
+
+    /** The home, if it is here and in office. */
+    public @Nullable HomeReplica active() {
+        return phase == Phase.ACTIVE ? home : null;
+    }
+
+    /** The home, if it has stopped and its successor has not yet confirmed having it. */
+    public @Nullable HomeReplica leaving() {
+        return phase == Phase.LEAVING ? home : null;
+    }
+
+    public int successor() {
+        return successor;
+    }
+
+    /** Throws the failure that tells the caller where to look, unless the home is here. */
+    public HomeReplica require() {
+        if (active() instanceof HomeReplica here) {
+            return here;
+        }
+        if (phase == Phase.ARRIVING) {
+            throw new ServiceException(Failure.TRY_OTHER_NODE, "");
+        }
+        throw successor == EpochHeader.NO_SHARD
+                ? unknownTenant()
+                : new ServiceException(Failure.HOME_MOVED, Integer.toString(successor));
+    }
+
+    /** Whether the home has left this shard, so that waiting for it here is pointless. */
+    boolean hasHandedOver() {
+        return phase != Phase.ACTIVE && successor != EpochHeader.NO_SHARD;
+    }
+
+    static ServiceException unknownTenant() {
+        return new ServiceException(Failure.UNKNOWN_TENANT, "no such tenant");
+    }
+
+    HomeReplica requireOrCreate() {
+        if (phase == Phase.NONE && successor == EpochHeader.NO_SHARD) {
+            enter(Phase.ACTIVE, emptyHome.get());
+        }
+        return require();
+    }
+
+    void handOver(EpochHeader header, SliceReplica own) {
+        HomeReplica here = require();
+        here.requireAt(header);
+        here.handOver(own);
+        phase = Phase.LEAVING;
+        successor = header.gaining();
+        moves.skipTo(here.moves());
+    }
+
+    void forget(int move) {
+        if (phase == Phase.LEAVING && move == moves.completedSerial()) {
+            enter(Phase.NONE, null);
+        }
+    }
+
+    void adopt(Chunk chunk) {
+        if (!moves.admit(chunk)) {
+            return;
+        }
+        if (chunk.index() == 0) {
+            enter(Phase.ARRIVING, emptyHome.get());
+        }
+        restoreHome(chunk.bytes());
+        if (chunk.last()) {
+            phase = Phase.ACTIVE;
+        }
+    }
+
+    long bytes() {
+        return home == null ? 0 : home.rules().bytes();
+    }
+
+    void close() {
+        enter(Phase.NONE, null);
+    }
+
+    void writeProgress(ByteWriter out) {
+        moves.writeTo(out.constant(phase).varint(successor));
+    }
+
+    void readProgress(ByteReader in) {
+        Phase stored = in.constant(PHASES);
+        enter(stored, stored == Phase.NONE ? null : emptyHome.get());
+        successor = in.smallVarint();
+        moves.restore(in);
+    }
+
+    Snapshot snapshotHome() {
+        return home == null ? Snapshots.concat(List.of()) : home.snapshot();
+    }
+
+    void restoreHome(byte[] chunk) {
+        Objects.requireNonNull(home).restore(chunk);
+    }
+
+    private void enter(Phase next, @Nullable HomeReplica replacement) {
+        if (home != null) {
+            home.release();
+        }
+        phase = next;
+        home = replacement;
+    }
+
+    private enum Phase {
+        NONE,
+        ARRIVING,
+        ACTIVE,
+        LEAVING
+    }
+}

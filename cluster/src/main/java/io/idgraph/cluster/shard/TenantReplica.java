@@ -1,0 +1,204 @@
+package io.idgraph.cluster.shard;
+
+import io.idgraph.cluster.call.Failure;
+import io.idgraph.cluster.call.ServiceException;
+import io.idgraph.graph.rules.Home;
+import io.idgraph.graph.rules.Outcomes;
+import io.idgraph.graph.slice.Slice;
+import io.idgraph.graph.table.Keys;
+import io.idgraph.replication.StateMachine.Snapshot;
+import io.idgraph.wire.ByteReader;
+import io.idgraph.wire.ByteWriter;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+
+/**
+ * Everything one shard replica has of one tenant: a slice, perhaps the home, and the committed commands that have yet
+ * to run. Each tenant has its own queue, so a slow one holds up nobody else.
+ */
+public final class TenantReplica implements WorkScheduler.Worker {
+    private static final Part[] PARTS = Part.values();
+    private static final long WAIT_MILLIS_MAX = 3_000;
+
+    private final TenantRef ref;
+    private final Keys keys;
+    private final WorkScheduler scheduler;
+    private final SliceReplica slice;
+    private final Succession succession;
+    private final CommandRunner runner;
+    private final Waiters waiters;
+    private final Deque<Job> jobs = new ArrayDeque<>();
+    private long jobsDone;
+
+    TenantReplica(int shard, TenantRef ref, ShardContext context, Histories histories) {
+        this.ref = ref;
+        keys = new Keys(ref.seed());
+        scheduler = context.scheduler();
+        slice = new SliceReplica(new Slice(keys, context.memory()));
+        succession = new Succession(() -> new HomeReplica(shard, new Home(keys, context.memory())));
+        runner = new CommandRunner(ref.id(), slice, succession, histories, context.memory());
+        waiters = new Waiters(context.loop());
+    }
+
+    public TenantRef ref() {
+        return ref;
+    }
+
+    public Keys keys() {
+        return keys;
+    }
+
+    public SliceReplica slice() {
+        return slice;
+    }
+
+    public Succession succession() {
+        return succession;
+    }
+
+    public long bytes() {
+        return slice.records().bytes() + succession.bytes();
+    }
+
+    /** Completes, between epochs, with whether the condition came true in time. */
+    public CompletableFuture<Boolean> until(BooleanSupplier condition, long timeoutMillis) {
+        return waiters.until(() -> !runner.isMidEpoch() && condition.getAsBoolean(), timeoutMillis);
+    }
+
+    public CompletableFuture<Void> untilSliceHas(long epoch) {
+        return orTryElsewhere(waiters.until(() -> slice.epoch() >= epoch, WAIT_MILLIS_MAX));
+    }
+
+    /** The home, between epochs, once it has reached this position. Fails if it has left. */
+    public CompletableFuture<HomeReplica> homeAtLeast(long position) {
+        BooleanSupplier settled = () -> succession.active() instanceof HomeReplica home
+                ? home.rules().position() >= position
+                : succession.hasHandedOver();
+        return orTryElsewhere(until(settled, WAIT_MILLIS_MAX)).thenApply(_ -> succession.require());
+    }
+
+    /** Completes, between epochs, once every command accepted so far has run. */
+    CompletableFuture<Void> untilCaughtUp() {
+        long accepted = jobsDone + jobs.size();
+        return orTryElsewhere(until(() -> jobsDone >= accepted, WAIT_MILLIS_MAX));
+    }
+
+    /** A time at which nothing was committed that has not run, given such a time for the shard's log as a whole. */
+    public long freshAt(long logFreshAt) {
+        return jobs.isEmpty() ? logFreshAt : jobs.getFirst().logFreshAt();
+    }
+
+    CompletableFuture<List<Outcomes>> accept(Command command, long logFreshAt) {
+        Job job = enqueue(command, logFreshAt);
+        scheduler.wake(this);
+        return job.result();
+    }
+
+    @Override
+    public boolean hasWork() {
+        return !jobs.isEmpty();
+    }
+
+    @Override
+    public long work(long budget) {
+        long done = 0;
+        while (done < budget && !jobs.isEmpty()) {
+            Job job = jobs.getFirst();
+            try {
+                if (runner.step(job.command(), budget - done, job.logFreshAt())) {
+                    dequeue().complete(runner.takeOutcomes());
+                }
+            } catch (ServiceException refused) {
+                dequeue().completeExceptionally(refused);
+            }
+            done += runner.takeWork();
+        }
+        return done;
+    }
+
+    void close() {
+        scheduler.forget(this);
+        waiters.close();
+        var replaced = new ServiceException(Failure.UNAVAILABLE, "the replica was replaced");
+        while (!jobs.isEmpty()) {
+            dequeue().completeExceptionally(replaced);
+        }
+        runner.close();
+        succession.close();
+        slice.records().close();
+    }
+
+    Snapshot snapshot() {
+        var progress = new ByteWriter();
+        slice.writeProgress(progress);
+        succession.writeProgress(progress);
+        var running = new ByteWriter();
+        runner.writeProgress(running);
+        List<Snapshot> parts = new ArrayList<>(List.of(
+                Part.PROGRESS.label(Snapshots.of(progress)),
+                Part.SLICE.label(Snapshots.of(slice.records().scan())),
+                Part.HOME.label(succession.snapshotHome()),
+                Part.RUNNING.label(Snapshots.of(running))));
+        for (Job job : jobs) {
+            var command = new ByteWriter(job.command().byteSize());
+            job.command().writeTo(command);
+            parts.add(Part.COMMAND.label(Snapshots.of(command)));
+        }
+        return Snapshots.concat(parts);
+    }
+
+    void restore(ByteReader in) {
+        switch (in.constant(PARTS)) {
+            case PROGRESS -> {
+                slice.readProgress(in);
+                succession.readProgress(in);
+            }
+            case SLICE -> slice.records().apply(in.raw(in.remaining()));
+            case HOME -> succession.restoreHome(in.raw(in.remaining()));
+            case RUNNING -> runner.readProgress(in);
+            case COMMAND -> enqueue(Command.read(in), Long.MIN_VALUE);
+        }
+    }
+
+    private static CompletableFuture<Void> orTryElsewhere(CompletableFuture<Boolean> inTime) {
+        return inTime.thenAccept(met -> {
+            if (!met) {
+                throw new ServiceException(Failure.TRY_OTHER_NODE, "");
+            }
+        });
+    }
+
+    private Job enqueue(Command command, long logFreshAt) {
+        var job = new Job(command, logFreshAt, new CompletableFuture<>());
+        jobs.add(job);
+        scheduler.changeBacklog(command.byteSize());
+        return job;
+    }
+
+    private CompletableFuture<List<Outcomes>> dequeue() {
+        Job job = jobs.removeFirst();
+        jobsDone++;
+        scheduler.changeBacklog(-job.command().byteSize());
+        waiters.recheck();
+        return job.result();
+    }
+
+    private record Job(Command command, long logFreshAt, CompletableFuture<List<Outcomes>> result) {}
+
+    /** The kinds of checkpoint chunk, in the order written. The ordinal is stored. */
+    private enum Part {
+        PROGRESS,
+        SLICE,
+        HOME,
+        RUNNING,
+        COMMAND;
+
+        Snapshot label(Snapshot part) {
+            return Snapshots.labelled(new ByteWriter(1).constant(this), part);
+        }
+    }
+}

@@ -1,0 +1,54 @@
+package io.idgraph.cluster.shard;
+
+import io.idgraph.cluster.call.Failure;
+import io.idgraph.cluster.call.ServiceException;
+import io.idgraph.platform.Loop;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+
+/** Calls that wait for a replica to get further. A future completes while its condition still holds. */
+final class Waiters {
+    private final Loop loop;
+    private final Set<Waiter> waiting = new LinkedHashSet<>();
+
+    Waiters(Loop loop) {
+        this.loop = loop;
+    }
+
+    /** Completes with whether the condition came true in time. */
+    CompletableFuture<Boolean> until(BooleanSupplier condition, long timeoutMillis) {
+        if (condition.getAsBoolean()) {
+            return CompletableFuture.completedFuture(true);
+        }
+        var waiter = new Waiter(condition, new CompletableFuture<>());
+        waiting.add(waiter);
+        Loop.Timer timeout = loop.schedule(timeoutMillis, () -> waiter.met().complete(false));
+        waiter.met().whenComplete((_, _) -> {
+            timeout.cancel();
+            waiting.remove(waiter);
+        });
+        return waiter.met();
+    }
+
+    void recheck() {
+        if (waiting.isEmpty()) {
+            return;
+        }
+        for (Waiter waiter : new ArrayList<>(waiting)) {
+            if (waiter.condition().getAsBoolean()) {
+                waiter.met().complete(true);
+            }
+        }
+    }
+
+    void close() {
+        var closed = new ServiceException(Failure.TRY_OTHER_NODE, "");
+        List.copyOf(waiting).forEach(waiter -> waiter.met().completeExceptionally(closed));
+    }
+
+    private record Waiter(BooleanSupplier condition, CompletableFuture<Boolean> met) {}
+}

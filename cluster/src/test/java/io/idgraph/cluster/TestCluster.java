@@ -1,0 +1,129 @@
+package io.idgraph.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.idgraph.cluster.call.Failure;
+import io.idgraph.cluster.call.ServiceException;
+import io.idgraph.cluster.control.ControlSettings;
+import io.idgraph.cluster.control.NodeInfo;
+import io.idgraph.cluster.control.TenantEntry;
+import io.idgraph.cluster.history.LogEntry;
+import io.idgraph.cluster.read.Query;
+import io.idgraph.cluster.shard.ShardSettings;
+import io.idgraph.graph.event.Event;
+import io.idgraph.graph.event.EventBatch;
+import io.idgraph.graph.event.Op;
+import io.idgraph.graph.identifier.Identifier;
+import io.idgraph.graph.query.Resolution;
+import io.idgraph.graph.rules.Outcomes;
+import io.idgraph.graph.rules.PolicyChange;
+import io.idgraph.replication.ReplicaHost;
+import io.idgraph.replication.ReplicationSettings;
+import io.idgraph.simulated.Machine;
+import io.idgraph.simulated.World;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/** Three whole nodes in a simulated world, with calls that wait for their answer. */
+final class TestCluster {
+    static final NodeSettings TINY =
+            new NodeSettings(ReplicationSettings.tiny(), ControlSettings.defaults(), ShardSettings.tiny());
+    static final long CALL_MILLIS = 8_000;
+
+    final World world = new World(1);
+    private final NodeSettings settings;
+    private final long memoryBytes;
+    private final Map<String, Node> nodes = new TreeMap<>();
+    private final Map<String, String> seeds = new TreeMap<>();
+
+    TestCluster(NodeSettings settings) {
+        this(settings, 4L << 30);
+    }
+
+    TestCluster(NodeSettings settings, long memoryBytes) {
+        this.settings = settings;
+        this.memoryBytes = memoryBytes;
+        for (int i = 0; i < 3; i++) {
+            Machine machine = world.addMachine("n" + i);
+            world.await(ReplicaHost.format(machine.start().disk()), CALL_MILLIS);
+            machine.kill();
+            seeds.put(machine.name(), machine.address());
+        }
+        startStopped();
+    }
+
+    static Event link(long ts, String... identifiers) {
+        return new Event(Op.LINK, null, ts, identifiers(identifiers));
+    }
+
+    static Event operator(Op op, String id, long ts, String... identifiers) {
+        return new Event(op, id, ts, identifiers(identifiers));
+    }
+
+    static List<Identifier> identifiers(String... texts) {
+        return Stream.of(texts).map(Identifier::of).toList();
+    }
+
+    void startStopped() {
+        for (Machine machine : world.machines()) {
+            if (!machine.isRunning()) {
+                var self =
+                        new NodeInfo(machine.name(), machine.address(), "http://" + machine.name(), "", 1, memoryBytes);
+                try {
+                    nodes.put(machine.name(), new Node(machine.start(), self, seeds, settings));
+                } catch (IOException e) {
+                    throw new UncheckedIOException(e);
+                }
+            }
+        }
+        assertThat(world.runUntil(() -> nodes.values().stream().allMatch(Node::isReady), 60_000))
+                .isTrue();
+    }
+
+    IdentityService service(String node) {
+        return nodes.get(node).service();
+    }
+
+    <T> T call(String node, Function<IdentityService, CompletableFuture<T>> call) {
+        return world.await(call.apply(service(node)), CALL_MILLIS);
+    }
+
+    /** Why the call failed, or null if it did not. */
+    Failure failureOf(String node, Function<IdentityService, CompletableFuture<?>> call) {
+        return call(
+                node,
+                service -> call.apply(service)
+                        .handle((_, thrown) -> thrown == null
+                                ? null
+                                : ServiceException.of(thrown).failure()));
+    }
+
+    TenantEntry put(String name, int partitions) {
+        var change = new PolicyChange(null, null, null, null, null, partitions);
+        call("n0", service -> service.putTenant(name, change));
+        return call("n0", service -> service.tenant(name));
+    }
+
+    Outcomes write(String node, TenantEntry tenant, Event... events) {
+        return call(node, service -> service.write(tenant, "", EventBatch.of(List.of(events))));
+    }
+
+    Resolution resolve(String node, TenantEntry tenant, long atLeast, String... identifiers) {
+        return call(node, service -> service.read(tenant, Query.resolve(identifiers(identifiers), true), atLeast));
+    }
+
+    List<LogEntry> log(String node, TenantEntry tenant, long after, int limit) {
+        return call(node, service -> service.log(tenant, after, limit));
+    }
+
+    String leaderOfHome(TenantEntry tenant) {
+        int home = call("n0", service -> service.describe(tenant)).home();
+        return nodes.get("n0").replicas().group(home).leader();
+    }
+}
