@@ -18,6 +18,9 @@ import io.idgraph.cli.operations.CredentialsCommand;
 import io.idgraph.cli.operations.DecommissionCommand;
 import io.idgraph.cli.operations.InitCommand;
 import io.idgraph.cli.operations.StatusCommand;
+import io.idgraph.cli.testing.BenchCommand;
+import io.idgraph.cli.testing.CheckCommand;
+import io.idgraph.cli.testing.FaultsCommand;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.PrintWriter;
@@ -63,6 +66,9 @@ import picocli.CommandLine.ScopeType;
             InitCommand.class,
             StatusCommand.class,
             DecommissionCommand.class,
+            BenchCommand.class,
+            CheckCommand.class,
+            FaultsCommand.class,
         })
 public final class Main {
     private Main() {}

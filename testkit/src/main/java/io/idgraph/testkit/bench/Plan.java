@@ -17,7 +17,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -58,7 +57,7 @@ public record Plan(List<String> tenants, Policy policy, Map<String, Tenant> trut
         return new Plan(
                 population.tenants().stream().map(Tenant::name).toList(),
                 Policy.DEFAULT,
-                population.tenants().stream().collect(Collectors.toMap(Tenant::name, tenant -> tenant)),
+                population.tenantsByName(),
                 phases);
     }
 

@@ -30,7 +30,7 @@ import java.util.function.Supplier;
  * get a position. A sample of links is read back at once and again at the end: their identifiers must
  * be together, and with nobody from another household.
  */
-final class SampleCheck implements AnswerCheck {
+public final class SampleCheck implements AnswerCheck {
     private static final int EVENTS_BETWEEN_SAMPLES = 20_000;
     private static final int LINKS_PER_SAMPLE = 20;
     private static final int SAMPLES_KEPT = 1000;
@@ -46,7 +46,7 @@ final class SampleCheck implements AnswerCheck {
     private final List<Sample> kept = new ArrayList<>();
     private long samples;
 
-    SampleCheck(Api api, Map<String, Tenant> truth, Violations violations) {
+    public SampleCheck(Api api, Map<String, Tenant> truth, Violations violations) {
         this.api = api;
         this.truth = truth;
         this.violations = violations;

@@ -2,6 +2,7 @@ package io.idgraph.testkit.http;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.net.URI;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -9,7 +10,7 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** What one node says of the cluster, with nodes and shards by ID. */
-public record ClusterView(Map<String, Node> nodes, Map<String, Shard> shards) {
+public record ClusterView(Map<String, Node> nodes, Map<String, Shard> shards, List<String> controlReplicas) {
     /** A node, and whether its state is {@code up}. */
     public record Node(URI url, boolean up) {}
 
@@ -18,7 +19,8 @@ public record ClusterView(Map<String, Node> nodes, Map<String, Shard> shards) {
 
     public static ClusterView of(Response response) {
         JsonNode json = response.json();
-        var view = new ClusterView(new LinkedHashMap<>(), new LinkedHashMap<>());
+        var view = new ClusterView(new LinkedHashMap<>(), new LinkedHashMap<>(), new ArrayList<>());
+        json.path("control").path("replicas").forEach(id -> view.controlReplicas.add(id.asText()));
         for (JsonNode node : json.required("nodes")) {
             boolean up = node.required("state").asText().equals("up");
             view.nodes.put(

@@ -6,6 +6,7 @@ import io.idgraph.testkit.history.Read;
 import io.idgraph.testkit.model.Policy;
 import java.net.URLEncoder;
 import java.util.List;
+import java.util.Map;
 
 /** The calls of the contract. */
 public record Request(String method, String target, byte[] body) {
@@ -19,6 +20,14 @@ public record Request(String method, String target, byte[] body) {
 
     public static Request putTenant(String tenant, Policy policy, int partitions) {
         return new Request("PUT", path(tenant), Json.policy(policy, partitions));
+    }
+
+    public static Request partitions(String tenant, int partitions) {
+        return new Request("PUT", path(tenant), Json.bytes(Map.of("partitions", partitions)));
+    }
+
+    public static Request decommission(String node) {
+        return new Request("POST", "/v1/nodes/" + node + "/decommission", new byte[0]);
     }
 
     public static Request tenant(String tenant) {

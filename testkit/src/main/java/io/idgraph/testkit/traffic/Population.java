@@ -3,6 +3,8 @@ package io.idgraph.testkit.traffic;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** People divided very unevenly among tenants, the largest tenant first. */
@@ -33,6 +35,10 @@ public final class Population {
 
     public List<Tenant> tenants() {
         return List.copyOf(tenants);
+    }
+
+    public Map<String, Tenant> tenantsByName() {
+        return tenants.stream().collect(Collectors.toMap(Tenant::name, tenant -> tenant));
     }
 
     long seed() {

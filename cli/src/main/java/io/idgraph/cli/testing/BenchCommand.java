@@ -1,0 +1,85 @@
+package io.idgraph.cli.testing;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.idgraph.cli.Terminal;
+import io.idgraph.testkit.bench.Bench;
+import io.idgraph.testkit.bench.Plan;
+import io.idgraph.testkit.http.Json;
+import io.idgraph.testkit.load.Driver;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "bench",
+        description = {
+            "Measure a cluster's speed and cost, and check its answers.",
+            "The last line is JSON: events a second and per server CPU-second, latencies, and resident bytes per copy of an identifier."
+        })
+public final class BenchCommand implements Callable<Integer> {
+    private static final long EXACT_PEOPLE_MAX = 1_000_000;
+    private static final long EXACT_EVENTS_MAX = 20_000_000;
+    private static final int EXACT_SECONDS_MAX = 20;
+
+    @Mixin
+    private TrafficOptions traffic = new TrafficOptions();
+
+    @Option(names = "--partitions", paramLabel = "N", description = "Of each new tenant. Default: ${DEFAULT-VALUE}.")
+    private int partitions = 1;
+
+    @Option(names = "--people-per-partition", paramLabel = "N", description = "Give larger tenants more partitions from the start.")
+    private int peoplePerPartition = Integer.MAX_VALUE;
+
+    @Option(names = "--connections", paramLabel = "N", description = "Requests in flight. Default: 16, or 4 for a file.")
+    private @Nullable Integer connections;
+
+    @Option(names = "--any-node", description = "Send each request to a random node, not to its tenant's leader.")
+    private boolean anyNode;
+
+    @Option(names = "--at-least", description = "Single lookups carry at_least and go to a random node.")
+    private boolean atLeast;
+
+    @Option(names = "--check", paramLabel = "HOW",
+            description = "exact: every answer, against the model. sample: some links are read back. off. Default: exact if the run is small enough.")
+    private Bench.@Nullable Check check;
+
+    @Option(names = "--pids", paramLabel = "PID", split = ",",
+            description = "With --url or --dir: all the nodes' processes, if they run here, for CPU and memory figures.")
+    private List<Long> pids = List.of();
+
+    @Mixin
+    private Target target = new Target();
+
+    @Mixin
+    private Terminal terminal = new Terminal();
+
+    @Override
+    public Integer call() throws IOException {
+        int lanes = connections != null ? connections : traffic.isFile() ? 4 : 16;
+        if (lanes < 1 || partitions < 1 || peoplePerPartition < 1) {
+            throw new IllegalArgumentException("connections and partitions must be positive");
+        }
+        Bench.Check how = chosenCheck();
+        Plan plan = traffic.plan();
+        return target.run(terminal, (api, ownPids, _) -> {
+            Bench.Report report = new Bench(api, plan, ownPids.isEmpty() ? pids : ownPids, terminal::remark)
+                    .run(new Driver.Settings(lanes, !anyNode, atLeast), new Bench.Partitions(partitions, peoplePerPartition), how);
+            if (!report.violations().isEmpty()) report.violations().toString().lines().forEach(terminal::remark);
+            terminal.say(new String(Json.bytes(report.figures()), UTF_8));
+            return report.violations().isEmpty();
+        });
+    }
+
+    private Bench.Check chosenCheck() {
+        if (check == Bench.Check.SAMPLE && traffic.isFile()) {
+            throw new IllegalArgumentException("the sample check needs generated traffic, whose people it knows");
+        }
+        if (check != null) return check;
+        return traffic.suitsModel(EXACT_PEOPLE_MAX, EXACT_EVENTS_MAX, EXACT_SECONDS_MAX) ? Bench.Check.EXACT : Bench.Check.SAMPLE;
+    }
+}

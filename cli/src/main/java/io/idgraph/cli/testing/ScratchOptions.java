@@ -1,0 +1,41 @@
+package io.idgraph.cli.testing;
+
+import io.idgraph.cli.Exit;
+import io.idgraph.cli.Terminal;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options of the cluster that a test command starts for itself. */
+final class ScratchOptions {
+    /** A test of a cluster that has not been started yet. */
+    interface Test {
+        boolean passes(ScratchCluster cluster) throws IOException;
+    }
+
+    @Option(names = "--scratch", order = 110, paramLabel = "DIR",
+            description = "Where the test's own cluster keeps its data. It must be a real disk. Default: the temporary directory.")
+    private Path parent = Path.of(System.getProperty("java.io.tmpdir"));
+
+    @Option(names = "--port", order = 111, paramLabel = "PORT", description = "Its first port. Default: any that is free.")
+    private @Nullable Integer port;
+
+    @Option(names = "--node-option", order = 112, paramLabel = "OPTION", description = "An option of 'idgraph node' for each of its nodes.")
+    private List<String> nodeOptions = List.of();
+
+    /** Runs the test and returns the exit code. A cluster that fails it is left on disk. */
+    int run(int nodes, Terminal terminal, Test test) throws IOException {
+        try (var cluster = new ScratchCluster(parent, port, nodes, nodeOptions)) {
+            boolean passed = false;
+            try {
+                passed = test.passes(cluster);
+                return passed ? Exit.OK : Exit.FAILED;
+            } finally {
+                cluster.keepFiles(!passed);
+                if (!passed) terminal.remark("The nodes' data and logs are kept in " + cluster.directory());
+            }
+        }
+    }
+}
