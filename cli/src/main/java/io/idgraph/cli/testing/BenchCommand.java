@@ -32,10 +32,16 @@ public final class BenchCommand implements Callable<Integer> {
     @Option(names = "--partitions", paramLabel = "N", description = "Of each new tenant. Default: ${DEFAULT-VALUE}.")
     private int partitions = 1;
 
-    @Option(names = "--people-per-partition", paramLabel = "N", description = "Give larger tenants more partitions from the start.")
+    @Option(
+            names = "--people-per-partition",
+            paramLabel = "N",
+            description = "Give larger tenants more partitions from the start.")
     private int peoplePerPartition = Integer.MAX_VALUE;
 
-    @Option(names = "--connections", paramLabel = "N", description = "Requests in flight. Default: 16, or 4 for a file.")
+    @Option(
+            names = "--connections",
+            paramLabel = "N",
+            description = "Requests in flight. Default: 16, or 4 for a file.")
     private @Nullable Integer connections;
 
     @Option(names = "--any-node", description = "Send each request to a random node, not to its tenant's leader.")
@@ -44,12 +50,19 @@ public final class BenchCommand implements Callable<Integer> {
     @Option(names = "--at-least", description = "Single lookups carry at_least and go to a random node.")
     private boolean atLeast;
 
-    @Option(names = "--check", paramLabel = "HOW",
-            description = "exact: every answer, against the model. sample: some links are read back. off. Default: exact if the run is small enough.")
+    @Option(
+            names = "--check",
+            paramLabel = "HOW",
+            description =
+                    "exact: every answer, against the model. sample: some links are read back. off. Default: exact if the run is small enough.")
     private Bench.@Nullable Check check;
 
-    @Option(names = "--pids", paramLabel = "PID", split = ",",
-            description = "With --url or --dir: all the nodes' processes, if they run here, for CPU and memory figures.")
+    @Option(
+            names = "--pids",
+            paramLabel = "PID",
+            split = ",",
+            description =
+                    "With --url or --dir: all the nodes' processes, if they run here, for CPU and memory figures.")
     private List<Long> pids = List.of();
 
     @Mixin
@@ -68,8 +81,12 @@ public final class BenchCommand implements Callable<Integer> {
         Plan plan = traffic.plan();
         return target.run(terminal, (api, ownPids, _) -> {
             Bench.Report report = new Bench(api, plan, ownPids.isEmpty() ? pids : ownPids, terminal::remark)
-                    .run(new Driver.Settings(lanes, !anyNode, atLeast), new Bench.Partitions(partitions, peoplePerPartition), how);
-            if (!report.violations().isEmpty()) report.violations().toString().lines().forEach(terminal::remark);
+                    .run(
+                            new Driver.Settings(lanes, !anyNode, atLeast),
+                            new Bench.Partitions(partitions, peoplePerPartition),
+                            how);
+            if (!report.violations().isEmpty())
+                report.violations().toString().lines().forEach(terminal::remark);
             terminal.say(new String(Json.bytes(report.figures()), UTF_8));
             return report.violations().isEmpty();
         });
@@ -80,6 +97,8 @@ public final class BenchCommand implements Callable<Integer> {
             throw new IllegalArgumentException("the sample check needs generated traffic, whose people it knows");
         }
         if (check != null) return check;
-        return traffic.suitsModel(EXACT_PEOPLE_MAX, EXACT_EVENTS_MAX, EXACT_SECONDS_MAX) ? Bench.Check.EXACT : Bench.Check.SAMPLE;
+        return traffic.suitsModel(EXACT_PEOPLE_MAX, EXACT_EVENTS_MAX, EXACT_SECONDS_MAX)
+                ? Bench.Check.EXACT
+                : Bench.Check.SAMPLE;
     }
 }

@@ -36,7 +36,9 @@ public final class CheckCommand implements Callable<Integer> {
 
     private static final Duration TIMED_REST = Duration.ofMillis(20);
 
-    @Option(names = "--events", paramLabel = "N",
+    @Option(
+            names = "--events",
+            paramLabel = "N",
             description = "Events for each tenant of shoppers; a tiny one gets a tenth. Default: ${DEFAULT-VALUE}.")
     private long events = 1_000_000;
 
@@ -57,7 +59,8 @@ public final class CheckCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        if (events < TINY_SHARE || clients < 1) throw new IllegalArgumentException("give at least 10 events and one client");
+        if (events < TINY_SHARE || clients < 1)
+            throw new IllegalArgumentException("give at least 10 events and one client");
         return target.run(terminal, (api, _, evidence) -> check(api, evidence));
     }
 
@@ -65,10 +68,13 @@ public final class CheckCommand implements Callable<Integer> {
         String prefix = "check-" + seed + "-";
         List<Subject> subjects = seconds == null
                 ? Subject.usual(prefix, seed, new Subject.Shoppers(PEOPLE, BATCH_SIZE, events), events / TINY_SHARE)
-                : Subject.usual(prefix, seed, new Subject.Shoppers(PEOPLE, TIMED_BATCH_SIZE, Long.MAX_VALUE), Long.MAX_VALUE);
-        try (Trial trial = Trial.start(api, subjects, new Exercise.Crowd(clients, seconds == null ? Duration.ZERO : TIMED_REST))) {
+                : Subject.usual(
+                        prefix, seed, new Subject.Shoppers(PEOPLE, TIMED_BATCH_SIZE, Long.MAX_VALUE), Long.MAX_VALUE);
+        try (Trial trial =
+                Trial.start(api, subjects, new Exercise.Crowd(clients, seconds == null ? Duration.ZERO : TIMED_REST))) {
             terminal.remark("the clients are at work, with seed " + seed);
-            if (seconds != null) CompletableFuture.delayedExecutor(seconds, TimeUnit.SECONDS).execute(trial::stop);
+            if (seconds != null)
+                CompletableFuture.delayedExecutor(seconds, TimeUnit.SECONDS).execute(trial::stop);
             boolean passed = Verdicts.show(trial.finish(), terminal);
             if (!passed) {
                 Path histories = evidence.resolve(prefix + "histories");

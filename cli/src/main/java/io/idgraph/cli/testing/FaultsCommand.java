@@ -29,8 +29,10 @@ public final class FaultsCommand implements Callable<Integer> {
     @Parameters(paramLabel = "FAULT", description = "Any of ${COMPLETION-CANDIDATES}. Default: all.")
     private List<Fault> faults = List.of(Fault.values());
 
-    @Option(names = "--failover",
-            description = "Instead, kill and pause a leader at 70%% of peak load, and time the writes and at_least lookups.")
+    @Option(
+            names = "--failover",
+            description =
+                    "Instead, kill and pause a leader at 70%% of peak load, and time the writes and at_least lookups.")
     private boolean failover;
 
     @Option(names = "--seed", paramLabel = "N", description = "Default: a new one.")

@@ -28,7 +28,9 @@ public final class ScratchCluster implements Nodes, AutoCloseable {
     /** A cluster in a new directory under {@code parent}, with room for this many nodes, and none started. */
     public ScratchCluster(Path parent, @Nullable Integer port, int nodes, List<String> nodeOptions) throws IOException {
         this.directory = Files.createTempDirectory(Files.createDirectories(parent), "idgraph-");
-        this.cluster = port == null ? LocalCluster.onFreePorts(directory, nodes + SPARE_NODES) : new LocalCluster(directory, port);
+        this.cluster = port == null
+                ? LocalCluster.onFreePorts(directory, nodes + SPARE_NODES)
+                : new LocalCluster(directory, port);
         cluster.nodeOptions(_ -> nodeOptions);
         Runtime.getRuntime().addShutdownHook(new Thread(this::close));
     }
@@ -44,7 +46,11 @@ public final class ScratchCluster implements Nodes, AutoCloseable {
     }
 
     public List<Long> pids() {
-        return IntStream.range(0, size()).mapToObj(this::process).flatMap(Optional::stream).map(ProcessHandle::pid).toList();
+        return IntStream.range(0, size())
+                .mapToObj(this::process)
+                .flatMap(Optional::stream)
+                .map(ProcessHandle::pid)
+                .toList();
     }
 
     public Path directory() {

@@ -15,14 +15,26 @@ final class ScratchOptions {
         boolean passes(ScratchCluster cluster) throws IOException;
     }
 
-    @Option(names = "--scratch", order = 110, paramLabel = "DIR",
-            description = "Where the test's own cluster keeps its data. It must be a real disk. Default: the temporary directory.")
+    @Option(
+            names = "--scratch",
+            order = 110,
+            paramLabel = "DIR",
+            description =
+                    "Where the test's own cluster keeps its data. It must be a real disk. Default: the temporary directory.")
     private Path parent = Path.of(System.getProperty("java.io.tmpdir"));
 
-    @Option(names = "--port", order = 111, paramLabel = "PORT", description = "Its first port. Default: any that is free.")
+    @Option(
+            names = "--port",
+            order = 111,
+            paramLabel = "PORT",
+            description = "Its first port. Default: any that is free.")
     private @Nullable Integer port;
 
-    @Option(names = "--node-option", order = 112, paramLabel = "OPTION", description = "An option of 'idgraph node' for each of its nodes.")
+    @Option(
+            names = "--node-option",
+            order = 112,
+            paramLabel = "OPTION",
+            description = "An option of 'idgraph node' for each of its nodes.")
     private List<String> nodeOptions = List.of();
 
     /** Runs the test and returns the exit code. A cluster that fails it is left on disk. */

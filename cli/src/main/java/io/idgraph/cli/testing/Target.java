@@ -25,7 +25,10 @@ final class Target {
         boolean passes(Api api, List<Long> ownPids, Path evidence) throws IOException;
     }
 
-    @Option(names = "--nodes", order = 109, paramLabel = "N",
+    @Option(
+            names = "--nodes",
+            order = 109,
+            paramLabel = "N",
             description = "Without --url or --dir, the test starts a cluster of this size. Default: ${DEFAULT-VALUE}.")
     private int nodes = LocalCluster.FOUNDERS;
 

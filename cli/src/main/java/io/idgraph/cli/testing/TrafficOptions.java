@@ -17,34 +17,49 @@ final class TrafficOptions {
         BACKFILL
     }
 
-    @Option(names = "--traffic", paramLabel = "KIND",
+    @Option(
+            names = "--traffic",
+            paramLabel = "KIND",
             description = "backfill: all is new. steady (the default): a backfill, then 90%% repeats.")
     private Kind kind = Kind.STEADY;
 
-    @Option(names = "--people", paramLabel = "N", description = "Each has about 5 identifiers. Default: ${DEFAULT-VALUE}.")
+    @Option(
+            names = "--people",
+            paramLabel = "N",
+            description = "Each has about 5 identifiers. Default: ${DEFAULT-VALUE}.")
     private long people = 400_000;
 
     @Option(names = "--tenants", paramLabel = "N", description = "Of very uneven size. Default: ${DEFAULT-VALUE}.")
     private int tenants = 24;
 
-    @Option(names = "--events", paramLabel = "N",
+    @Option(
+            names = "--events",
+            paramLabel = "N",
             description = "Steady events to time, after half as many to warm up. Default: ${DEFAULT-VALUE}.")
     private long events = 6_000_000;
 
     @Option(names = "--seconds", paramLabel = "S", description = "Time steady traffic for this long instead.")
     private @Nullable Integer seconds;
 
-    @Option(names = "--rate", paramLabel = "N", description = "Events a second from this driver. Default: as fast as they are taken.")
+    @Option(
+            names = "--rate",
+            paramLabel = "N",
+            description = "Events a second from this driver. Default: as fast as they are taken.")
     private double rate;
 
     @Option(names = "--batch", paramLabel = "N", description = "Events in a request. Default: ${DEFAULT-VALUE}.")
     private int batchSize = 500;
 
-    @Option(names = "--probes", paramLabel = "N",
+    @Option(
+            names = "--probes",
+            paramLabel = "N",
             description = "Single lookups a second, on top of the 2 for every 15 events. Default: ${DEFAULT-VALUE}.")
     private int probes = 300;
 
-    @Option(names = "--hot-key", paramLabel = "SHARE", description = "The share of each tenant's steady events, from 0 to 1, that go to one link.")
+    @Option(
+            names = "--hot-key",
+            paramLabel = "SHARE",
+            description = "The share of each tenant's steady events, from 0 to 1, that go to one link.")
     private double hotKeyShare;
 
     @Option(names = "--seed", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}.")
@@ -53,18 +68,27 @@ final class TrafficOptions {
     @Option(names = "--tenant-prefix", paramLabel = "TEXT", description = "Default: ${DEFAULT-VALUE}")
     private String prefix = "bench-";
 
-    @Option(names = "--round", paramLabel = "N",
-            description = "Skip the backfill, which an earlier run has sent, and send new steady traffic: 1 to 49, rising from run to run.")
+    @Option(
+            names = "--round",
+            paramLabel = "N",
+            description =
+                    "Skip the backfill, which an earlier run has sent, and send new steady traffic: 1 to 49, rising from run to run.")
     private int round;
 
-    @Option(names = "--drivers", paramLabel = "N", description = "How many runs, all with the same traffic options, share the work.")
+    @Option(
+            names = "--drivers",
+            paramLabel = "N",
+            description = "How many runs, all with the same traffic options, share the work.")
     private int drivers = 1;
 
     @Option(names = "--driver", paramLabel = "I", description = "Which of them this is, from 0.")
     private int driver;
 
-    @Option(names = "--file", paramLabel = "FILE",
-            description = "Replay JSON Lines instead, with no type limits and one batch of each tenant in flight. Each line names its tenant; the op lookup names an identifier.")
+    @Option(
+            names = "--file",
+            paramLabel = "FILE",
+            description =
+                    "Replay JSON Lines instead, with no type limits and one batch of each tenant in flight. Each line names its tenant; the op lookup names an identifier.")
     private @Nullable Path file;
 
     @Option(names = "--warm", paramLabel = "N", description = "How many of the file's lines only warm up.")

@@ -31,13 +31,10 @@ public final class Identifiers {
     }
 
     private static int rank(String identifier) {
-        return switch (typeOf(identifier)) {
-            case "login" -> 0;
-            case "email" -> 1;
-            case "phone" -> PHONE;
-            case "device" -> 4;
-            case "cookie" -> 5;
-            default -> OTHER;
-        };
+        if (identifier.startsWith("login:")) return 0;
+        if (identifier.startsWith("email:")) return 1;
+        if (identifier.startsWith("phone:")) return PHONE;
+        if (identifier.startsWith("device:")) return OTHER + 1;
+        return identifier.startsWith("cookie:") ? OTHER + 2 : OTHER;
     }
 }
