@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * @param controlLeader null if the control group did not answer, in which case this is the asked node's last knowledge
  */
 public record ClusterView(
-        List<Node> nodes, List<Shard> shards, @Nullable String controlLeader) {
+        List<Node> nodes, List<Shard> shards, @Nullable String controlLeader, List<String> controlReplicas) {
     /** One node. {@code bytes} is what its replicas hold. */
     public record Node(String id, String url, String zone, State state, long bytes) {}
 

@@ -164,7 +164,7 @@ public final class Catalog {
     private void join(NodeInfo info, long incarnation) {
         NodeEntry old = nodes.get(info.id());
         Standing standing =
-                old == null || (old.isRetired() && old.incarnation() != incarnation) ? Standing.ACTIVE : old.standing();
+                old == null || (old.isRetired() && old.hadOtherDisk(incarnation)) ? Standing.ACTIVE : old.standing();
         nodes.put(info.id(), new NodeEntry(info, incarnation, standing));
     }
 

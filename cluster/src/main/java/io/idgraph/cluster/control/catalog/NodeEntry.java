@@ -40,6 +40,11 @@ public record NodeEntry(NodeInfo info, long incarnation, Standing standing) {
         return standing == Standing.RETIRED;
     }
 
+    /** A node that named no disk before may simply not have finished reading this one. */
+    boolean hadOtherDisk(long presentIncarnation) {
+        return incarnation != NO_DISK && incarnation != presentIncarnation;
+    }
+
     NodeEntry with(Standing next) {
         return new NodeEntry(info, incarnation, next);
     }

@@ -116,7 +116,7 @@ final class Reports {
         return BEATS_MISSED_WHEN_DOWN * settings.beatMillis(catalog.nodes().size());
     }
 
-    /** A node that cannot yet trust its disk is recorded all the same: its peers need its address to vouch for it. */
+    /** A node that cannot yet trust its disk is recorded all the same, so that its peers learn its address. */
     private Optional<Change> joining(Report report) {
         NodeEntry known = catalog.node(report.info().id());
         long incarnation = report.incarnation().orElse(known == null ? NodeEntry.NO_DISK : known.incarnation());

@@ -19,7 +19,8 @@ public final class Views {
                         node.string(), node.string(), node.string(), node.constant(State.values()), node.varint())),
                 in.list(shard ->
                         new Shard(shard.smallVarint(), readLeader(shard), Lists.readNodes(shard), shard.varint())),
-                readLeader(in));
+                readLeader(in),
+                Lists.readNodes(in));
     }
 
     public static ByteWriter write(ClusterView view, ByteWriter out) {
@@ -35,7 +36,8 @@ public final class Views {
             Lists.writeNodes(shard.replicas(), item);
             item.varint(shard.bytes());
         });
-        return writeLeader(view.controlLeader(), out);
+        Lists.writeNodes(view.controlReplicas(), writeLeader(view.controlLeader(), out));
+        return out;
     }
 
     private static @Nullable String readLeader(ByteReader in) {

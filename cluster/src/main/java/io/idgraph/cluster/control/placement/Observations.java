@@ -2,6 +2,7 @@ package io.idgraph.cluster.control.placement;
 
 import io.idgraph.cluster.control.ClusterView;
 import io.idgraph.cluster.control.ClusterView.State;
+import io.idgraph.cluster.control.Control;
 import io.idgraph.cluster.control.catalog.Catalog;
 import io.idgraph.cluster.control.catalog.NodeEntry;
 import io.idgraph.cluster.control.catalog.ShardEntry;
@@ -44,7 +45,8 @@ public record Observations(
                         stateOf(node),
                         nodeBytes.getOrDefault(node.id(), 0L)))
                 .toList();
-        return new ClusterView(nodes, shards, controlLeader);
+        ShardEntry control = catalog.group(Control.GROUP);
+        return new ClusterView(nodes, shards, controlLeader, control == null ? List.of() : control.replicas());
     }
 
     Health healthOf(String node) {

@@ -42,7 +42,7 @@ final class PaperCluster {
         for (int i = 0; i < count; i++) {
             String id = "n" + health.size();
             String zone = zones.length == 0 ? "" : zones[i % zones.length];
-            catalog.apply(new Change.NodeJoined(new NodeInfo(id, id, id, zone, cores, cores * 4 * GIB), 1));
+            catalog.apply(new Change.NodeJoined(new NodeInfo(id, id, id, zone, cores, 4 * GIB * cores), 1));
             health.put(id, Health.UP);
         }
         return this;
