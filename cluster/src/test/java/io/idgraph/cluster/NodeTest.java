@@ -158,15 +158,17 @@ class NodeTest {
         var cluster = new TestCluster(NodeSettings.defaults());
         TenantEntry flooding = cluster.put("flooding", 1);
         TenantEntry calm = cluster.put("calm", 1);
+        // Through the leader itself, so that the simulated network does not pace the flood.
+        String leader = cluster.leaderOfHome(flooding);
         var batch = EventBatch.of(List.of(people(0, 10_000)));
-        List<CompletableFuture<Failure>> flood = IntStream.range(0, 80)
-                .mapToObj(_ -> cluster.service("n0")
+        List<CompletableFuture<Failure>> flood = IntStream.range(0, 160)
+                .mapToObj(_ -> cluster.service(leader)
                         .write(flooding, "", batch)
                         .handle((_, thrown) -> thrown == null
                                 ? null
                                 : ServiceException.of(thrown).failure()))
                 .toList();
-        Outcomes cure = cluster.write("n0", flooding, operator(Op.BLOCK, "b", 1, "cookie:x"));
+        Outcomes cure = cluster.write(leader, flooding, operator(Op.BLOCK, "b", 1, "cookie:x"));
         assertThat(cluster.write("n0", calm, link(1, "cookie:1")).status(0)).isEqualTo(Status.APPLIED);
         cluster.world.runFor(TestCluster.CALL_MILLIS);
 
@@ -176,7 +178,7 @@ class NodeTest {
         long position =
                 cluster.call("n1", service -> service.describe(flooding)).position();
         assertThat(refused).isPositive();
-        assertThat(position).isEqualTo(2 + (80 - refused) * 10_000);
+        assertThat(position).isEqualTo(2 + (160 - refused) * 10_000);
         assertThat(cure.position(0)).isLessThan(position / 2);
     }
 

@@ -48,7 +48,7 @@ final class Epochs {
 
     /** Completes once the epoch is decided. Its writes are acknowledged later, when every slice has its part. */
     CompletableFuture<Void> decide(HomeReplica home, WriteQueue queue) {
-        List<Write.Part> parts = queue.take(eventsMax, BYTES_MAX, Sequencer.phoneRegion(home));
+        List<Write.Part> parts = queue.take(eventsMax, BYTES_MAX, home.phoneRegion());
         if (parts.isEmpty()) {
             return CompletableFuture.completedFuture(null);
         }
@@ -68,7 +68,7 @@ final class Epochs {
                     }
                     eventsMax = Math.min(context.settings().epochEventsMax(), eventsMax + eventsMax / 4 + 1);
                     var committed = commit(EpochHeader.after(view), plan);
-                    Sequencer.answer(
+                    Write.answer(
                             parts,
                             committed.thenCompose(outcomes -> deliver(home).thenApply(_ -> outcomes)));
                     return committed.thenAccept(_ -> {});

@@ -18,20 +18,20 @@ import io.idgraph.graph.rules.Outcomes;
 import io.idgraph.graph.spread.Inquiry;
 import io.idgraph.graph.spread.RangeMove;
 import io.idgraph.wire.ByteWriter;
-import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Decides what enters one tenant's log next, for as long as this node leads its home. A whole tenant's batches flow
  * freely. Everything else is a <em>step</em> that has the tenant to itself, and steps take turns with the writes.
  */
 final class Sequencer {
+    private static final Logger LOG = LoggerFactory.getLogger(Sequencer.class);
     private static final int BYTES_IN_FLIGHT_MAX = 512 << 10;
     private static final long RETRY_MILLIS = 50;
 
@@ -41,14 +41,13 @@ final class Sequencer {
     private final WriteQueue queue;
     private final Epochs epochs;
     private final Handover handover;
+    private final Repairer repairer;
     private final StillTasks stillTasks = new StillTasks();
 
     private boolean inStep;
     private boolean caughtUp;
     private boolean closed;
     private boolean writesTurn;
-    private boolean repairDue;
-    private boolean repairing;
     private boolean relocationDue;
     private int bytesInFlight;
 
@@ -58,34 +57,8 @@ final class Sequencer {
         this.tenant = tenant;
         queue = new WriteQueue(context.loop(), budget);
         epochs = new Epochs(context, shard, tenant);
+        repairer = new Repairer(context.loop(), tenant.ref(), this, queue);
         handover = new Handover(context, shard, tenant);
-    }
-
-    static String phoneRegion(HomeReplica home) {
-        return Objects.requireNonNullElse(home.rules().policy().phoneRegion(), "");
-    }
-
-    /** Shares outcomes, which come in pieces and in order, among the parts they are for. */
-    static void answer(List<Write.Part> parts, CompletableFuture<List<Outcomes>> decided) {
-        decided.whenComplete((pieces, thrown) -> {
-            if (thrown != null) {
-                // Whatever went wrong, the events may be in the log.
-                var unknown = new ServiceException(
-                        Failure.UNAVAILABLE, ServiceException.of(thrown).getMessage());
-                parts.forEach(part -> part.write().result().completeExceptionally(unknown));
-                return;
-            }
-            Iterator<Outcomes> remaining = pieces.iterator();
-            for (Write.Part part : parts) {
-                List<Outcomes> own = new ArrayList<>();
-                for (int events = 0;
-                        events < part.events().count();
-                        events += own.getLast().count()) {
-                    own.add(remaining.next());
-                }
-                part.saved(own);
-            }
-        });
     }
 
     CompletableFuture<Outcomes> write(EventBatch batch, String phoneRegion) {
@@ -132,7 +105,7 @@ final class Sequencer {
         epochs.recheckFullShards();
         caughtUp &= !epochs.deliveryFailed();
         if (tenant.succession().active() instanceof HomeReplica home) {
-            repairDue = !repairing && home.rules().needsRepair();
+            repairer.look(home);
             relocationDue = wish() instanceof TenantEntry wish
                     && (wish.wantedHome() != shard.id() || nextMove(home, wish) != null);
         }
@@ -159,7 +132,7 @@ final class Sequencer {
             }
             return;
         }
-        boolean choresDue = !stillTasks.isEmpty() || repairDue || relocationDue;
+        boolean choresDue = !stillTasks.isEmpty() || repairer.isDue() || relocationDue;
         if (home.isWhole() && (writesTurn || !choresDue)) {
             writesTurn = false;
             proposeBatches(home);
@@ -178,13 +151,13 @@ final class Sequencer {
 
     private void proposeBatches(HomeReplica home) {
         while (bytesInFlight < BYTES_IN_FLIGHT_MAX && !queue.isEmpty()) {
-            for (Write.Part part : queue.take(Integer.MAX_VALUE, 1, phoneRegion(home))) {
+            for (Write.Part part : queue.take(Integer.MAX_VALUE, 1, home.phoneRegion())) {
                 int bytes = part.events().byteSize();
                 var body = new ByteWriter(bytes + 16);
                 part.events().writeTo(body);
                 bytesInFlight += bytes;
                 var decided = Futures.attempt(() -> shard.propose(Command.of(Command.Kind.EVENTS, tenant.ref(), body)));
-                answer(List.of(part), decided);
+                Write.answer(List.of(part), decided);
                 decided.whenCompleteAsync(
                         (_, thrown) -> {
                             bytesInFlight -= bytes;
@@ -219,8 +192,8 @@ final class Sequencer {
         return epochs.deliver(home)
                 .thenCompose(_ -> stillTasks.runAll(home))
                 .thenCompose(_ -> relocationDue ? relocate(home) : CompletableFuture.completedFuture(null))
-                .thenCompose(_ -> repairDue && tenant.succession().active() != null
-                        ? repair(home)
+                .thenCompose(_ -> repairer.isDue() && tenant.succession().active() != null
+                        ? repairer.start(home)
                         : CompletableFuture.completedFuture(null));
     }
 
@@ -233,28 +206,6 @@ final class Sequencer {
         return wish != null && wish.wantedHome() != shard.id()
                 ? handover.stop(home, wish.wantedHome())
                 : CompletableFuture.completedFuture(null);
-    }
-
-    private CompletableFuture<?> repair(HomeReplica home) {
-        return inquire(home, Inquiries::nextRepairs).thenCompose(repairs -> {
-            repairDue = false;
-            CompletableFuture<?> saved = CompletableFuture.completedFuture(null);
-            if (repairs.events().count() > 0) {
-                var write = new Write(
-                        repairs.events(), phoneRegion(home), context.loop().millis());
-                queue.addFirst(write);
-                saved = write.result();
-            }
-            var progress = new ByteWriter();
-            repairs.progress().writeTo(progress);
-            repairing = true;
-            saved.thenCompose(_ -> commitWhileStill(Command.of(Command.Kind.REPAIRS_DONE, tenant.ref(), progress)))
-                    .whenComplete((_, thrown) -> {
-                        repairing = false;
-                        repairDue = thrown == null && home.rules().needsRepair();
-                    });
-            return CompletableFuture.completedFuture(null);
-        });
     }
 
     private @Nullable TenantEntry wish() {
@@ -276,7 +227,10 @@ final class Sequencer {
             if (thrown == null) {
                 context.loop().execute(next);
             } else {
-                ServiceException.of(thrown);
+                LOG.debug(
+                        "A step for tenant {} failed: {}",
+                        tenant.ref().id(),
+                        ServiceException.of(thrown).failure());
                 caughtUp = false;
                 context.loop().schedule(RETRY_MILLIS, next);
             }

@@ -1,8 +1,11 @@
 package io.idgraph.cluster.home;
 
+import io.idgraph.cluster.call.Failure;
+import io.idgraph.cluster.call.ServiceException;
 import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.rules.Outcomes;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -20,6 +23,29 @@ final class Write {
         this.batch = batch;
         this.phoneRegion = phoneRegion;
         this.arrivedAt = arrivedAt;
+    }
+
+    /** Shares outcomes, which come in pieces and in order, among the parts they are for. */
+    static void answer(List<Part> parts, CompletableFuture<List<Outcomes>> decided) {
+        decided.whenComplete((pieces, thrown) -> {
+            if (thrown != null) {
+                // Whatever went wrong, the events may be in the log.
+                var unknown = new ServiceException(
+                        Failure.UNAVAILABLE, ServiceException.of(thrown).getMessage());
+                parts.forEach(part -> part.write().result().completeExceptionally(unknown));
+                return;
+            }
+            Iterator<Outcomes> remaining = pieces.iterator();
+            for (Part part : parts) {
+                List<Outcomes> own = new ArrayList<>();
+                for (int events = 0;
+                        events < part.events().count();
+                        events += own.getLast().count()) {
+                    own.add(remaining.next());
+                }
+                part.saved(own);
+            }
+        });
     }
 
     EventBatch batch() {

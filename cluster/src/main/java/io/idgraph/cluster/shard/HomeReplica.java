@@ -10,6 +10,7 @@ import io.idgraph.wire.ByteWriter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +37,11 @@ public final class HomeReplica {
 
     public Home rules() {
         return rules;
+    }
+
+    /** Empty for none. */
+    public String phoneRegion() {
+        return Objects.requireNonNullElse(rules.policy().phoneRegion(), "");
     }
 
     /** Right only between epochs. */

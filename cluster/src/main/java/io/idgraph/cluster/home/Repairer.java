@@ -1,0 +1,65 @@
+package io.idgraph.cluster.home;
+
+import io.idgraph.cluster.shard.Command;
+import io.idgraph.cluster.shard.HomeReplica;
+import io.idgraph.cluster.shard.TenantRef;
+import io.idgraph.graph.query.Inquiries;
+import io.idgraph.graph.query.Repairs;
+import io.idgraph.platform.Loop;
+import io.idgraph.wire.ByteWriter;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Turns the suspects that the rules have queued into ordinary block and retry events. A suspect leaves the replicated
+ * queue only after its events are saved, so a new leader takes up where the old one stopped.
+ */
+final class Repairer {
+    private final Loop loop;
+    private final TenantRef tenant;
+    private final Sequencer sequencer;
+    private final WriteQueue queue;
+    private boolean due;
+    private boolean underWay;
+
+    Repairer(Loop loop, TenantRef tenant, Sequencer sequencer, WriteQueue queue) {
+        this.loop = loop;
+        this.tenant = tenant;
+        this.sequencer = sequencer;
+        this.queue = queue;
+    }
+
+    boolean isDue() {
+        return due;
+    }
+
+    /** Called now and then, not for each event, since a repair costs the writes a pause. */
+    void look(HomeReplica home) {
+        due = !underWay && home.rules().needsRepair();
+    }
+
+    /** Completes once the events head the queue. The tenant must be still until then. */
+    CompletableFuture<Void> start(HomeReplica home) {
+        return sequencer.inquire(home, Inquiries::nextRepairs).thenAccept(repairs -> {
+            due = false;
+            underWay = true;
+            var done = Command.of(Command.Kind.REPAIRS_DONE, tenant, new ByteWriter().add(repairs.progress()::writeTo));
+            save(home, repairs)
+                    .thenCompose(_ -> sequencer.commitWhileStill(done))
+                    .whenComplete((_, thrown) -> {
+                        underWay = false;
+                        if (thrown == null) {
+                            look(home);
+                        }
+                    });
+        });
+    }
+
+    private CompletableFuture<?> save(HomeReplica home, Repairs repairs) {
+        if (repairs.events().count() == 0) {
+            return CompletableFuture.completedFuture(null);
+        }
+        var write = new Write(repairs.events(), home.phoneRegion(), loop.millis());
+        queue.addFirst(write);
+        return write.result();
+    }
+}
