@@ -85,6 +85,10 @@ public final class Catalog {
         return (int) nodes.values().stream().filter(NodeEntry::isActive).count();
     }
 
+    public boolean canSpareNode() {
+        return activeNodeCount() > ShardEntry.REPLICAS;
+    }
+
     public @Nullable ShardEntry group(int id) {
         return groups.get(id);
     }
@@ -126,7 +130,7 @@ public final class Catalog {
         switch (change) {
             case Change.NodeJoined(var info, long incarnation) -> join(info, incarnation);
             case Change.NodeDraining(var id) -> {
-                if (activeNodeCount() > ShardEntry.REPLICAS) {
+                if (canSpareNode()) {
                     advance(id, Standing.ACTIVE, Standing.DRAINING);
                 }
             }

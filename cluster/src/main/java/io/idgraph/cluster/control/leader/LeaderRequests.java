@@ -18,7 +18,6 @@ import io.idgraph.platform.Loop;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
@@ -54,7 +53,7 @@ public final class LeaderRequests {
             case ENSURE_TENANT -> ensureTenant(in.string(), in.smallVarint());
             case CREATE_KEY -> createKey(KeyEntry.read(in));
             case REVOKE_KEY -> commit(new Change.KeyRevoked(KeyHash.read(in)));
-            case DECOMMISSION -> decommission(in.string());
+            case DECOMMISSION -> commit(new Change.NodeDraining(in.string()));
             default -> CompletableFuture.completedFuture(null);
         };
     }
@@ -99,15 +98,6 @@ public final class LeaderRequests {
                         catalog.keys().find(key.hash()) != null,
                         Failure.CONFLICT,
                         "a tenant may have at most " + Keys.PER_TENANT_MAX + " keys, and a cluster " + Keys.TOTAL_MAX));
-    }
-
-    private CompletableFuture<Void> decommission(String id) {
-        require(catalog.node(id) != null, Failure.NOT_FOUND, "there is no node named " + id);
-        return commit(new Change.NodeDraining(id))
-                .thenRun(() -> require(
-                        !Objects.requireNonNull(catalog.node(id)).isActive(),
-                        Failure.CONFLICT,
-                        "a cluster needs three nodes; add one before decommissioning " + id));
     }
 
     private CompletableFuture<Void> commit(Change change) {

@@ -21,7 +21,8 @@ import java.util.TreeMap;
 
 /** The newest heartbeat of each node, and so the failure detector. It is never logged: a new leader starts afresh. */
 final class Reports {
-    private static final int BEATS_MISSED_WHEN_DOWN = 4;
+    private static final int BEATS_MISSED_WHEN_LATE = 4;
+    private static final int BEATS_MISSED_WHEN_DOWN = 20;
 
     private final ControlSettings settings;
     private final Catalog catalog;
@@ -47,7 +48,7 @@ final class Reports {
 
     /** To be called regularly. If this node was itself paused, the others' silence proves nothing. */
     void stillListening(long now) {
-        if (now - lastAwake > downAfterMillis()) {
+        if (now - lastAwake > lateAfterMillis()) {
             listeningSince = now;
         }
         lastAwake = now;
@@ -95,10 +96,13 @@ final class Reports {
             return last.report().healthy() ? Health.UP : Health.RECOVERING;
         }
         long silence = now - (last == null ? listeningSince : Math.max(listeningSince, last.millis()));
-        if (silence <= downAfterMillis()) {
+        if (silence <= lateAfterMillis()) {
             return Health.UNHEARD;
         }
-        return silence < settings.rebuildAfterMillis() ? Health.DOWN : Health.GONE;
+        if (silence >= settings.rebuildAfterMillis()) {
+            return Health.GONE;
+        }
+        return silence > BEATS_MISSED_WHEN_DOWN * beatMillis() ? Health.DOWN : Health.LATE;
     }
 
     private List<Report> recent(long now) {
@@ -109,11 +113,15 @@ final class Reports {
     }
 
     private boolean isRecent(Heard last, long now) {
-        return now - last.millis() <= downAfterMillis();
+        return now - last.millis() <= lateAfterMillis();
     }
 
-    private long downAfterMillis() {
-        return BEATS_MISSED_WHEN_DOWN * settings.beatMillis(catalog.nodes().size());
+    private long lateAfterMillis() {
+        return BEATS_MISSED_WHEN_LATE * beatMillis();
+    }
+
+    private long beatMillis() {
+        return settings.beatMillis(catalog.nodes().size());
     }
 
     /** A node that cannot yet trust its disk is recorded all the same, so that its peers learn its address. */

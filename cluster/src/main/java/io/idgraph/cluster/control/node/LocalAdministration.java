@@ -8,6 +8,7 @@ import io.idgraph.cluster.control.KeyEntry;
 import io.idgraph.cluster.control.KeyHash;
 import io.idgraph.cluster.control.KeyScope;
 import io.idgraph.cluster.control.TenantEntry;
+import io.idgraph.cluster.control.catalog.NodeEntry;
 import io.idgraph.cluster.control.catalog.TenantRecord;
 import io.idgraph.cluster.control.message.Ask;
 import io.idgraph.cluster.control.message.Views;
@@ -106,10 +107,32 @@ public final class LocalAdministration implements Administration {
                 .exceptionally(_ -> Observations.NONE.view(copy.catalog(), null));
     }
 
+    /** A request that would be refused is not sent, since a late repeat of it might succeed after the refusal. */
     @Override
     public CompletableFuture<Void> decommission(String node) {
-        return link.askLeader(Ask.DECOMMISSION, out -> out.string(node), deadline())
-                .thenAccept(_ -> {});
+        long deadline = deadline();
+        return link.refresh(deadline)
+                .thenRun(() -> requireCanLeave(node))
+                .thenCompose(_ -> link.askLeader(Ask.DECOMMISSION, out -> out.string(node), deadline))
+                .thenRun(() -> {
+                    if (isActive(node)) {
+                        throw tooFewNodes(node);
+                    }
+                });
+    }
+
+    private void requireCanLeave(String node) {
+        if (isActive(node) && !copy.catalog().canSpareNode()) {
+            throw tooFewNodes(node);
+        }
+    }
+
+    private boolean isActive(String id) {
+        NodeEntry node = copy.catalog().node(id);
+        if (node == null) {
+            throw new ServiceException(Failure.NOT_FOUND, "there is no node named " + id);
+        }
+        return node.isActive();
     }
 
     private KeyEntry require(KeyHash hash) {
@@ -122,6 +145,11 @@ public final class LocalAdministration implements Administration {
 
     private long deadline() {
         return loop.millis() + CALL_MILLIS;
+    }
+
+    private static ServiceException tooFewNodes(String node) {
+        return new ServiceException(
+                Failure.CONFLICT, "a cluster needs three nodes; add one before decommissioning " + node);
     }
 
     private static ServiceException noSuchKey() {

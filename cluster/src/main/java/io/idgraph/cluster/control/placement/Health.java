@@ -7,6 +7,8 @@ public enum Health {
     RECOVERING,
     /** The leader has not been listening long enough to tell. */
     UNHEARD,
+    /** Shown as down, but it may be only a pause or a few lost messages, so no copy is given up for it. */
+    LATE,
     DOWN,
     /** Down for so long that its replicas are to be rebuilt. */
     GONE;

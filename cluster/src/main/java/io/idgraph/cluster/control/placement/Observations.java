@@ -65,7 +65,7 @@ public record Observations(
             case UP -> State.UP;
             case RECOVERING -> State.RECOVERING;
             case UNHEARD -> State.UNKNOWN;
-            case DOWN, GONE -> State.DOWN;
+            case LATE, DOWN, GONE -> State.DOWN;
         };
     }
 }
