@@ -27,5 +27,11 @@
       <groupId>com.googlecode.libphonenumber</groupId>
       <artifactId>libphonenumber</artifactId>
     </dependency>
+    <dependency>
+      <groupId>io.idgraph</groupId>
+      <artifactId>idgraph-testkit</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -1,0 +1,146 @@
+package io.idgraph.graph.rules;
+
+import io.idgraph.graph.event.Event;
+import io.idgraph.graph.event.EventBatch;
+import io.idgraph.graph.event.Op;
+import io.idgraph.graph.identifier.Identifier;
+import io.idgraph.graph.profile.ProfileView;
+import io.idgraph.graph.query.HeldPage;
+import io.idgraph.graph.query.Inquiries;
+import io.idgraph.graph.query.ProfileExport;
+import io.idgraph.graph.query.ReadQuestions;
+import io.idgraph.graph.query.Repairs;
+import io.idgraph.graph.slice.Scan;
+import io.idgraph.graph.slice.Slice;
+import io.idgraph.graph.spread.Inquiry;
+import io.idgraph.graph.spread.Placement;
+import io.idgraph.graph.table.Keys;
+import io.idgraph.graph.table.Memory;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/** A whole tenant in one slice. Its reads are routed as if it were spread over three shards. */
+public final class LocalTenant {
+    public static final Placement THREE_SHARDS = threeShards();
+
+    public final Keys keys;
+    public final Home home;
+    public final Slice slice;
+
+    private final Memory memory;
+
+    public LocalTenant() {
+        this(new Keys(1), new Memory());
+    }
+
+    public LocalTenant(Keys keys, Memory memory) {
+        this.keys = keys;
+        this.memory = memory;
+        home = new Home(keys, memory);
+        slice = new Slice(keys, memory);
+    }
+
+    public static Event link(long ts, String... identifiers) {
+        return event(Op.LINK, null, ts, identifiers);
+    }
+
+    public static Event event(Op op, String id, long ts, String... identifiers) {
+        return new Event(op, id, ts, Stream.of(identifiers).map(Identifier::of).toList());
+    }
+
+    public static PolicyChange maxProfileSize(int size) {
+        return new PolicyChange(size, null, null, null, null, null);
+    }
+
+    public Decided apply(Event... events) {
+        return apply(EventBatch.of(List.of(events)));
+    }
+
+    public Decided apply(EventBatch batch) {
+        return Rules.decide(home, slice, batch, 0, null, Long.MAX_VALUE);
+    }
+
+    public <R> R read(Function<Inquiries, Inquiry<R>> read) {
+        Inquiry<R> inquiry = read.apply(new Inquiries(keys, THREE_SHARDS, home.position()));
+        for (var round = inquiry.nextRound(); !round.isEmpty(); round = inquiry.nextRound()) {
+            round.forEach((shard, question) -> answer(inquiry, shard, question));
+        }
+        return inquiry.result();
+    }
+
+    public void answer(Inquiry<?> inquiry, int shard, byte[] question) {
+        byte[] reply =
+                shard == Placement.HOME ? ReadQuestions.answer(home, question) : ReadQuestions.answer(slice, question);
+        inquiry.answer(shard, home.position(), reply);
+    }
+
+    public ProfileView resolve(String identifier) {
+        return read(reads -> reads.resolve(List.of(Identifier.of(identifier)), true))
+                .profiles()
+                .getFirst();
+    }
+
+    public List<ProfileView> export() {
+        List<ProfileView> profiles = new ArrayList<>();
+        drain(new ProfileExport(slice), page -> profiles.addAll(ProfileExport.decode(page)));
+        drain(new ProfileExport(home), page -> profiles.addAll(ProfileExport.decode(page)));
+        return profiles;
+    }
+
+    /** All held pairs, or all of one identifier's, read in pages. */
+    public List<HeldPair> held(Identifier identifier, int pageSize) {
+        List<HeldPair> held = new ArrayList<>();
+        HeldPage page = new HeldPage(List.of(), "");
+        while (page.cursor() != null) {
+            String cursor = page.cursor();
+            page = read(reads -> reads.held(identifier, cursor, pageSize));
+            held.addAll(page.held());
+        }
+        return held;
+    }
+
+    /** Does what a leader does until nothing is left to repair, and returns the events it appended. */
+    public List<Event> repair() {
+        List<Event> appended = new ArrayList<>();
+        while (home.needsRepair()) {
+            Repairs step = read(Inquiries::nextRepairs);
+            apply(step.events());
+            home.repairsDone(step.progress());
+            appended.addAll(step.events().events());
+        }
+        return appended;
+    }
+
+    /** What a replica would restore from a checkpoint taken now. */
+    public LocalTenant restoredCopy() {
+        LocalTenant copy = new LocalTenant(keys, memory);
+        drain(home.scan(), copy.home::restore);
+        drain(slice.scan(), copy.slice::apply);
+        return copy;
+    }
+
+    public void close() {
+        home.close();
+        slice.close();
+    }
+
+    public static void drain(Scan scan, Consumer<byte[]> taker) {
+        try (scan) {
+            for (byte[] chunk = scan.next(); chunk != null; chunk = scan.next()) {
+                taker.accept(chunk);
+            }
+        }
+    }
+
+    private static Placement threeShards() {
+        List<Integer> shards = List.of(1, 2, 3);
+        Placement placement = Placement.single(1);
+        while (placement.nextMove(shards) != null) {
+            placement = placement.after(placement.nextMove(shards));
+        }
+        return placement;
+    }
+}

@@ -1,0 +1,208 @@
+package io.idgraph.graph.rules;
+
+import static java.util.stream.Collectors.toMap;
+import static java.util.stream.Collectors.toSet;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.idgraph.graph.event.EventBatch;
+import io.idgraph.graph.event.Op;
+import io.idgraph.graph.identifier.Identifier;
+import io.idgraph.graph.profile.ProfileView;
+import io.idgraph.graph.query.Explanation;
+import io.idgraph.graph.query.ProfileAnswer;
+import io.idgraph.graph.table.Keys;
+import io.idgraph.graph.table.Memory;
+import io.idgraph.testkit.model.Event;
+import io.idgraph.testkit.model.Model;
+import io.idgraph.testkit.model.Outcome;
+import io.idgraph.testkit.model.Pair;
+import io.idgraph.testkit.model.Profile;
+import io.idgraph.wire.ByteWriter;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalInt;
+import java.util.Random;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/**
+ * Gives the same log to the rules and to the naive model, and fails at the first difference. A twin that gets each
+ * batch in one piece, and is never restored from a checkpoint, must produce the same bytes.
+ */
+final class ModelComparison {
+    final Model model = new Model();
+    /** How often each status, hold reason and kind of change has come up. */
+    final Map<String, Integer> seen = new TreeMap<>();
+
+    LocalTenant tenant;
+
+    private final LocalTenant twin;
+    private final Random random;
+    private final Map<Long, String> idsByModelId = new HashMap<>();
+    private final Set<String> idsGiven = new TreeSet<>();
+
+    ModelComparison(Keys keys, Memory memory, Random random) {
+        this.random = random;
+        tenant = new LocalTenant(keys, memory);
+        twin = new LocalTenant(keys, memory);
+    }
+
+    void setPolicy(io.idgraph.testkit.model.Policy policy) {
+        Map<String, Integer> limits = new HashMap<>();
+        tenant.home.policy().limits().keySet().forEach(type -> limits.put(type, null));
+        limits.putAll(policy.limits());
+        List<String> weakTypes = List.copyOf(new TreeSet<>(policy.weakTypes()));
+        var change = new PolicyChange(policy.maxProfileSize(), limits, weakTypes, policy.autoRepair(), null, null);
+        tenant.home.changePolicy(change);
+        twin.home.changePolicy(change);
+        model.apply(tenant.home.position(), policy);
+    }
+
+    void apply(List<Event> events) {
+        EventBatch batch = pack(events);
+        ByteWriter changes = new ByteWriter();
+        for (int done = 0; done < events.size(); ) {
+            Decided step = Rules.decide(tenant.home, tenant.slice, batch, done, null, 1L << random.nextInt(10));
+            changes.raw(step.changes());
+            List<Change> decoded = Changes.decode(tenant.keys, step.changes());
+            for (int i = 0; i < step.eventCount(); i++) {
+                compareEvent(events.get(done++), step.outcomes(), i, decoded);
+            }
+        }
+        assertThat(changes.toBytes()).isEqualTo(twin.apply(batch).changes());
+    }
+
+    void restart() {
+        LocalTenant restored = tenant.restoredCopy();
+        tenant.close();
+        tenant = restored;
+    }
+
+    void compareState() {
+        assertThat(tenant.home.counts())
+                .isEqualTo(new Counts(
+                        model.identifierCount(),
+                        model.profiles().size(),
+                        model.heldPairs().size()));
+        assertThat(sorted(tenant.export().stream().map(this::describe).toList()))
+                .isEqualTo(sorted(model.profiles().stream().map(this::describe).toList()));
+        assertThat(describe(tenant.held(null, 1 + random.nextInt(50)))).isEqualTo(describe(model.heldPairs()));
+        assertThat(tenant.read(reads -> reads.blocked(null, 1000)).blocked().stream()
+                        .map(Identifier::toString)
+                        .collect(toSet()))
+                .isEqualTo(model.blocked());
+        idsByModelId.forEach((number, id) -> {
+            ProfileAnswer answer = tenant.read(reads -> reads.profile(id, false));
+            long leadsTo = model.profile(number).id();
+            assertThat(answer.profile().id()).isEqualTo(idsByModelId.get(leadsTo));
+            assertThat(answer.redirectedFrom()).isEqualTo(leadsTo == number ? null : id);
+        });
+    }
+
+    void compareReads(String one, String other) {
+        assertThat(describe(tenant.resolve(one))).isEqualTo(describe(model.resolve(one)));
+
+        Map<Pair, io.idgraph.testkit.model.HoldReason> held = new HashMap<>(model.heldPairs());
+        held.keySet()
+                .removeIf(pair -> !pair.stronger().equals(one) && !pair.weaker().equals(one));
+        assertThat(describe(tenant.held(Identifier.of(one), 3))).isEqualTo(describe(held));
+
+        Explanation why = tenant.read(reads -> reads.explain(Identifier.of(one), Identifier.of(other)));
+        assertThat(
+                        why.path() == null
+                                ? OptionalInt.empty()
+                                : OptionalInt.of(why.links().size()))
+                .isEqualTo(model.distance(one, other));
+        assertThat(why.links())
+                .allMatch(link ->
+                        model.isLinked(Pair.of(link.a().toString(), link.b().toString())));
+    }
+
+    void close() {
+        tenant.close();
+        twin.close();
+    }
+
+    private void compareEvent(Event event, Outcomes outcomes, int i, List<Change> changesOfStep) {
+        long position = outcomes.position(i);
+        Outcome expected = model.apply(position, event);
+        assertThat(outcomes.status(i) + " " + describe(outcomes.held(i)) + outcomes.stillConnected(i))
+                .as("%s at %d", event, position)
+                .isEqualTo(expected.status() + " " + describe(expected.held()) + expected.stillConnected());
+        note(outcomes.status(i));
+        outcomes.held(i).forEach(pair -> note(pair.reason()));
+
+        List<Change> changes = changesOfStep.stream()
+                .filter(change -> change.position() == position)
+                .toList();
+        changes.forEach(change -> note(change.kind()));
+        changes.forEach(change -> change.moved().forEach(this::learnId));
+        assertThat(sorted(changes.stream().map(ModelComparison::describe).toList()))
+                .as("changes of %s at %d", event, position)
+                .isEqualTo(
+                        sorted(model.lastChanges().stream().map(this::describe).toList()));
+    }
+
+    /** IDs need only match the model's up to a renaming, which must be one to one. */
+    private void learnId(Identifier member, String id) {
+        if (idsByModelId.putIfAbsent(model.resolve(member.toString()).id(), id) == null) {
+            assertThat(idsGiven.add(id)).as("%s is new", id).isTrue();
+        }
+    }
+
+    private void note(Enum<?> value) {
+        seen.merge(value.name(), 1, Integer::sum);
+    }
+
+    private String describe(ProfileView profile) {
+        return profile == null ? "unknown" : profile.id() + "@" + profile.version() + sorted(profile.members());
+    }
+
+    private String describe(Profile profile) {
+        return profile == null
+                ? "unknown"
+                : idsByModelId.get(profile.id()) + "@" + profile.version() + sorted(profile.members());
+    }
+
+    private static String describe(Change change) {
+        return change.kind() + " " + sorted(change.from()) + sorted(change.to())
+                + sorted(change.moved().entrySet());
+    }
+
+    private String describe(io.idgraph.testkit.model.Change<Long> change) {
+        Map<String, String> moved = change.moved().entrySet().stream()
+                .collect(toMap(Map.Entry::getKey, entry -> String.valueOf(idsByModelId.get(entry.getValue()))));
+        return change.kind() + " "
+                + sorted(change.from().stream().map(idsByModelId::get).toList())
+                + sorted(change.to().stream().map(idsByModelId::get).toList()) + sorted(moved.entrySet());
+    }
+
+    private static List<String> describe(List<HeldPair> held) {
+        return sorted(held.stream()
+                .map(pair -> pair.a() + " " + pair.b() + " " + pair.reason())
+                .toList());
+    }
+
+    private static List<String> describe(Map<Pair, io.idgraph.testkit.model.HoldReason> held) {
+        return sorted(held.entrySet().stream()
+                .map(pair -> pair.getKey().stronger() + " " + pair.getKey().weaker() + " " + pair.getValue())
+                .toList());
+    }
+
+    private static List<String> sorted(Collection<?> items) {
+        return items.stream().map(String::valueOf).sorted().toList();
+    }
+
+    private static EventBatch pack(List<Event> events) {
+        EventBatch.Builder batch = new EventBatch.Builder();
+        for (Event event : events) {
+            List<Identifier> identifiers =
+                    event.identifiers().stream().map(Identifier::of).toList();
+            batch.add(Op.valueOf(event.op().name()), event.id(), event.ts(), identifiers);
+        }
+        return batch.build();
+    }
+}

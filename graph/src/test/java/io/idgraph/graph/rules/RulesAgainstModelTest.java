@@ -1,0 +1,167 @@
+package io.idgraph.graph.rules;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.idgraph.graph.profile.PackedProfile;
+import io.idgraph.graph.profile.Profile;
+import io.idgraph.graph.slice.Table;
+import io.idgraph.graph.table.Keys;
+import io.idgraph.graph.table.Memory;
+import io.idgraph.testkit.model.Event;
+import io.idgraph.testkit.model.Op;
+import io.idgraph.testkit.model.Policy;
+import io.idgraph.testkit.traffic.TinyWorld;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** Seeded logs, in random steps and with restarts, must give exactly what the naive model gives. */
+class RulesAgainstModelTest {
+    private static final int SEEDS = Integer.getInteger("idgraph.seeds", 60);
+    private static final long[] ODD_TIMES = {0, -1, Long.MIN_VALUE + 1, -(1L << 47), (1L << 47) - 1, Long.MAX_VALUE};
+
+    private final Memory memory = new Memory();
+    private Random random;
+
+    @Test
+    void tinyWorlds() {
+        Set<String> seen = new TreeSet<>();
+        for (int seed = 0; seed < SEEDS; seed++) {
+            ModelComparison comparison = start(seed, 1 + seed % 6);
+            TinyWorld world = new TinyWorld(seed, 0, 6 + random.nextInt(30));
+            for (int batch = 0; batch < 40; batch++) {
+                if (batch % 10 == 0) {
+                    comparison.setPolicy(anyPolicy());
+                }
+                comparison.apply(world.next(1 + random.nextInt(30)).stream()
+                        .map(this::withAnyTime)
+                        .toList());
+                comparison.compareReads(world.identifier(), world.identifier());
+                if (random.nextInt(10) == 0) {
+                    comparison.compareState();
+                    comparison.restart();
+                }
+            }
+            finish(comparison);
+            seen.addAll(comparison.seen.keySet());
+        }
+        assertThat(seen)
+                .contains("APPLIED", "HELD", "STALE", "DUPLICATE")
+                .contains("BLOCKED", "PROFILE_SIZE", "TYPE_LIMIT", "SHARED")
+                .contains("CREATED", "GROWN", "MERGED", "SPLIT");
+    }
+
+    @Test
+    void denseProfilesReachTheEdgeLimit() {
+        for (int seed = 0; seed < SEEDS / 10; seed++) {
+            ModelComparison comparison = start(seed, 4);
+            int size = 30 + random.nextInt(20);
+            comparison.setPolicy(Policy.cappedAt(size));
+            for (int batch = 0; batch < 60; batch++) {
+                Op op = batch < 30 || batch % 2 == 0 ? Op.LINK : Op.values()[random.nextInt(Op.values().length)];
+                List<String> identifiers = random.ints(0, size + 2)
+                        .distinct()
+                        .limit(2 + random.nextInt(15))
+                        .mapToObj(RulesAgainstModelTest::member)
+                        .toList();
+                comparison.apply(List.of(new Event(op, "e" + batch, batch, identifiers)));
+            }
+            finish(comparison);
+            assertThat(comparison.seen).containsKey("EDGE_LIMIT");
+        }
+    }
+
+    @Test
+    void profilesThatOutgrowThePackedFormAndShrinkBack() {
+        for (int seed = 0; seed < SEEDS / 5; seed++) {
+            cutAndJoin(start(seed, 8), PackedProfile.MAX_MEMBERS * 3, 150);
+        }
+    }
+
+    @Test
+    void profilesThatBecomeGiantsAndShrinkBack() {
+        for (int seed = 0; seed < SEEDS / 20; seed++) {
+            assertThat(cutAndJoin(start(seed, 12), Profile.GIANT_ABOVE * 5 / 2, 80))
+                    .as("steps with a giant")
+                    .isPositive();
+        }
+    }
+
+    /** Builds a chain with short cuts and a hub, then keeps cutting and joining it at a few places. */
+    private int cutAndJoin(ModelComparison comparison, int size, int steps) {
+        comparison.setPolicy(new Policy(size - 10, Map.of("crm", size / 4 - 20), Set.of(), true));
+        List<List<String>> joints = new ArrayList<>();
+        List<Event> build = new ArrayList<>();
+        for (int i = 1; i < size; i++) {
+            int other = i % 7 == 0 && i < size / 3 ? 0 : Math.max(0, i - 1 - random.nextInt(8) / 7);
+            build.add(Event.link(1, member(i), member(other)));
+            if (random.nextInt(size) < 12) {
+                joints.add(build.getLast().identifiers());
+            }
+        }
+        comparison.apply(build);
+        joints.add(List.of(member(0), member(size / 2)));
+        joints.add(List.of(member(size / 4), member(size * 3 / 4), member(size - 1)));
+        int stepsWithGiants = 0;
+        for (int step = 2; step < steps; step++) {
+            long ts = step;
+            comparison.apply(Stream.generate(() -> anyEventAt(joints, ts))
+                    .limit(1 + random.nextInt(4))
+                    .toList());
+            comparison.compareReads(member(random.nextInt(size)), member(random.nextInt(size)));
+            stepsWithGiants += comparison.tenant.home.giants().size(Table.PROFILES) > 0 ? 1 : 0;
+            if (random.nextInt(25) == 0) {
+                comparison.restart();
+            }
+        }
+        finish(comparison);
+        return stepsWithGiants;
+    }
+
+    private Event anyEventAt(List<List<String>> joints, long ts) {
+        List<Op> ops = List.of(
+                Op.LINK, Op.LINK, Op.LINK, Op.LINK, Op.UNLINK, Op.UNLINK, Op.RELEASE, Op.RETRY, Op.UNBLOCK, Op.UNBLOCK);
+        Op op = random.nextInt(20) == 0 ? Op.BLOCK : ops.get(random.nextInt(ops.size()));
+        List<String> identifiers = IntStream.range(0, 1 + random.nextInt(6) / 5)
+                .mapToObj(_ -> joints.get(random.nextInt(joints.size())))
+                .flatMap(List::stream)
+                .toList();
+        return new Event(op, "e" + ts, ts, identifiers);
+    }
+
+    private ModelComparison start(int seed, int collidingBits) {
+        random = new Random(seed);
+        return new ModelComparison(
+                seed % 3 == 1 ? Keys.colliding(seed, collidingBits) : new Keys(seed), memory, random);
+    }
+
+    private void finish(ModelComparison comparison) {
+        comparison.compareState();
+        comparison.close();
+        assertThat(memory.usedBytes()).isZero();
+    }
+
+    private Policy anyPolicy() {
+        return switch (random.nextInt(4)) {
+            case 0 -> Policy.cappedAt(1 + random.nextInt(20));
+            case 1 -> new Policy(12, Map.of("crm", 1, "cookie", 3, "login", 2), Set.of("crm", "email"), true);
+            default -> TinyWorld.POLICY;
+        };
+    }
+
+    private Event withAnyTime(Event event) {
+        boolean odd = event.ts() == Event.NO_TS || random.nextInt(100) == 0;
+        long ts = odd ? ODD_TIMES[random.nextInt(ODD_TIMES.length)] : event.ts() - 50;
+        return new Event(event.op(), event.id(), ts, event.identifiers());
+    }
+
+    private static String member(int number) {
+        return (number % 4 == 3 ? "crm:" : "cookie:") + number;
+    }
+}

@@ -1,0 +1,120 @@
+package io.idgraph.graph.rules;
+
+import static io.idgraph.graph.rules.LocalTenant.event;
+import static io.idgraph.graph.rules.LocalTenant.link;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.idgraph.graph.event.EventBatch;
+import io.idgraph.graph.event.Op;
+import io.idgraph.graph.identifier.Identifier;
+import io.idgraph.graph.slice.Scan;
+import io.idgraph.graph.slice.Table;
+import io.idgraph.wire.ByteReader;
+import io.idgraph.wire.ByteWriter;
+import java.util.List;
+import java.util.UUID;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** What the model cannot judge: costs, sizes and stored forms. */
+class RulesTest {
+    private static final int BIG = 20_000;
+
+    private final LocalTenant tenant = new LocalTenant();
+
+    @Test
+    void aPersonOfFiveIdentifiersAndNinePairsTakesUnderFiftyBytesAMember() {
+        String login = "login:" + new UUID(1, 1);
+        String email = "email:ada.lovelace@example.com";
+        String device = "device:" + new UUID(2, 2);
+        long ts = 1_767_225_600_000L;
+        tenant.apply(
+                link(ts, login, email, device, "cookie:" + new UUID(3, 3)),
+                link(ts, login, email, device, "cookie:" + new UUID(4, 4)));
+
+        ByteWriter record = new ByteWriter();
+        tenant.slice.candidates(tenant.keys.identifier(Identifier.of(login).packed()));
+        assertThat(tenant.slice.readProfile(tenant.slice.candidate(0), record)).isTrue();
+        assertThat(record.size()).isLessThan(5 * 50);
+    }
+
+    @Test
+    void workDependsOnTheSmallerSideAlone() {
+        buildChain();
+
+        Decided cut = tenant.apply(event(Op.UNLINK, "cut", 2, member(BIG - 11), member(BIG - 10)));
+        Decided join = tenant.apply(link(3, member(BIG - 11), member(BIG - 10)));
+        Decided halve = tenant.apply(event(Op.UNLINK, "halve", 4, member(BIG / 2 - 1), member(BIG / 2)));
+
+        assertThat(List.of(cut.work(), join.work())).allMatch(work -> work < 40);
+        assertThat(halve.work()).isGreaterThan(BIG / 2);
+    }
+
+    @Test
+    void aFullProfileHoldsWhatIsThrownAtIt() {
+        tenant.home.changePolicy(new PolicyChange(null, null, null, false, null, null));
+
+        Decided decided = tenant.apply(EventBatch.of(IntStream.range(0, BIG)
+                .mapToObj(i -> link(1, "device:hub", member(i)))
+                .toList()));
+
+        assertThat(tenant.resolve("device:hub").size()).isEqualTo(1000);
+        assertThat(tenant.home.counts().held()).isEqualTo(BIG - 999);
+        assertThat(decided.outcomes().held(BIG - 1))
+                .containsExactly(new HeldPair(
+                        Identifier.of("device:hub"), Identifier.of(member(BIG - 1)), HoldReason.PROFILE_SIZE));
+        assertThat(tenant.held(Identifier.of("device:hub"), 3000)).hasSize(BIG - 999);
+    }
+
+    @Test
+    void aCheckpointDoesNotSeeWhatHappensToAGiantAfterItBegan() {
+        buildChain();
+        Scan scan = tenant.home.scan();
+        long position = tenant.home.position();
+
+        tenant.apply(link(9, member(1), member(2)), event(Op.BLOCK, "b", 0, member(BIG / 2)));
+        LocalTenant restored = new LocalTenant();
+        LocalTenant.drain(scan, restored.home::restore);
+
+        assertThat(restored.home.position()).isEqualTo(position);
+        assertThat(restored.home.giants().size(Table.PROFILES)).isOne();
+        assertThat(restored.export().getFirst().size()).isEqualTo(BIG);
+    }
+
+    @Test
+    void outcomesKeepTheirPositionsWhenJoinedAndSent() {
+        Outcomes first =
+                tenant.apply(link(1, "login:a"), link(1, "login:a", "login:b")).outcomes();
+        tenant.home.changePolicy(PolicyChange.NONE);
+        Outcomes second = tenant.apply(link(1, "login:c")).outcomes();
+        ByteWriter out = new ByteWriter();
+        Outcomes.concat(List.of(first, second)).writeTo(out);
+
+        Outcomes all = Outcomes.read(new ByteReader(out.toBytes()));
+
+        assertThat(IntStream.range(0, all.count()).mapToObj(i -> all.position(i) + " " + all.status(i)))
+                .containsExactly("1 APPLIED", "2 HELD", "4 APPLIED");
+    }
+
+    @Test
+    void aLimitNeverCutsAPositionsChangesInTwo() {
+        byte[] changes = tenant.apply(link(1, "cookie:a"), link(1, "login:a", "login:b"), link(1, "cookie:b"))
+                .changes();
+
+        assertThat(Changes.decode(tenant.keys, Changes.select(changes, 1, 1)))
+                .extracting(Change::position)
+                .containsExactly(2L, 2L);
+        assertThat(Changes.select(changes, 3, 10)).isEmpty();
+    }
+
+    private void buildChain() {
+        tenant.home.changePolicy(LocalTenant.maxProfileSize(BIG));
+        tenant.apply(EventBatch.of(IntStream.range(1, BIG)
+                .mapToObj(i -> link(1, member(i - 1), member(i)))
+                .toList()));
+    }
+
+    private static String member(int number) {
+        return "cookie:c" + number;
+    }
+}
