@@ -233,7 +233,9 @@ class NodeTest {
         IdentityService.Export export = cluster.call("n1", service -> service.export(tenant));
         meanwhile.run();
         List<ProfileView> profiles = new ArrayList<>();
-        while (cluster.world.await(export.next(), TestCluster.CALL_MILLIS) instanceof List<ProfileView> page) {
+        for (List<ProfileView> page = List.of();
+                page != null;
+                page = cluster.world.await(export.next(), TestCluster.CALL_MILLIS)) {
             profiles.addAll(page);
         }
         return profiles;

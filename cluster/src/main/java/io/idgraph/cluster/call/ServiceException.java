@@ -2,6 +2,7 @@ package io.idgraph.cluster.call;
 
 import io.idgraph.replication.NotLeaderException;
 import io.idgraph.wire.MalformedException;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import org.slf4j.LoggerFactory;
@@ -24,7 +25,7 @@ public final class ServiceException extends RuntimeException {
     /** Classifies whatever a future failed with. Anything unexpected is logged here, since futures would hide it. */
     public static ServiceException of(Throwable thrown) {
         return switch (thrown) {
-            case CompletionException wrapper when wrapper.getCause() instanceof Throwable cause -> of(cause);
+            case CompletionException wrapper -> of(Objects.requireNonNull(wrapper.getCause()));
             case ServiceException expected -> expected;
             case NotLeaderException _ -> new ServiceException(Failure.UNAVAILABLE, "the shard's leader changed");
             case MalformedException malformed -> new ServiceException(Failure.INVALID, "" + malformed.getMessage());

@@ -87,7 +87,8 @@ public final class Gateway implements IdentityService {
     /** A replica that has identifiers has the final region, so the leader is needed only for an empty tenant. */
     @Override
     public CompletableFuture<String> phoneRegion(TenantEntry tenant) {
-        if (fixedPhoneRegion(tenant) instanceof String fixed) {
+        String fixed = fixedPhoneRegion(tenant);
+        if (fixed != null) {
             return CompletableFuture.completedFuture(fixed);
         }
         long deadline = deadline();

@@ -80,9 +80,12 @@ record HistoryReader(Loop loop, HomeRouter router, GroupCalls groups) {
                         Method.READ_HISTORY,
                         (out, _) -> request.writeTo(out).varint(waitMillis),
                         deadline)
-                .thenCompose(reply -> reply.optional(FormerHome::read) instanceof FormerHome former
-                        ? formerPage(tenant, request, former, deadline)
-                        : CompletableFuture.completedFuture(records(reply)));
+                .thenCompose(reply -> {
+                    FormerHome former = reply.optional(FormerHome::read);
+                    return former != null
+                            ? formerPage(tenant, request, former, deadline)
+                            : CompletableFuture.completedFuture(records(reply));
+                });
     }
 
     private CompletableFuture<List<HistoryRecord>> formerPage(

@@ -84,15 +84,18 @@ final class TenantReader {
 
     private <R> CompletableFuture<R> askHome(Query<R> query, long atLeast, long deadline) {
         View known = lastView;
-        return callHome(query, known, atLeast, deadline)
-                .thenCompose(reply -> readViews(reply, known) instanceof Views views
-                        ? askSlices(query, views, deadline)
-                        : CompletableFuture.completedFuture(query.readResult(reply)));
+        return callHome(query, known, atLeast, deadline).thenCompose(reply -> {
+            Views views = readViews(reply, known);
+            return views != null
+                    ? askSlices(query, views, deadline)
+                    : CompletableFuture.completedFuture(query.readResult(reply));
+        });
     }
 
     private <R> CompletableFuture<R> askSlices(Query<R> query, Views views, long deadline) {
         CompletableFuture<R> result = askSlices(query, views.newest(), deadline);
-        if (views.older() instanceof View older && !result.isDone()) {
+        View older = views.older();
+        if (older != null && !result.isDone()) {
             Loop.Timer fallback = loop.schedule(
                     OLDER_VIEW_AFTER_MILLIS,
                     () -> askSlices(query, older, deadline).thenAccept(result::complete));

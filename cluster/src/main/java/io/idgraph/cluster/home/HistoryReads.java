@@ -53,8 +53,7 @@ public final class HistoryReads {
     }
 
     private static boolean hasNews(TenantReplica tenant, long after) {
-        return !(tenant.succession().active() instanceof HomeReplica home)
-                || home.rules().position() > after;
+        return tenant.succession().active() == null || tenant.succession().hasReached(after + 1);
     }
 
     private static ByteWriter page(

@@ -13,6 +13,7 @@ import io.idgraph.graph.rules.PolicyChange;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Serves the calls that add to a shard's log. */
 public final class HomeWrites {
@@ -50,9 +51,8 @@ public final class HomeWrites {
         var ref = new TenantRef(address.tenant(), in.i64());
         boolean mayCreate = in.bool();
         var command = Command.of(Command.Kind.POLICY, ref, new ByteWriter().add(PolicyChange.read(in)::writeTo));
-        boolean homeIsHere = shard.tenant(ref.id()) instanceof TenantReplica tenant
-                && tenant.succession().active() != null;
-        CompletableFuture<?> saved = mayCreate && !homeIsHere
+
+        CompletableFuture<?> saved = mayCreate && withHomeHere(shard, ref.id()) == null
                 ? shard.propose(command)
                 : sequencer(shard, ref.id()).thenCompose(sequencer -> sequencer.commitWhileStill(command));
         return saved.thenApply(_ -> new ByteWriter());
@@ -64,11 +64,16 @@ public final class HomeWrites {
                 .thenApply(_ -> new ByteWriter().bool(capacity.isFull(shard.id())));
     }
 
+    private static @Nullable TenantReplica withHomeHere(Shard shard, int tenantId) {
+        TenantReplica tenant = shard.tenant(tenantId);
+        return tenant != null && tenant.succession().active() != null ? tenant : null;
+    }
+
     /** Saying that the home is not here takes a leadership check; using it does not. */
     private CompletableFuture<Sequencer> sequencer(Shard shard, int tenantId) {
-        if (shard.tenant(tenantId) instanceof TenantReplica tenant
-                && tenant.succession().active() != null) {
-            return CompletableFuture.completedFuture(sequencers.of(shard, tenant));
+        TenantReplica here = withHomeHere(shard, tenantId);
+        if (here != null) {
+            return CompletableFuture.completedFuture(sequencers.of(shard, here));
         }
         return shard.latest(tenantId).thenApply(tenant -> {
             tenant.succession().require();

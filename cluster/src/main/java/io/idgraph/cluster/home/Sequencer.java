@@ -65,9 +65,8 @@ final class Sequencer {
         if (!context.capacity().diskTakesWrites()) {
             throw new ServiceException(Failure.TRY_OTHER_NODE, "");
         }
-        if (batch.hasLinks()
-                && tenant.succession().active() instanceof HomeReplica home
-                && (context.capacity().isFull(shard.id()) || epochs.anySliceIsFull(home))) {
+        HomeReplica home = tenant.succession().require();
+        if (batch.hasLinks() && (context.capacity().isFull(shard.id()) || epochs.anySliceIsFull(home))) {
             throw new ServiceException(Failure.OVERLOADED, "a shard of this tenant is out of memory; add nodes");
         }
         var write = new Write(batch, phoneRegion, context.loop().millis());
@@ -104,10 +103,11 @@ final class Sequencer {
         queue.expire();
         epochs.recheckFullShards();
         caughtUp &= !epochs.deliveryFailed();
-        if (tenant.succession().active() instanceof HomeReplica home) {
+        HomeReplica home = tenant.succession().active();
+        if (home != null) {
             repairer.look(home);
-            relocationDue = wish() instanceof TenantEntry wish
-                    && (wish.wantedHome() != shard.id() || nextMove(home, wish) != null);
+            TenantEntry wish = wish();
+            relocationDue = wish != null && (wish.wantedHome() != shard.id() || nextMove(home, wish) != null);
         }
         advance();
     }
@@ -176,12 +176,14 @@ final class Sequencer {
         }
         step(() -> shard.latest(tenant.ref().id()).thenCompose(_ -> {
             caughtUp = true;
-            if (tenant.succession().active() instanceof HomeReplica home) {
+            HomeReplica home = tenant.succession().active();
+            if (home != null) {
                 epochs.deliver(home);
                 return CompletableFuture.completedFuture(null);
             }
             turnAway();
-            return tenant.succession().leaving() instanceof HomeReplica leaving
+            HomeReplica leaving = tenant.succession().leaving();
+            return leaving != null
                     ? handover.send(leaving).thenAccept(_ -> {})
                     : CompletableFuture.completedFuture(null);
         }));
@@ -199,7 +201,8 @@ final class Sequencer {
 
     private CompletableFuture<?> relocate(HomeReplica home) {
         TenantEntry wish = wish();
-        if (wish != null && nextMove(home, wish) instanceof RangeMove move) {
+        RangeMove move = wish == null ? null : nextMove(home, wish);
+        if (move != null) {
             return epochs.move(home, move);
         }
         relocationDue = false;

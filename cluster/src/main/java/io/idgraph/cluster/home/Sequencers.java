@@ -29,7 +29,8 @@ public final class Sequencers {
         if (leading) {
             // Slices may be owed an epoch, and reads are waiting for it.
             shard.group().readBarrier().thenRun(() -> {
-                if (terms.get(shard.id()) instanceof Term term) {
+                Term term = terms.get(shard.id());
+                if (term != null) {
                     tick(term);
                 }
             });

@@ -60,7 +60,7 @@ final class WriteQueue {
         List<Write.Part> parts = new ArrayList<>();
         int eventsLeft = eventsMax;
         int bytesLeft = bytesMax;
-        while (eventsLeft > 0 && bytesLeft > 0 && next() instanceof Write write) {
+        for (Write write = next(); write != null && eventsLeft > 0 && bytesLeft > 0; write = next()) {
             if (!write.phoneRegion().equals(phoneRegion)) {
                 write.result()
                         .completeExceptionally(new ServiceException(Failure.CONFLICT, "phone_region has just changed"));
@@ -97,7 +97,7 @@ final class WriteQueue {
 
     private void failArrivedBefore(long time) {
         for (Lane lane : List.of(cures, links)) {
-            while (lane.head() instanceof Write write && write.arrivedAt() < time) {
+            for (Write write = lane.head(); write != null && write.arrivedAt() < time; write = lane.head()) {
                 Failure failure = write.isUntouched() ? Failure.TRY_OTHER_NODE : Failure.UNAVAILABLE;
                 write.result().completeExceptionally(new ServiceException(failure, ""));
             }
@@ -105,7 +105,7 @@ final class WriteQueue {
     }
 
     private @Nullable Write next() {
-        return cures.head() instanceof Write cure ? cure : links.head();
+        return cures.head() != null ? cures.head() : links.head();
     }
 
     private Lane laneOf(Write write) {

@@ -104,7 +104,8 @@ public final class ExportPins {
     }
 
     private void release(long id) {
-        if (pinned.remove(id) instanceof Pinned source) {
+        Pinned source = pinned.remove(id);
+        if (source != null) {
             source.expiry.cancel();
             source.profiles.close();
         }

@@ -136,7 +136,8 @@ final class CommandRunner {
 
     private void changePolicy(PolicyChange change) {
         Home rules = succession.requireOrCreate().rules();
-        if (rules.objectionTo(change) instanceof String objection) {
+        String objection = rules.objectionTo(change);
+        if (objection != null) {
             throw new ServiceException(Failure.CONFLICT, objection);
         }
         rules.changePolicy(change);

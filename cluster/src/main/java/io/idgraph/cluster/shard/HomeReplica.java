@@ -95,7 +95,8 @@ public final class HomeReplica {
             sliceEpochs.put(target, epoch);
             outbox.put(target, WriteSet.encode(rules.position(), target == header.losing(), bytes));
         });
-        if (outbox.remove(shard) instanceof byte[] ownPart) {
+        byte[] ownPart = outbox.remove(shard);
+        if (ownPart != null) {
             own.receive(new Chunk(epoch, 0, 0, true, ownPart));
         }
         previousView = movesRange ? null : view.at(header.afterPosition());

@@ -60,7 +60,8 @@ public final class Shard implements StateMachine {
 
     /** For calls that any replica may answer. One that has not heard of the tenant is merely behind. */
     public TenantReplica requireTenant(int tenantId) {
-        if (tenants.get(tenantId) instanceof TenantReplica tenant) {
+        TenantReplica tenant = tenants.get(tenantId);
+        if (tenant != null) {
             return tenant;
         }
         throw new ServiceException(Failure.TRY_OTHER_NODE, "");

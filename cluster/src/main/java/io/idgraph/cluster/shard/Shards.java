@@ -82,7 +82,8 @@ public final class Shards {
 
     private static TenantLoad load(TenantReplica tenant) {
         int id = tenant.ref().id();
-        return tenant.succession().active() instanceof HomeReplica home
+        HomeReplica home = tenant.succession().active();
+        return home != null
                 ? new TenantLoad(
                         id,
                         tenant.bytes(),

@@ -27,12 +27,15 @@ final class Snapshots {
     /** Puts the label before each chunk, so that restoring can tell whose it is. */
     static Snapshot labelled(ByteWriter label, Snapshot part) {
         return of(
-                () -> part.next() instanceof byte[] chunk
-                        ? new ByteWriter(label.size() + chunk.length)
-                                .raw(label.toBytes())
-                                .raw(chunk)
-                                .array()
-                        : null,
+                () -> {
+                    byte[] chunk = part.next();
+                    return chunk == null
+                            ? null
+                            : new ByteWriter(label.size() + chunk.length)
+                                    .raw(label.toBytes())
+                                    .raw(chunk)
+                                    .array();
+                },
                 part::close);
     }
 
@@ -41,7 +44,8 @@ final class Snapshots {
         return of(
                 () -> {
                     while (!remaining.isEmpty()) {
-                        if (remaining.getFirst().next() instanceof byte[] chunk) {
+                        byte[] chunk = remaining.getFirst().next();
+                        if (chunk != null) {
                             return chunk;
                         }
                         remaining.removeFirst().close();

@@ -43,7 +43,8 @@ public final class Succession {
 
     /** Throws the failure that tells the caller where to look, unless the home is here. */
     public HomeReplica require() {
-        if (active() instanceof HomeReplica here) {
+        HomeReplica here = active();
+        if (here != null) {
             return here;
         }
         if (phase == Phase.ARRIVING) {
@@ -54,8 +55,14 @@ public final class Succession {
                 : new ServiceException(Failure.HOME_MOVED, Integer.toString(successor));
     }
 
+    /** Whether the home is here, in office, and at or past this position. */
+    public boolean hasReached(long position) {
+        HomeReplica here = active();
+        return here != null && here.rules().position() >= position;
+    }
+
     /** Whether the home has left this shard, so that waiting for it here is pointless. */
-    boolean hasHandedOver() {
+    public boolean hasHandedOver() {
         return phase != Phase.ACTIVE && successor != EpochHeader.NO_SHARD;
     }
 

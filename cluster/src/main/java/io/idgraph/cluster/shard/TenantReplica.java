@@ -75,9 +75,7 @@ public final class TenantReplica implements WorkScheduler.Worker {
 
     /** The home, between epochs, once it has reached this position. Fails if it has left. */
     public CompletableFuture<HomeReplica> homeAtLeast(long position) {
-        BooleanSupplier settled = () -> succession.active() instanceof HomeReplica home
-                ? home.rules().position() >= position
-                : succession.hasHandedOver();
+        BooleanSupplier settled = () -> succession.hasReached(position) || succession.hasHandedOver();
         return orTryElsewhere(until(settled, WAIT_MILLIS_MAX)).thenApply(_ -> succession.require());
     }
 
