@@ -15,7 +15,7 @@ import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** One tenant's records on one shard. */
-public sealed class Slice implements AutoCloseable permits ScratchSlice {
+public class Slice implements AutoCloseable {
     /** The most keys that {@link #touch} takes. */
     public static final int TOUCH_KEYS = Prefetch.MOST_KEYS;
 

@@ -42,6 +42,17 @@ public final class Entries {
         size = kept;
     }
 
+    /** Mixes up the entries from this index on, in the same way every time. */
+    void shuffleFrom(int first) {
+        long state = size;
+        for (int i = size - 1; i > first; i--) {
+            state = state * 0x5851F42D4C957F2DL + 1;
+            int other = first + (int) ((state >>> Integer.SIZE) * (i - first + 1) >>> Integer.SIZE);
+            LongArrays.swap(keys, i, other);
+            LongArrays.swap(values, i, other);
+        }
+    }
+
     void truncate(int newSize) {
         size = newSize;
     }

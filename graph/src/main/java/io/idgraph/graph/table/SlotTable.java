@@ -114,6 +114,8 @@ public final class SlotTable {
             out.truncate(before);
             segment.collect(from, end, out);
         }
+        // Copied in slot order, they would all land at the start of a table that is still small, in one long run.
+        out.shuffleFrom(before);
         return end;
     }
 
