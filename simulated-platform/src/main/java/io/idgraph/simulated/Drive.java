@@ -11,6 +11,8 @@ import org.jspecify.annotations.Nullable;
 /** A machine's storage, which outlives its processes, and the faults it can have. */
 public final class Drive {
     private static final long CAPACITY_BYTES = 8L << 30;
+    private static final int SYNC_MICROS_MIN = 300;
+    private static final int SYNC_MICROS_MAX = 2_000;
 
     private final World world;
     private SortedMap<String, Inode> files = new TreeMap<>();
@@ -21,8 +23,8 @@ public final class Drive {
     private long directoryChanges;
     private long capacityBytes = CAPACITY_BYTES;
     private double syncFailureChance;
-    private int syncMicrosMin = 300;
-    private int syncMicrosMax = 2_000;
+    private int syncMicrosMin = SYNC_MICROS_MIN;
+    private int syncMicrosMax = SYNC_MICROS_MAX;
     private long syncs;
 
     Drive(World world) {
@@ -47,6 +49,13 @@ public final class Drive {
     public void setSyncMicros(int min, int max) {
         syncMicrosMin = min;
         syncMicrosMax = max;
+    }
+
+    /** Ends fullness, failing syncs and slowness. */
+    public void mend() {
+        makeRoom();
+        failSyncs(0);
+        setSyncMicros(SYNC_MICROS_MIN, SYNC_MICROS_MAX);
     }
 
     /** Flips one bit of one file, and returns its name, or null if all files are empty. */

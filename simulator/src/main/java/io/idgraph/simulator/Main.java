@@ -1,0 +1,76 @@
+package io.idgraph.simulator;
+
+import io.idgraph.simulator.Simulation.Report;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The simulator's command line. */
+@Command(
+        name = "simulate",
+        description = "Runs whole clusters under seeded faults, and checks every promise.",
+        mixinStandardHelpOptions = true,
+        showDefaultValues = true,
+        scope = CommandLine.ScopeType.INHERIT)
+public final class Main {
+    @Option(names = "--threads", scope = CommandLine.ScopeType.INHERIT, description = "Seeds to run at once.")
+    private int threads = Runtime.getRuntime().availableProcessors();
+
+    private Main() {}
+
+    public static void main(String[] arguments) {
+        System.exit(new CommandLine(new Main()).execute(arguments));
+    }
+
+    @Command(description = "Runs many seeds, and names those that fail.")
+    int seeds(
+            @Parameters(paramLabel = "COUNT", description = "How many seeds to run.") long count,
+            @Option(names = "--from", defaultValue = "1", description = "The first seed.") long from,
+            @Option(names = "--stop-after", defaultValue = "20", description = "Failures to stop at.") int failures,
+            @Option(names = "--counts", description = "Also print how often each fault and step came up.")
+                    boolean counts) {
+        var sweep = new Sweep(System.out, from, count, failures);
+        boolean passed = sweep.run(threads);
+        if (counts) {
+            sweep.printCounts();
+        }
+        return passed ? 0 : 1;
+    }
+
+    @Command(description = "Plants bugs in the checkout's code, one at a time, and finds a seed that catches each.")
+    int planted(
+            @Parameters(paramLabel = "BUG", arity = "0..*", description = "Which bugs; by default all.") @Nullable
+                    List<String> names,
+            @Option(names = "--seeds", defaultValue = "3000", description = "Most seeds for each.") long seeds)
+            throws IOException {
+        List<PlantedBug> bugs = PlantedBug.readAll(Path.of("")).stream()
+                .filter(bug -> names == null || names.contains(bug.name()))
+                .toList();
+        int caught = 0;
+        for (PlantedBug bug : bugs) {
+            String finding = new BugHunt(seeds, threads).find(bug);
+            System.out.printf(
+                    "%s: %s%n    %s%n", bug.name(), bug.description(), finding == null ? "NOT CAUGHT" : finding);
+            caught += finding == null ? 0 : 1;
+        }
+        System.out.println(caught + " of " + bugs.size() + " planted bugs were caught");
+        return caught > 0 && caught == bugs.size() ? 0 : 1;
+    }
+
+    @Command(description = "Runs one seed, and prints its faults, calls and log lines.")
+    int replay(@Parameters(paramLabel = "SEED") long seed) {
+        Report report = Simulation.run(seed, System.out::println);
+        if (report.failure() instanceof Throwable failure) {
+            failure.printStackTrace(System.out);
+        }
+        System.out.printf(
+                "seed %d %s, trace hash %016x%n",
+                seed, report.failure() == null ? "passed" : "FAILED", report.traceHash());
+        return report.failure() == null ? 0 : 1;
+    }
+}

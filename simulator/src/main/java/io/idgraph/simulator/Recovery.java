@@ -1,0 +1,117 @@
+package io.idgraph.simulator;
+
+import io.idgraph.cluster.TenantInfo;
+import io.idgraph.cluster.control.ClusterView;
+import io.idgraph.simulated.World;
+import io.idgraph.simulator.run.Cluster;
+import io.idgraph.simulator.run.Observer;
+import io.idgraph.simulator.run.SimulatedNode;
+import io.idgraph.simulator.traffic.Client;
+import io.idgraph.simulator.traffic.Tenant;
+import io.idgraph.testkit.history.History;
+import io.idgraph.testkit.history.Read;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** What a healed cluster must do with no operator's help. It also collects what the checker still needs. */
+record Recovery(World world, Observer observer, Cluster cluster) {
+    private static final long LIMIT_MILLIS = 60_000;
+    private static final long POLL_MILLIS = 200;
+    private static final long CLIENTS_RUN_ON_MILLIS = 1_000;
+    private static final int PAGE = 5_000;
+
+    void demand(List<Tenant> tenants, List<Client> clients) {
+        world.runFor(CLIENTS_RUN_ON_MILLIS);
+        clients.forEach(Client::stop);
+        eventually(() -> clients.stream().allMatch(Client::isIdle) ? null : "a call never ended");
+        for (Tenant tenant : tenants) {
+            if (tenant.lastInfo() == null) {
+                answered(
+                        "a new tenant",
+                        () -> tenant.put(anyNode(), 0, tenant.plan().partitions()));
+            }
+        }
+        for (Client client : clients) {
+            answered("a write", () -> client.write(anyNode()));
+            for (SimulatedNode node : cluster.members()) {
+                answered("a read", () -> client.resolve(node, 8, world.chance(0.5) ? Read.LATEST : 0));
+            }
+        }
+        eventually(cluster::ailment);
+        eventually(this::nodeNotUp);
+        tenants.forEach(this::finish);
+        world.runFor(1);
+    }
+
+    private void finish(Tenant tenant) {
+        eventually(() -> succeeds(tenant.describe(anyNode()))
+                        && tenant.lastInfo() instanceof TenantInfo info
+                        && info.shards().size() >= info.policy().partitions()
+                ? null
+                : "a tenant did not spread: " + tenant.lastInfo());
+        answered("an export", () -> tenant.export(anyNode()));
+        answered("the changes", () -> tenant.changes(anyNode(), 0, PAGE));
+
+        History pieced = tenant.history();
+        History reread = new History();
+        readToEnd(tenant, reread);
+        readToEnd(tenant, pieced);
+        if (pieced.logEnd() < reread.logEnd()
+                || !pieced.log().subList(0, reread.log().size()).equals(reread.log())) {
+            throw new AssertionError("the log is not what it was when read during the faults: "
+                    + tenant.plan().name());
+        }
+    }
+
+    private void readToEnd(Tenant tenant, History copy) {
+        long end;
+        do {
+            end = copy.logEnd();
+            answered("the log", () -> tenant.extendLog(anyNode(), copy, PAGE));
+        } while (copy.logEnd() > end);
+    }
+
+    private @Nullable String nodeNotUp() {
+        var view = anyNode().call("cluster", node -> node.administration().cluster());
+        if (!succeeds(view.handle((_, thrown) -> thrown == null))) {
+            return "no view of the cluster";
+        }
+        List<String> up = view.join().nodes().stream()
+                .filter(node -> node.state() == ClusterView.State.UP)
+                .map(ClusterView.Node::id)
+                .toList();
+        return cluster.members().stream().allMatch(node -> node.isReady() && up.contains(node.name()))
+                ? null
+                : "a node is not up and ready: " + view.join();
+    }
+
+    private void answered(String what, Supplier<CompletableFuture<Boolean>> call) {
+        eventually(() -> succeeds(call.get()) ? null : "no answer to " + what + ": " + cluster.ailment());
+    }
+
+    private boolean succeeds(CompletableFuture<Boolean> call) {
+        return world.await(call, LIMIT_MILLIS);
+    }
+
+    private void eventually(Complaint complaint) {
+        long deadline = world.millis() + LIMIT_MILLIS;
+        for (String found = complaint.find(); found != null; found = complaint.find()) {
+            if (world.millis() > deadline) {
+                throw new AssertionError("a minute after healing, " + found);
+            }
+            world.runFor(POLL_MILLIS);
+        }
+    }
+
+    private SimulatedNode anyNode() {
+        return world.pick(cluster.members());
+    }
+
+    private interface Complaint {
+        /** Null if all is well. */
+        @Nullable
+        String find();
+    }
+}

@@ -1,0 +1,70 @@
+package io.idgraph.simulator;
+
+import io.idgraph.cluster.NodeSettings;
+import io.idgraph.cluster.control.ControlSettings;
+import io.idgraph.cluster.shard.ShardSettings;
+import io.idgraph.replication.ReplicationSettings;
+import io.idgraph.simulated.NetworkConditions;
+import io.idgraph.simulated.World;
+import io.idgraph.simulator.faults.Fault;
+import io.idgraph.simulator.traffic.TenantPlan;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** What a seed has chosen before the run begins. */
+record Scenario(
+        int nodes,
+        NodeSettings settings,
+        NetworkConditions network,
+        List<TenantPlan> tenants,
+        int clientsPerTenant,
+        int clientPauseMillisMax,
+        List<Fault> faults,
+        int faultGapMillis,
+        int stormMillis) {
+
+    private static final NetworkConditions SLIGHTLY_FLAKY = new NetworkConditions(200, 3_000, 0.002, 0.01, 0.01, 100);
+
+    static Scenario draw(World world) {
+        List<TenantPlan> tenants = IntStream.range(0, world.pick(List.of(1, 1, 2, 3)))
+                .mapToObj(i -> TenantPlan.draw(world, "tenant-" + i))
+                .toList();
+        int stormMillis = world.pick(List.of(6_000, 12_000, 24_000));
+        return new Scenario(
+                world.pick(List.of(3, 3, 4, 5)),
+                drawSettings(world),
+                world.chance(0.7) ? NetworkConditions.HEALTHY : SLIGHTLY_FLAKY,
+                tenants,
+                world.pick(List.of(2, 3, 5)),
+                stormMillis * tenants.size() / world.pick(List.of(50, 100, 200)),
+                drawFaults(world),
+                world.pick(List.of(300, 800, 2_000)),
+                stormMillis);
+    }
+
+    private static List<Fault> drawFaults(World world) {
+        List<Fault> all = List.of(Fault.values());
+        double share = world.pick(List.of(0.1, 0.3, 1.0));
+        List<Fault> faults = new ArrayList<>(List.of(world.pick(all)));
+        all.stream().filter(_ -> world.chance(share)).forEach(faults::add);
+        if (world.chance(0.3)) {
+            faults.addAll(List.of(Fault.AMBUSH, Fault.AMBUSH));
+        }
+        return faults;
+    }
+
+    /** A core that counts as busy at a few events a second makes the control group move homes and spread tenants. */
+    private static NodeSettings drawSettings(World world) {
+        ControlSettings usual = ControlSettings.defaults();
+        return new NodeSettings(
+                world.chance(0.8) ? ReplicationSettings.tiny() : ReplicationSettings.defaults(),
+                new ControlSettings(
+                        usual.heartbeatMillis(),
+                        world.pick(List.of(2_500, 8_000)),
+                        world.pick(List.of(500, 2_000)),
+                        usual.movesPerNode(),
+                        world.chance(0.5) ? usual.eventsPerCore() : world.pick(List.of(5, 20, 60))),
+                world.chance(0.7) ? ShardSettings.tiny() : ShardSettings.defaults());
+    }
+}

@@ -1,0 +1,82 @@
+package io.idgraph.simulator;
+
+import io.idgraph.simulated.World;
+import io.idgraph.simulator.faults.Nemesis;
+import io.idgraph.simulator.run.Cluster;
+import io.idgraph.simulator.run.Observer;
+import io.idgraph.simulator.traffic.Client;
+import io.idgraph.simulator.traffic.Tenant;
+import io.idgraph.simulator.traffic.TenantPlan;
+import io.idgraph.testkit.history.Checker;
+import io.idgraph.testkit.history.Verdict;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One seed's run: clients and faults together, then healing, then proof of progress, then the checker. */
+public final class Simulation {
+    private static final long CALM_START_MILLIS = 1_500;
+
+    private final World world;
+    private final Observer observer;
+
+    /** How a run ended. Two runs of one seed have the same trace hash. */
+    public record Report(long seed, @Nullable Throwable failure, long traceHash, SortedMap<String, Long> counts) {}
+
+    private Simulation(World world, Observer observer) {
+        this.world = world;
+        this.observer = observer;
+    }
+
+    public static Report run(long seed, @Nullable Consumer<String> trace) {
+        var world = new World(seed);
+        var observer = new Observer(world, trace);
+        Throwable failure = null;
+        try {
+            observer.observe(new Simulation(world, observer)::play);
+        } catch (AssertionError | RuntimeException | StackOverflowError thrown) {
+            failure = thrown;
+        }
+        observer.count("simulated seconds", world.millis() / 1_000);
+        observer.count("messages", world.network().messagesSent());
+        return new Report(seed, failure, world.traceHash(), observer.counts());
+    }
+
+    private void play() {
+        Scenario scenario = Scenario.draw(world);
+        observer.trace(scenario::toString);
+        var cluster = new Cluster(world, observer, scenario.settings(), scenario.nodes());
+        var nemesis = new Nemesis(world, observer, cluster, scenario.network());
+        List<Tenant> tenants = new ArrayList<>();
+        List<Client> clients = new ArrayList<>();
+        for (TenantPlan plan : scenario.tenants()) {
+            var tenant = new Tenant(world, observer, plan);
+            tenants.add(tenant);
+            for (int i = 0; i < scenario.clientsPerTenant(); i++) {
+                clients.add(new Client(world, cluster, tenant, i, scenario.clientPauseMillisMax()));
+            }
+        }
+
+        clients.forEach(Client::start);
+        world.runFor(world.chance(0.8) ? CALM_START_MILLIS : 0);
+        nemesis.start(scenario.faults(), scenario.faultGapMillis());
+        world.runFor(scenario.stormMillis());
+        nemesis.heal();
+
+        new Recovery(world, observer, cluster).demand(tenants, clients);
+        tenants.forEach(this::judge);
+    }
+
+    private void judge(Tenant tenant) {
+        Verdict verdict = Checker.check(tenant.history(), 1, 1);
+        observer.count("events acknowledged", verdict.acknowledgedEvents());
+        observer.count("reads checked", verdict.reads());
+        observer.count("changes checked", verdict.changes());
+        observer.count("writes left in doubt", verdict.unansweredWrites());
+        if (!verdict.passed()) {
+            throw new AssertionError("a promise was broken: " + tenant.plan().name() + ", " + verdict.violations());
+        }
+    }
+}

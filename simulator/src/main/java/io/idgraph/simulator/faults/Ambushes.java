@@ -1,0 +1,79 @@
+package io.idgraph.simulator.faults;
+
+import io.idgraph.cluster.call.Method;
+import io.idgraph.platform.Network.Lane;
+import io.idgraph.simulated.Message;
+import io.idgraph.simulated.World;
+import io.idgraph.simulator.run.SimulatedNode;
+import io.idgraph.wire.ByteReader;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Waits for a call that marks a step of a protocol, and takes out its sender or receiver within the next few
+ * milliseconds: before the call arrives, while its effect commits, or before the answer is acted on.
+ */
+final class Ambushes {
+    private static final List<Method> STEPS = List.of(
+            Method.WRITE_EVENTS,
+            Method.PLAN_EPOCH,
+            Method.DELIVER_WRITE_SET,
+            Method.CHANGE_POLICY,
+            Method.ADOPT_HOME,
+            Method.ASK_SLICE,
+            Method.PIN_EXPORT);
+    private static final int DELAY_MILLIS_MAX = 12;
+    private static final Method[] METHODS = Method.values();
+    private static final int REQUEST = 0;
+    private static final int CALL_ID_BYTES = Long.BYTES;
+
+    private final Outages outages;
+    private final World world;
+    private final Set<Method> awaited = EnumSet.noneOf(Method.class);
+
+    Ambushes(Outages outages) {
+        this.outages = outages;
+        this.world = outages.world();
+        world.network().setFilter(this::watch);
+    }
+
+    void lay() {
+        awaited.add(world.pick(STEPS));
+    }
+
+    void callOff() {
+        awaited.clear();
+    }
+
+    private boolean watch(Message message) {
+        if (methodCalled(message) instanceof Method method) {
+            outages.observer().count("called: " + method, 1);
+            if (awaited.remove(method)) {
+                outages.observer().count("ambushed: " + method, 1);
+                SimulatedNode target = outages.cluster().node(world.chance(0.6) ? message.from() : message.to());
+                world.schedule(world.random().nextInt(DELAY_MILLIS_MAX), () -> strike(target));
+            }
+        }
+        return true;
+    }
+
+    private static @Nullable Method methodCalled(Message message) {
+        var in = new ByteReader(message.bytes());
+        if (message.lane() != Lane.CALLS || in.u8() != REQUEST) {
+            return null;
+        }
+        in.skip(CALL_ID_BYTES);
+        return in.constant(METHODS);
+    }
+
+    private void strike(SimulatedNode node) {
+        switch (world.random().nextInt(4)) {
+            case 0 -> outages.kill(node);
+            case 1 -> outages.cutPower(node);
+            case 2 -> outages.pause(node);
+            default -> outages.isolate(List.of(node));
+        }
+    }
+}

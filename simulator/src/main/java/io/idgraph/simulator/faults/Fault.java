@@ -1,0 +1,32 @@
+package io.idgraph.simulator.faults;
+
+/** What can be done to a cluster. Each seed draws its own subset, so rare combinations get runs to themselves. */
+public enum Fault {
+    KILL,
+    POWER_LOSS,
+    /** Every machine loses power at once. */
+    BLACKOUT,
+    PAUSE,
+    PARTITION,
+    /** Single links are cut, some in one direction only. */
+    BROKEN_LINKS,
+    /** Loss, delay, duplication and reordering. */
+    BAD_NETWORK,
+    CLOCK_JUMP,
+    /** A node is struck just as one step of an epoch, a move or a read is under way. */
+    AMBUSH,
+    LEADER_TRANSFER,
+    SLOW_DISK,
+    FULL_DISK,
+    FAILING_SYNC,
+    CORRUPTION,
+    WIPED_DISK,
+    /** Old files are copied back. */
+    OLD_COPY,
+    /** An old volume snapshot is restored, so the files keep their identities. */
+    OLD_SNAPSHOT,
+    JOIN,
+    DECOMMISSION,
+    /** A machine is gone for good. */
+    DESTRUCTION
+}

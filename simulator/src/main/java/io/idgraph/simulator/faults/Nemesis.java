@@ -1,0 +1,149 @@
+package io.idgraph.simulator.faults;
+
+import io.idgraph.replication.Group;
+import io.idgraph.simulated.NetworkConditions;
+import io.idgraph.simulated.World;
+import io.idgraph.simulator.run.Cluster;
+import io.idgraph.simulator.run.Observer;
+import io.idgraph.simulator.run.SimulatedNode;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/** Injects random faults of the kinds that a run has drawn, until it is told to heal the cluster. */
+public final class Nemesis {
+    private static final int NODES_MAX = 7;
+
+    /** Long enough for peers to learn and save a mark later than a snapshot's. Without that, nobody can detect it. */
+    private static final long WITNESS_MILLIS = 2_000;
+
+    private static final long OUTAGE_MILLIS_MAX = 15_000;
+
+    private final World world;
+    private final Observer observer;
+    private final Cluster cluster;
+    private final Outages outages;
+    private final Ambushes ambushes;
+    private final Losses losses;
+    private long calmUntilMillis;
+
+    public Nemesis(World world, Observer observer, Cluster cluster, NetworkConditions usualNetwork) {
+        this.world = world;
+        this.observer = observer;
+        this.cluster = cluster;
+        this.outages = new Outages(world, observer, cluster, usualNetwork);
+        this.ambushes = new Ambushes(outages);
+        this.losses = new Losses(outages);
+        world.network().setConditions(usualNetwork);
+    }
+
+    public void start(List<Fault> faults, int meanGapMillis) {
+        world.schedule((long) (world.random().nextExponential() * meanGapMillis), () -> {
+            if (world.millis() >= calmUntilMillis) {
+                inject(world.pick(faults));
+            }
+            if (calmUntilMillis != Long.MAX_VALUE) {
+                start(faults, meanGapMillis);
+            }
+        });
+    }
+
+    /** Lets the faults under way run their course, and then ends what is left of them. */
+    public void heal() {
+        calmUntilMillis = Long.MAX_VALUE;
+        ambushes.callOff();
+        world.runFor(100);
+        world.runUntil(losses::isOver, 2 * OUTAGE_MILLIS_MAX);
+        observer.trace(() -> "healing");
+        outages.endAll();
+    }
+
+    private void inject(Fault fault) {
+        switch (fault) {
+            case KILL -> strike(fault, outages::kill);
+            case POWER_LOSS -> strike(fault, outages::cutPower);
+            case BLACKOUT -> strike(fault, _ -> cluster.nodes().forEach(outages::cutPower));
+            case PAUSE -> strike(fault, outages::pause);
+            case PARTITION ->
+                strike(fault, node -> outages.isolate(List.of(node, world.chance(0.5) ? node : outages.anyNode())));
+            case BROKEN_LINKS -> strike(fault, _ -> outages.breakLinks());
+            case BAD_NETWORK -> strike(fault, _ -> outages.degradeNetwork());
+            case CLOCK_JUMP -> strike(fault, outages::jumpClock);
+            case AMBUSH -> ambushes.lay();
+            case LEADER_TRANSFER -> strike(fault, this::transferLeadership);
+            case SLOW_DISK -> strike(fault, outages::slowDisk);
+            case FULL_DISK -> strike(fault, outages::fillDisk);
+            case FAILING_SYNC -> strikeVictim(fault, losses::failSyncs);
+            case CORRUPTION -> strikeVictim(fault, losses::corrupt);
+            case WIPED_DISK -> strikeVictim(fault, losses::wipe);
+            case OLD_COPY ->
+                strikeVictim(
+                        fault,
+                        node -> losses.rollBack(node, false, world.random().nextInt(4_000)));
+            case OLD_SNAPSHOT -> restoreSnapshotLater();
+            case JOIN -> {
+                if (cluster.nodesEverAdded() < NODES_MAX) {
+                    strike(fault, _ -> cluster.addNode().start());
+                }
+            }
+            case DECOMMISSION -> {
+                if (outages.anyNode() instanceof SimulatedNode node && canSpare(node)) {
+                    strike(fault, via -> decommission(node, via));
+                }
+            }
+            case DESTRUCTION -> {
+                if (losses.nextVictim() instanceof SimulatedNode node && canSpare(node)) {
+                    cluster.markLeaving(node);
+                    strike(fault, _ -> losses.destroy(node));
+                }
+            }
+        }
+    }
+
+    private void strike(Fault fault, Consumer<SimulatedNode> action) {
+        observer.count("fault: " + fault, 1);
+        action.accept(outages.anyNode());
+    }
+
+    private void strikeVictim(Fault fault, Consumer<SimulatedNode> action) {
+        if (losses.nextVictim() instanceof SimulatedNode victim) {
+            strike(fault, _ -> action.accept(victim));
+        }
+    }
+
+    private void restoreSnapshotLater() {
+        if (losses.isOver() && cluster.ailment() == null) {
+            strikeVictim(Fault.OLD_SNAPSHOT, node -> {
+                ambushes.callOff();
+                outages.endAll();
+                calmUntilMillis = world.millis() + WITNESS_MILLIS;
+                losses.rollBack(node, true, WITNESS_MILLIS + world.random().nextInt(2_000));
+            });
+        }
+    }
+
+    /** Two founders stay, because they are the seeds by which a wiped node finds the cluster. */
+    private boolean canSpare(SimulatedNode node) {
+        List<SimulatedNode> others =
+                cluster.members().stream().filter(other -> !other.equals(node)).toList();
+        return others.size() >= Cluster.FOUNDERS
+                && others.stream().filter(SimulatedNode::isFounder).count() >= 2;
+    }
+
+    private void decommission(SimulatedNode node, SimulatedNode via) {
+        observer.trace(() -> node.name() + " is decommissioned");
+        cluster.markLeaving(node);
+        via.call("decommission", running -> running.administration().decommission(node.name()));
+    }
+
+    private void transferLeadership(SimulatedNode node) {
+        node.call("leader transfer", running -> {
+            for (Group group : running.replicas().groups()) {
+                if (group.isLeader() && world.chance(0.5)) {
+                    group.transferLeadership(world.pick(group.voters()));
+                }
+            }
+            return CompletableFuture.completedFuture(null);
+        });
+    }
+}

@@ -1,0 +1,137 @@
+package io.idgraph.simulator.run;
+
+import io.idgraph.cluster.NodeSettings;
+import io.idgraph.replication.Group;
+import io.idgraph.replication.ReplicaHost;
+import io.idgraph.simulated.Machine;
+import io.idgraph.simulated.World;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/** The nodes of one run, and a view of their health that none of them has. */
+public final class Cluster {
+    public static final int FOUNDERS = 3;
+
+    private static final double CLOCK_DRIFT_MAX = 0.01;
+    private static final long RESTART_MILLIS = 500;
+
+    private final World world;
+    private final Observer observer;
+    private final NodeSettings settings;
+    private final Map<String, String> founders = new TreeMap<>();
+    private final SortedMap<String, SimulatedNode> nodes = new TreeMap<>();
+    private final SortedSet<String> leaving = new TreeSet<>();
+    private final SortedSet<String> destroyed = new TreeSet<>();
+
+    /** Formats the founders' disks and starts every node. */
+    public Cluster(World world, Observer observer, NodeSettings settings, int size) {
+        this.world = world;
+        this.observer = observer;
+        this.settings = settings;
+        world.network().requireAddresses();
+        world.onTaskFailure(this::taskFailed);
+        for (int i = 0; i < size; i++) {
+            Machine machine = addNode().machine();
+            if (i < FOUNDERS) {
+                founders.put(machine.name(), machine.address());
+                world.await(ReplicaHost.format(machine.start().disk()), 1_000);
+                machine.kill();
+            }
+        }
+        nodes.values().forEach(SimulatedNode::start);
+    }
+
+    /** A new machine, not yet started. */
+    public SimulatedNode addNode() {
+        Machine machine = world.addMachine("node-" + nodes.size());
+        machine.setClockRate(1 + world.random().nextDouble(-CLOCK_DRIFT_MAX, CLOCK_DRIFT_MAX));
+        var node = new SimulatedNode(world, observer, machine, founders, settings);
+        nodes.put(node.name(), node);
+        return node;
+    }
+
+    public SimulatedNode node(String name) {
+        return nodes.computeIfAbsent(name, unknown -> {
+            throw new IllegalArgumentException("no node is named " + unknown);
+        });
+    }
+
+    /** Every node whose machine still exists. */
+    public List<SimulatedNode> nodes() {
+        return nodes.values().stream()
+                .filter(node -> !destroyed.contains(node.name()))
+                .toList();
+    }
+
+    /** The nodes that nobody has tried to remove. */
+    public List<SimulatedNode> members() {
+        return nodes().stream().filter(node -> !leaving.contains(node.name())).toList();
+    }
+
+    public int nodesEverAdded() {
+        return nodes.size();
+    }
+
+    public void markLeaving(SimulatedNode node) {
+        leaving.add(node.name());
+    }
+
+    public void destroy(SimulatedNode node) {
+        node.losePower();
+        destroyed.add(node.name());
+    }
+
+    public void restart(SimulatedNode node) {
+        if (!destroyed.contains(node.name())) {
+            node.start();
+        }
+    }
+
+    /** One element for each replica that believes it leads, so busy nodes come up more often. */
+    public List<SimulatedNode> leaders() {
+        List<SimulatedNode> leaders = new ArrayList<>();
+        nodes().forEach(node -> node.groups().stream().filter(Group::isLeader).forEach(_ -> leaders.add(node)));
+        return leaders;
+    }
+
+    /** Why some group is short of a settled leader and three answering voters, or null if none is. */
+    public @Nullable String ailment() {
+        SortedMap<Integer, SortedMap<String, Group>> groups = new TreeMap<>();
+        for (SimulatedNode node : nodes()) {
+            node.groups()
+                    .forEach(group -> groups.computeIfAbsent(group.id(), _ -> new TreeMap<>())
+                            .put(node.name(), group));
+        }
+        for (var entry : groups.entrySet()) {
+            var replicas = entry.getValue();
+            List<Group> leaders =
+                    replicas.values().stream().filter(Group::isLeader).toList();
+            if (leaders.size() != 1) {
+                return "a group has no single leader: " + entry.getKey() + " answers on " + replicas.keySet();
+            }
+            Group leader = leaders.getFirst();
+            if (!leader.isSettled() || !replicas.keySet().containsAll(leader.voters())) {
+                return "a group is not settled: " + entry.getKey() + " is led by " + leader.leader() + ", has voters "
+                        + leader.voters() + " and answers on " + replicas.keySet();
+            }
+        }
+        return groups.isEmpty() ? "no group answers" : null;
+    }
+
+    private void taskFailed(Machine machine, RuntimeException failure) {
+        SimulatedNode node = node(machine.name());
+        if (!observer.isExcused(node.name(), failure)) {
+            observer.fail("a node stopped on " + failure, failure);
+        }
+        observer.trace(() -> node.name() + " stops itself: " + failure);
+        observer.count("a node stopped because of its disk", 1);
+        node.dropCalls();
+        world.schedule(RESTART_MILLIS, () -> restart(node));
+    }
+}

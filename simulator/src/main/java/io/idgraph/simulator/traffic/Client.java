@@ -1,0 +1,154 @@
+package io.idgraph.simulator.traffic;
+
+import io.idgraph.cluster.TenantInfo;
+import io.idgraph.simulated.World;
+import io.idgraph.simulator.run.Cluster;
+import io.idgraph.simulator.run.SimulatedNode;
+import io.idgraph.testkit.history.Read;
+import io.idgraph.testkit.model.Event;
+import io.idgraph.testkit.traffic.TinyWorld;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+
+/** Makes random calls through random nodes. It does not wait long for an answer, so its calls overlap in a fault. */
+public final class Client {
+    private static final int PATIENCE_MILLIS = 400;
+    private static final int PARTITIONS_MAX = 5;
+    private static final int BALLAST_PER_LINK = 3;
+
+    private final World world;
+    private final RandomGenerator random;
+    private final Cluster cluster;
+    private final Tenant tenant;
+    private final TinyWorld events;
+    private final int pauseMillisMax;
+    private List<Event> unanswered;
+    private boolean stopped;
+    private int callsOpen;
+
+    public Client(World world, Cluster cluster, Tenant tenant, int number, int pauseMillisMax) {
+        this.world = world;
+        this.random = world.random();
+        this.cluster = cluster;
+        this.tenant = tenant;
+        this.events = new TinyWorld(random.nextLong(), number, tenant.plan().width());
+        this.pauseMillisMax = pauseMillisMax;
+        this.unanswered = number == 0 ? ballastLinks(tenant.plan().ballast()) : List.of();
+    }
+
+    public void start() {
+        world.schedule(random.nextInt(pauseMillisMax), this::takeTurn);
+    }
+
+    public void stop() {
+        stopped = true;
+    }
+
+    public boolean isIdle() {
+        return callsOpen == 0;
+    }
+
+    public CompletableFuture<Boolean> write(SimulatedNode via) {
+        boolean resends = !unanswered.isEmpty();
+        List<Event> batch = resends ? unanswered : newEvents(1 + random.nextInt(world.chance(0.1) ? 30 : 4));
+        unanswered = List.of();
+        return tenant.write(via, batch).thenApply(answered -> {
+            if (!answered && world.chance(0.7)) {
+                unanswered = batch;
+            }
+            return answered;
+        });
+    }
+
+    public CompletableFuture<Boolean> resolve(SimulatedNode via, int count, long atLeast) {
+        List<String> identifiers =
+                Stream.generate(this::identifier).limit(count).toList();
+        return tenant.resolve(via, identifiers, world.chance(0.7), atLeast);
+    }
+
+    private void takeTurn() {
+        if (stopped) {
+            return;
+        }
+        var turnOver = new CompletableFuture<Void>();
+        turnOver.thenRun(this::start);
+        world.schedule(PATIENCE_MILLIS, () -> turnOver.complete(null));
+        callsOpen++;
+        events.catchUpTo(tenant.position());
+        call(world.pick(cluster.members())).thenRun(() -> {
+            callsOpen--;
+            turnOver.complete(null);
+        });
+    }
+
+    private CompletableFuture<Boolean> call(SimulatedNode via) {
+        TenantInfo info = tenant.lastInfo();
+        if (info == null) {
+            return tenant.put(via, 0, tenant.plan().partitions());
+        }
+        int dice = random.nextInt(100);
+        if (dice < 45) {
+            return write(via);
+        } else if (dice < 75) {
+            return resolve(via, world.chance(0.5) ? 1 : 2 + random.nextInt(10), leastPosition());
+        } else if (dice < 85 && !tenant.profileIds().isEmpty()) {
+            return tenant.profile(via, world.pick(tenant.profileIds()), leastPosition());
+        } else if (dice < 88) {
+            return tenant.explain(via, identifier(), identifier(), leastPosition());
+        } else if (dice < 91) {
+            return tenant.describe(via);
+        } else if (dice < 94) {
+            return tenant.changes(via, random.nextLong(tenant.position() + 1), 1 + random.nextInt(30));
+        } else if (dice < 97) {
+            return tenant.extendLog(via, tenant.history(), 1 + random.nextInt(200));
+        } else if (dice < 99) {
+            return tenant.export(via);
+        }
+        int partitions = info.policy().partitions() + (tenant.plan().spreads() ? 1 : 0);
+        return tenant.put(via, random.nextInt(4), Math.min(partitions, PARTITIONS_MAX));
+    }
+
+    private long leastPosition() {
+        return world.chance(0.5) ? Read.LATEST : world.chance(0.5) ? tenant.position() : 0;
+    }
+
+    private List<Event> newEvents(int count) {
+        return events.next(count).stream()
+                .map(event -> touchesBallast() ? withBallast(event) : event)
+                .toList();
+    }
+
+    private Event withBallast(Event event) {
+        List<String> identifiers = new ArrayList<>(event.identifiers());
+        identifiers.add(anyBallast());
+        return new Event(event.op(), event.id(), event.ts(), identifiers);
+    }
+
+    private String identifier() {
+        return touchesBallast() ? anyBallast() : events.identifier();
+    }
+
+    private boolean touchesBallast() {
+        return tenant.plan().ballast() > 0 && world.chance(0.1);
+    }
+
+    private String anyBallast() {
+        return ballast(random.nextInt(tenant.plan().ballast()));
+    }
+
+    /** A chain of small cliques, which a block of the right identifier cuts in two. */
+    private static List<Event> ballastLinks(int size) {
+        List<Event> links = new ArrayList<>();
+        for (int i = 0; i + BALLAST_PER_LINK < size; i += BALLAST_PER_LINK) {
+            links.add(Event.link(0, ballast(i), ballast(i + 1), ballast(i + 2), ballast(i + 3)));
+        }
+        return links;
+    }
+
+    private static String ballast(int number) {
+        return "account:" + number;
+    }
+}

@@ -1,0 +1,253 @@
+package io.idgraph.simulator.traffic;
+
+import io.idgraph.cluster.IdentityService;
+import io.idgraph.cluster.TenantInfo;
+import io.idgraph.cluster.call.Failure;
+import io.idgraph.cluster.call.ServiceException;
+import io.idgraph.cluster.control.TenantEntry;
+import io.idgraph.cluster.read.Query;
+import io.idgraph.graph.identifier.Identifier;
+import io.idgraph.simulated.World;
+import io.idgraph.simulator.run.Observer;
+import io.idgraph.simulator.run.SimulatedNode;
+import io.idgraph.testkit.history.ChangePage;
+import io.idgraph.testkit.history.History;
+import io.idgraph.testkit.history.LogEntry;
+import io.idgraph.testkit.history.ProfileView;
+import io.idgraph.testkit.history.Read;
+import io.idgraph.testkit.history.Span;
+import io.idgraph.testkit.history.Write;
+import io.idgraph.testkit.model.Event;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.SequencedSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Makes each kind of call for one tenant and records it in the history. A future says whether it was answered. */
+public final class Tenant {
+    private static final String EXPORT_PAGE = "export page";
+
+    private final World world;
+    private final Observer observer;
+    private final TenantPlan plan;
+    private final History history = new History();
+    private final SequencedSet<String> profileIds = new LinkedHashSet<>();
+    private @Nullable TenantInfo lastInfo;
+    private long position;
+    private int calls;
+
+    public Tenant(World world, Observer observer, TenantPlan plan) {
+        this.world = world;
+        this.observer = observer;
+        this.plan = plan;
+    }
+
+    public TenantPlan plan() {
+        return plan;
+    }
+
+    public History history() {
+        return history;
+    }
+
+    /** The highest position that any client has been told of. */
+    public long position() {
+        return position;
+    }
+
+    /** Null until the tenant's creation has been acknowledged. */
+    public @Nullable TenantInfo lastInfo() {
+        return lastInfo;
+    }
+
+    /** Every ID seen so far, most of them long merged away. */
+    public List<String> profileIds() {
+        return List.copyOf(profileIds);
+    }
+
+    public CompletableFuture<Boolean> put(SimulatedNode via, int extraRoom, int partitions) {
+        var change = Translation.change(plan.policy(extraRoom), partitions);
+        return call(via, "put", service -> service.putTenant(plan.name(), change), this::recordInfo, (_, _) -> {});
+    }
+
+    public CompletableFuture<Boolean> describe(SimulatedNode via) {
+        return ask(via, "describe", IdentityService::describe, this::recordInfo);
+    }
+
+    public CompletableFuture<Boolean> write(SimulatedNode via, List<Event> events) {
+        var batch = Translation.batch(events, via.machine().wallMillis());
+        return call(
+                via,
+                "write of " + events.size(),
+                withEntry((service, entry) -> service.write(entry, "", batch)),
+                (span, outcomes) -> {
+                    history.add(Write.answered(span, events, Translation.results(outcomes)));
+                    reached(span, outcomes.position(outcomes.count() - 1));
+                },
+                (span, failure) -> history.add(
+                        failure == Failure.OVERLOADED ? Write.overloaded(span, events) : Write.unknown(span, events)));
+    }
+
+    public CompletableFuture<Boolean> resolve(SimulatedNode via, List<String> texts, boolean members, long atLeast) {
+        return read(via, "resolve", Query.resolve(Translation.identifiers(texts), members), atLeast, (span, found) -> {
+            List<@Nullable ProfileView> profiles = new ArrayList<>();
+            found.profiles().forEach(profile -> profiles.add(profile == null ? null : seen(profile)));
+            record(span, atLeast, found.asOf(), new Read.Resolved(texts, profiles));
+        });
+    }
+
+    public CompletableFuture<Boolean> profile(SimulatedNode via, String id, long atLeast) {
+        return read(via, "profile", Query.profile(id, true), atLeast, (span, found) -> {
+            var profile = found.profile() == null ? null : seen(found.profile());
+            record(span, atLeast, found.asOf(), new Read.ById(id, profile, found.redirectedFrom()));
+        });
+    }
+
+    public CompletableFuture<Boolean> explain(SimulatedNode via, String from, String to, long atLeast) {
+        return read(via, "explain", Query.explain(Identifier.of(from), Identifier.of(to)), atLeast, (span, found) -> {
+            record(span, atLeast, found.asOf(), new Read.Explained(from, to, Translation.textsOrNull(found.path())));
+        });
+    }
+
+    public CompletableFuture<Boolean> changes(SimulatedNode via, long after, int limit) {
+        return ask(via, "changes", (service, entry) -> service.changes(entry, after, limit, 0), (_, changes) -> {
+            history.add(new ChangePage(
+                    after, changes.stream().map(Translation::change).toList()));
+        });
+    }
+
+    /** Adds a page to the given copy of the log, unless another call has done so meanwhile. */
+    public CompletableFuture<Boolean> extendLog(SimulatedNode via, History copy, int limit) {
+        long after = copy.logEnd();
+        return ask(via, "log", (service, entry) -> service.log(entry, after, limit), (_, page) -> {
+            List<LogEntry> entries = page.stream().map(Translation::logEntry).toList();
+            if (copy.logEnd() == after) {
+                copy.addLog(entries);
+            }
+        });
+    }
+
+    public CompletableFuture<Boolean> export(SimulatedNode via) {
+        var opened = new CompletableFuture<IdentityService.Export>();
+        long start = world.nanos();
+        return ask(via, "export", IdentityService::export, (_, export) -> opened.complete(export))
+                .thenCompose(answered -> answered
+                        ? pull(via, opened.join(), start, new ArrayList<>(), via.starts())
+                        : CompletableFuture.completedFuture(false));
+    }
+
+    /** Pauses between pages, so that writes overtake the export. */
+    private CompletableFuture<Boolean> pull(
+            SimulatedNode via, IdentityService.Export export, long start, List<ProfileView> profiles, int starts) {
+        var pause = new CompletableFuture<Void>();
+        world.schedule(world.random().nextInt(50), () -> pause.complete(null));
+        var ended = new CompletableFuture<Void>();
+        return pause.thenCompose(_ -> via.starts() != starts
+                        ? CompletableFuture.completedFuture(false)
+                        : ask(via, EXPORT_PAGE, (_, _) -> export.next(), (span, page) -> {
+                            if (page == null) {
+                                var whole = new Span(span.client(), start, span.endNanos());
+                                record(whole, Read.LATEST, export.asOf(), new Read.Export(profiles));
+                                ended.complete(null);
+                            } else {
+                                page.forEach(profile -> profiles.add(seen(profile)));
+                            }
+                        }))
+                .thenCompose(answered -> answered && !ended.isDone()
+                        ? pull(via, export, start, profiles, starts)
+                        : CompletableFuture.completedFuture(answered));
+    }
+
+    private void recordInfo(Span span, TenantInfo info) {
+        if (lastInfo == null || info.position() >= lastInfo.position()) {
+            lastInfo = info;
+        }
+        var counts = info.counts();
+        record(
+                span,
+                Read.LATEST,
+                info.position(),
+                new Read.Counts(counts.identifiers(), counts.profiles(), counts.held()));
+    }
+
+    private ProfileView seen(io.idgraph.graph.profile.ProfileView profile) {
+        profileIds.add(profile.id());
+        return Translation.profile(profile);
+    }
+
+    private void record(Span span, long atLeast, long asOf, Read.Answer answer) {
+        history.add(new Read(span, atLeast, asOf, answer));
+        reached(span, asOf);
+    }
+
+    private void reached(Span span, long answeredAt) {
+        position = Math.max(position, answeredAt);
+        observer.trace(() -> plan.name() + " call " + span.client() + " is answered at " + answeredAt);
+    }
+
+    private <R> CompletableFuture<Boolean> read(
+            SimulatedNode via, String what, Query<R> query, long atLeast, BiConsumer<Span, R> onAnswer) {
+        String described = atLeast == Read.LATEST ? what : what + " at least " + atLeast;
+        long least = atLeast == Read.LATEST ? IdentityService.LATEST : atLeast;
+        return ask(via, described, (service, entry) -> service.read(entry, query, least), onAnswer);
+    }
+
+    private <R extends @Nullable Object> CompletableFuture<Boolean> ask(
+            SimulatedNode via, String what, Request<R> request, BiConsumer<Span, R> onAnswer) {
+        return call(via, what, withEntry(request), onAnswer, (_, _) -> {});
+    }
+
+    /** Looking a name up has its own time limit, so a call that had to wait for that goes no further. */
+    private <R extends @Nullable Object> Function<IdentityService, CompletableFuture<R>> withEntry(Request<R> request) {
+        return service -> {
+            CompletableFuture<TenantEntry> lookup = service.tenant(plan.name());
+            boolean cached = lookup.isDone();
+            return lookup.thenCompose(entry -> cached
+                    ? request.apply(service, entry)
+                    : ServiceException.failed(Failure.UNAVAILABLE, "the name was new to this node"));
+        };
+    }
+
+    private <R extends @Nullable Object> CompletableFuture<Boolean> call(
+            SimulatedNode via,
+            String what,
+            Function<IdentityService, CompletableFuture<R>> request,
+            BiConsumer<Span, R> onAnswer,
+            BiConsumer<Span, Failure> onFailure) {
+        int number = calls++;
+        long start = world.nanos();
+        observer.trace(() -> plan.name() + " call " + number + " via " + via.name() + ": " + what);
+        return via.call(what, node -> request.apply(node.service()))
+                .handle((answer, thrown) -> {
+                    var span = new Span(number, start, world.nanos());
+                    if (thrown == null) {
+                        onAnswer.accept(span, answer);
+                    } else {
+                        onFailure.accept(span, failureOf(number, what, ServiceException.of(thrown)));
+                    }
+                    return thrown == null;
+                })
+                .exceptionally(thrown -> {
+                    observer.fail("an answer makes no sense: " + what, thrown);
+                    return false;
+                });
+    }
+
+    private Failure failureOf(int number, String what, ServiceException error) {
+        observer.trace(() -> plan.name() + " call " + number + " fails: " + error.failure() + " " + error.getMessage());
+        boolean interruptedExport = what.equals(EXPORT_PAGE) && error.failure() == Failure.GONE;
+        if (error.failure() != Failure.UNAVAILABLE && error.failure() != Failure.OVERLOADED && !interruptedExport) {
+            observer.fail(
+                    "a valid call was refused: " + what + ", " + error.failure() + " " + error.getMessage(), null);
+        }
+        return error.failure();
+    }
+
+    private interface Request<R extends @Nullable Object>
+            extends BiFunction<IdentityService, TenantEntry, CompletableFuture<R>> {}
+}

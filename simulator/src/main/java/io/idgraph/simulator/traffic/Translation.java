@@ -1,0 +1,100 @@
+package io.idgraph.simulator.traffic;
+
+import io.idgraph.cluster.history.LogEntry;
+import io.idgraph.graph.event.EventBatch;
+import io.idgraph.graph.identifier.Identifier;
+import io.idgraph.graph.rules.Outcomes;
+import io.idgraph.graph.rules.PolicyChange;
+import io.idgraph.testkit.history.ProfileView;
+import io.idgraph.testkit.history.Result;
+import io.idgraph.testkit.model.Change;
+import io.idgraph.testkit.model.Entry;
+import io.idgraph.testkit.model.Event;
+import io.idgraph.testkit.model.HoldReason;
+import io.idgraph.testkit.model.Op;
+import io.idgraph.testkit.model.Outcome;
+import io.idgraph.testkit.model.Pair;
+import io.idgraph.testkit.model.Policy;
+import io.idgraph.testkit.model.Status;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Between the system's types and the checker's, which share no code on purpose. This stands in for the HTTP layer. */
+final class Translation {
+    private Translation() {}
+
+    static EventBatch batch(List<Event> events, long receivedMillis) {
+        return EventBatch.of(events.stream()
+                .map(event -> new io.idgraph.graph.event.Event(
+                        io.idgraph.graph.event.Op.valueOf(event.op().name()),
+                        event.id(),
+                        event.ts() == Event.NO_TS ? receivedMillis : event.ts(),
+                        identifiers(event.identifiers())))
+                .toList());
+    }
+
+    static PolicyChange change(Policy policy, int partitions) {
+        Map<String, @Nullable Integer> limits = new TreeMap<>();
+        Policy.DEFAULT.limits().keySet().forEach(type -> limits.put(type, null));
+        limits.putAll(policy.limits());
+        List<String> weakTypes = policy.weakTypes().stream().sorted().toList();
+        return new PolicyChange(policy.maxProfileSize(), limits, weakTypes, policy.autoRepair(), null, partitions);
+    }
+
+    static List<Identifier> identifiers(List<String> texts) {
+        return texts.stream().map(Identifier::of).toList();
+    }
+
+    static @Nullable List<String> textsOrNull(@Nullable List<Identifier> identifiers) {
+        return identifiers == null ? null : texts(identifiers);
+    }
+
+    static List<Result> results(Outcomes outcomes) {
+        List<Result> results = new ArrayList<>();
+        for (int i = 0; i < outcomes.count(); i++) {
+            Map<Pair, HoldReason> held = new LinkedHashMap<>();
+            outcomes.held(i)
+                    .forEach(pair -> held.put(
+                            new Pair(pair.a().toString(), pair.b().toString()),
+                            HoldReason.valueOf(pair.reason().name())));
+            Status status = Status.valueOf(outcomes.status(i).name());
+            results.add(new Result(outcomes.position(i), new Outcome(status, held, outcomes.stillConnected(i))));
+        }
+        return results;
+    }
+
+    static ProfileView profile(io.idgraph.graph.profile.ProfileView profile) {
+        return new ProfileView(profile.id(), profile.version(), profile.size(), textsOrNull(profile.members()));
+    }
+
+    static Change<String> change(io.idgraph.graph.rules.Change change) {
+        Map<String, String> moved = new LinkedHashMap<>();
+        change.moved().forEach((identifier, id) -> moved.put(identifier.toString(), id));
+        return new Change<>(
+                change.position(),
+                Change.Kind.valueOf(change.kind().name()),
+                Set.copyOf(change.from()),
+                Set.copyOf(change.to()),
+                moved);
+    }
+
+    static io.idgraph.testkit.history.LogEntry logEntry(LogEntry logged) {
+        Entry entry = switch (logged) {
+            case LogEntry.OfEvent(var _, var event) ->
+                new Event(Op.valueOf(event.op().name()), event.id(), event.ts(), texts(event.identifiers()));
+            case LogEntry.OfPolicy(var _, var policy) ->
+                new Policy(
+                        policy.maxProfileSize(), policy.limits(), Set.copyOf(policy.weakTypes()), policy.autoRepair());
+        };
+        return new io.idgraph.testkit.history.LogEntry(logged.position(), entry);
+    }
+
+    private static List<String> texts(List<Identifier> identifiers) {
+        return identifiers.stream().map(Identifier::toString).toList();
+    }
+}

@@ -1,0 +1,51 @@
+package io.idgraph.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.idgraph.simulator.Simulation.Report;
+import io.idgraph.simulator.faults.Fault;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class SimulationTest {
+    private static final int SEEDS = 60;
+
+    @Test
+    void theFirstSeedsKeepEveryPromiseAndMeetEveryFault() {
+        List<Report> reports = LongStream.rangeClosed(1, SEEDS)
+                .parallel()
+                .mapToObj(seed -> Simulation.run(seed, null))
+                .toList();
+
+        Set<String> happened = new TreeSet<>();
+        for (Report report : reports) {
+            if (report.failure() != null) {
+                throw new AssertionError("failed: ./idgraph simulate replay " + report.seed(), report.failure());
+            }
+            happened.addAll(report.counts().keySet());
+        }
+        for (Fault fault : Fault.values()) {
+            assertThat(happened).contains(fault == Fault.AMBUSH ? "ambushed: PLAN_EPOCH" : "fault: " + fault);
+        }
+        assertThat(happened).contains("ambushed: DELIVER_WRITE_SET", "called: ADOPT_HOME");
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4})
+    void aSeedReplaysExactlyWithOrWithoutATrace(long seed) {
+        List<String> trace = new ArrayList<>();
+
+        Report traced = Simulation.run(seed, trace::add);
+        Report silent = Simulation.run(seed, null);
+
+        assertThat(trace).isNotEmpty();
+        assertThat(traced.traceHash()).isEqualTo(silent.traceHash());
+        assertThat(traced.counts()).isEqualTo(silent.counts());
+    }
+}
