@@ -40,9 +40,7 @@ public final class ReplicaHost implements Replicas {
     /** Begins reading the disk, and returns at once. */
     public void start() {
         store.recover(() -> {
-            store.log()
-                    .afterSync(() ->
-                            self = new Member(context.self(), store.history().incarnation()));
+            self = new Member(context.self(), store.history().incarnation());
             store.groups().forEach(group -> replica(group.id()));
             all().forEach(Replica::rejoin);
             Network network = context.platform().network();
@@ -84,7 +82,7 @@ public final class ReplicaHost implements Replicas {
 
     @Override
     public boolean canWrite() {
-        return store.canWrite();
+        return self != null && store.canWrite();
     }
 
     private void receive(String from, Envelope envelope) {

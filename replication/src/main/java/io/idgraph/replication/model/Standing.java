@@ -9,8 +9,11 @@ import io.idgraph.wire.ByteWriter;
  * @param members the members as of {@code last}, which may not be committed yet
  */
 public record Standing(int term, EntryId last, Membership members, Position committed, Doubt doubt) {
-    public boolean isBehind(Standing other) {
-        return last.equals(other.last) ? committed.index() < other.committed.index() : last.isBefore(other.last);
+    /** The one with the more up-to-date log, or else the one that knows more of it to be committed. */
+    public Standing better(Standing other) {
+        boolean isBehind =
+                last.equals(other.last) ? committed.index() < other.committed.index() : last.isBefore(other.last);
+        return isBehind ? other : this;
     }
 
     public void write(ByteWriter out) {

@@ -51,7 +51,7 @@ final class LibraryExecutor implements RaftNodeExecutor {
         if (task instanceof LeaderElectionTimeoutTask) {
             // Voters must sync before they answer, so on slow disks a fixed timeout would end every election early.
             long started = loop.millis();
-            log.afterSync(() -> runLater(task, spread(millis) + 3 * (loop.millis() - started)));
+            log.afterSync(() -> runLater(task, spread(millis + 2 * (loop.millis() - started))));
         } else {
             runLater(task, task instanceof PreVoteTimeoutTask ? spread(millis / 2) : millis);
         }

@@ -22,7 +22,9 @@ import io.microraft.model.message.AppendEntriesRequest;
 import io.microraft.model.message.AppendEntriesSuccessResponse;
 import io.microraft.model.message.InstallSnapshotRequest;
 import io.microraft.model.message.PreVoteRequest;
+import io.microraft.model.message.PreVoteResponse;
 import io.microraft.model.message.RaftMessage;
+import io.microraft.model.message.VoteResponse;
 import io.microraft.transport.Transport;
 import java.util.List;
 import java.util.Random;
@@ -42,6 +44,7 @@ public final class RaftCore {
     private final GroupStore store;
     private final RaftOwner owner;
     private final int window;
+    private final long heartbeatMillis;
     private final LibraryClock clock;
     private final LibraryExecutor executor;
     private final RaftNodeImpl node;
@@ -51,6 +54,7 @@ public final class RaftCore {
     private Message.@Nullable Append handling;
     private long syncRequestedIndex;
     private int syncedTerm;
+    private long standFromMillis;
 
     public RaftCore(
             Platform platform, ReplicationSettings settings, NodeStore disk, GroupStore store, RaftOwner owner) {
@@ -60,6 +64,10 @@ public final class RaftCore {
         this.store = store;
         this.owner = owner;
         this.window = settings.windowEntries();
+        this.heartbeatMillis = settings.heartbeatMillis();
+        // The first voter has a head start, which spares a new group a split vote.
+        this.standFromMillis =
+                loop.millis() + (store.members().voters().getFirst().equals(self) ? 0 : heartbeatMillis);
         this.clock = new LibraryClock(loop, settings.heartbeatMillis());
         this.executor = new LibraryExecutor(loop, clock, disk.log(), this::afterTasks);
         store.settle();
@@ -198,6 +206,7 @@ public final class RaftCore {
     /** MicroRaft counts a candidate's own vote even if it is no voter, which can elect two leaders in a term. */
     private boolean mayStand() {
         return state.isVotingMember(state.localEndpoint())
+                && loop.millis() >= standFromMillis
                 && store.floor() == null
                 && !disk.log().isFailing()
                 && owner.isFitToLead();
@@ -251,6 +260,13 @@ public final class RaftCore {
         }
     }
 
+    /** MicroRaft would stand against the candidate at its next heartbeat, even before the vote has left. */
+    private void grantVote(String candidate, Message vote) {
+        standFromMillis = Long.MAX_VALUE;
+        disk.log().afterSync(() -> standFromMillis = loop.millis() + heartbeatMillis);
+        sendWhenSynced(candidate, vote);
+    }
+
     private void sendWhenSynced(String to, Message message) {
         disk.log().afterSync(() -> {
             if (!executor.isStopped()) {
@@ -275,6 +291,8 @@ public final class RaftCore {
                 case AppendEntriesFailureResponse m -> refuse(to, m);
                 case AppendEntriesSuccessResponse m when m.getFlowControlSequenceNumber() == 0 -> {}
                 case PreVoteRequest _ when !mayStand() -> {}
+                case PreVoteRequest _, PreVoteResponse _ -> owner.send(to, LibraryMessages.fromLibrary(message));
+                case VoteResponse m when m.isGranted() -> grantVote(to, LibraryMessages.fromLibrary(m));
                 default -> sendWhenSynced(to, LibraryMessages.fromLibrary(message));
             }
         }

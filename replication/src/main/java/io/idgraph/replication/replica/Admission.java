@@ -62,9 +62,13 @@ final class Admission {
     }
 
     void heartbeat() {
+        boolean wasWanted = isWanted();
         heartbeatsSinceInvited = Math.min(heartbeatsSinceInvited + 1, LONELY_HEARTBEATS);
         heartbeatsSinceLeader = replica.isRaftLeader() ? 0 : heartbeatsSinceLeader + 1;
         if (!isWanted()) {
+            if (wasWanted) {
+                replica.dropCheckpoint();
+            }
             return;
         }
         if (!admitted && ++waitedHeartbeats % COMPLAINT_HEARTBEATS == 0) {
@@ -93,7 +97,8 @@ final class Admission {
                 call.nonce(), store.standing(), context.store().history().markOf(node));
         context.store().log().afterSync(() -> replica.send(node, answer));
         Standing caller = call.caller();
-        if (caller.members().contains(context.self()) && !caller.isBehind(answer.standing())) {
+        if (caller.members().contains(context.self())
+                && !caller.last().isBefore(answer.standing().committed().entry())) {
             invitedBy(node);
         }
     }
@@ -148,7 +153,7 @@ final class Admission {
         }
         admitted = true;
         if (own.doubt() != Doubt.NONE) {
-            Standing best = rollCall.best(own);
+            Standing best = rollCall.bestOfVoters(own);
             LOG.info(
                     "Group {} takes this node in; it must catch up to index {}",
                     store.id(),

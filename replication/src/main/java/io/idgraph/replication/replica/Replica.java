@@ -216,11 +216,15 @@ public final class Replica implements RaftOwner {
     void dismiss(Position removal) {
         LOG.info("Group {} has left this node", store.id());
         stopRaft();
-        checkpoints.cancelFetching();
         applier.discard();
         store.dismiss(removal);
-        context.store().discard(CheckpointFiles.name(store.id()));
+        dropCheckpoint();
         admission.reset();
+    }
+
+    void dropCheckpoint() {
+        checkpoints.cancelFetching();
+        context.store().discard(CheckpointFiles.name(store.id()));
     }
 
     void applied(long index, @Nullable Object result) {
@@ -253,9 +257,7 @@ public final class Replica implements RaftOwner {
     }
 
     private void probed(String leader, Message.Probe probe) {
-        if (probe.term() >= store.term()) {
-            admission.heardFromLeader(leader);
-        }
+        admission.heardFromLeader(leader);
         if (raft == null) {
             return;
         }

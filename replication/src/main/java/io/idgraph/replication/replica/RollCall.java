@@ -3,6 +3,7 @@ package io.idgraph.replication.replica;
 import io.idgraph.replication.model.Doubt;
 import io.idgraph.replication.model.Membership;
 import io.idgraph.replication.model.Standing;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -48,8 +49,17 @@ final class RollCall {
         return nodes;
     }
 
-    Standing best(Standing own) {
-        return answers.values().stream().reduce(own, (best, next) -> best.isBehind(next) ? next : best);
+    /** A learner's longer log promised nothing, and no candidate might ever match it. */
+    Standing bestOfVoters(Standing own) {
+        return answers.entrySet().stream()
+                .filter(answer -> answer.getValue().members().voters().contains(answer.getKey()))
+                .map(Map.Entry::getValue)
+                .reduce(Standing::better)
+                .orElse(own);
+    }
+
+    private Standing best(Standing own) {
+        return answers.values().stream().reduce(own, Standing::better);
     }
 
     int highestTerm(Standing own) {
@@ -78,9 +88,11 @@ final class RollCall {
         if (!members.voters().contains(self) && count(members, Doubt.NONE) >= members.majority()) {
             return true;
         }
+        // Short of three voters, one of them and a learner can commit the learner's promotion, and more, by themselves.
+        List<String> needed = members.voters().size() < Reconciler.VOTERS ? members.nodes() : members.voters();
         // Two voters that have lost their data may have been the only ones to hold a write.
         long lost = count(members, Doubt.LOST);
-        return answers.keySet().containsAll(members.voters())
+        return answers.keySet().containsAll(needed)
                 && lost <= 1
                 && lost < members.voters().size();
     }

@@ -11,7 +11,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -39,8 +38,8 @@ final class LogRecovery {
         this.groups = groups;
     }
 
-    /** Follows the links back from the newest segment, and syncs that one: a killed process leaves it unsynced. */
-    CompletableFuture<Void> open() throws IOException {
+    /** Follows the links back from the newest segment. */
+    void open() throws IOException {
         disk.list().stream()
                 .map(Segment::numberOf)
                 .filter(n -> n != Segment.NO_NUMBER)
@@ -54,15 +53,12 @@ final class LogRecovery {
                 }
             }
         }
-        if (chain.isEmpty()) {
-            return CompletableFuture.allOf();
-        }
-        Segment newest = chain.getLast();
-        if (doubt == Doubt.NONE && newest.link.identity() != Segment.directoryIdentity(disk)) {
+        if (doubt == Doubt.NONE
+                && !chain.isEmpty()
+                && chain.getLast().link.identity() != Segment.directoryIdentity(disk)) {
             LOG.warn("The data directory is a copy, so it may be out of date");
             doubt = Doubt.OLD;
         }
-        return newest.file.sync();
     }
 
     /** Returns whether there is more to read. */
@@ -135,6 +131,7 @@ final class LogRecovery {
                 case DISK -> history.read(in);
             }
         }
+        segment.lastFrameOffset = segment.length;
         segment.length = frameStart + frame.length;
     }
 

@@ -59,18 +59,15 @@ public final class NodeStore {
         });
     }
 
-    /** Reads the disk without holding up the loop. A disk that cannot be read at all stops the node. */
+    /** Reads the disk without holding up the loop, and calls back once the new run is on record. A disk that cannot be read at all stops the node. */
     public void recover(Runnable whenDone) {
         LogRecovery recovery = new LogRecovery(disk, history, this::group);
-        IoSteps.start(recovery::open).whenComplete((done, failure) -> {
-            if (failure == null) {
-                loop.execute(() -> replay(recovery, whenDone));
-            } else {
-                LOG.warn("Cannot open the log; trying again: {}", IoSteps.describe(failure));
-                recovery.chain().forEach(segment -> segment.file.close());
-                loop.schedule(settings.silenceMillis(), () -> recover(whenDone));
-            }
-        });
+        try {
+            recovery.open();
+        } catch (IOException e) {
+            throw unreadable(e);
+        }
+        loop.execute(() -> replay(recovery, whenDone));
     }
 
     public SharedLog log() {
@@ -165,7 +162,7 @@ public final class NodeStore {
             groups.values().forEach(GroupStore::recovered);
             recoverCheckpoints();
         } catch (IOException e) {
-            throw new UncheckedIOException("cannot read the data directory", e);
+            throw unreadable(e);
         }
         history.startRun(loop.random().nextLong());
         saveHistory();
@@ -174,7 +171,11 @@ public final class NodeStore {
         }
         log.afterSync(() -> recovery.strays().forEach(name -> setAside(name, recovery.doubt() == Doubt.LOST)));
         freeBytes = disk.freeBytes();
-        whenDone.run();
+        log.afterSync(whenDone);
+    }
+
+    private static UncheckedIOException unreadable(IOException cause) {
+        return new UncheckedIOException("cannot read the data directory", cause);
     }
 
     private void recoverCheckpoints() throws IOException {
@@ -188,6 +189,9 @@ public final class NodeStore {
                     group(id).checkpointed(reader.position(), reader.size());
                 } catch (CorruptFileException e) {
                     LOG.warn("{} is damaged ({}) and will be replaced", name, e.getMessage());
+                    if (group(id).isSaved() && !group(id).hasLog()) {
+                        discard(name); // The group has left.
+                    }
                 }
             }
         }

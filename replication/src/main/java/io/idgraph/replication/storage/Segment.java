@@ -33,6 +33,9 @@ final class Segment {
     /** The bytes that count. Anything beyond them was never acknowledged. */
     long length = RECORDS_OFFSET;
 
+    /** Where recovery found the last frame of records. */
+    long lastFrameOffset = RECORDS_OFFSET;
+
     private Segment(long number, FrameFile file, Link link) {
         this.number = number;
         this.file = file;
@@ -76,6 +79,14 @@ final class Segment {
             disk.rename(DRAFT_NAME, name(number));
             return disk.syncDirectory();
         });
+    }
+
+    /** A killed process can leave its last frame readable but not durable, even after a sync, if an earlier one failed. */
+    CompletableFuture<Void> rewriteLastFrame() throws IOException {
+        if (length > RECORDS_OFFSET) {
+            file.writeFrame(lastFrameOffset, FrameFile.newFrame().raw(file.readFrame(lastFrameOffset)));
+        }
+        return file.sync();
     }
 
     /** A copy of the directory has another. It is that of an empty file, since some systems change it on a write. */

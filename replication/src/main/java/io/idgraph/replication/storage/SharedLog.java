@@ -82,7 +82,8 @@ public final class SharedLog {
     }
 
     public long unsyncedBytes() {
-        return gathering.frame.size() + (syncing == null ? 0L : syncing.frame.size());
+        long bytes = gathering.frame.size();
+        return syncing == null ? bytes : bytes + syncing.frame.size();
     }
 
     /** Where to write the next record. All records of one loop task become durable together. */
@@ -96,7 +97,7 @@ public final class SharedLog {
     void append(int group, StoredEntry entry) {
         ByteWriter out = record().constant(RecordKind.ENTRY).i32(group).varint(entry.index());
         entry.cached().write(out);
-        entry.offset = out.size() - entry.length();
+        entry.offset = (long) out.size() - entry.length();
         gathering.entries.add(entry);
     }
 
@@ -142,6 +143,12 @@ public final class SharedLog {
     }
 
     private CompletableFuture<Void> writeNewSegment(Batch batch) throws IOException {
+        return hasOwnSegment || segments.isEmpty()
+                ? publishSegment(batch)
+                : IoSteps.then(segments.getLast().rewriteLastFrame(), () -> publishSegment(batch));
+    }
+
+    private CompletableFuture<Void> publishSegment(Batch batch) throws IOException {
         Segment last = segments.isEmpty() ? null : segments.getLast();
         draft = Segment.draft(
                 disk,

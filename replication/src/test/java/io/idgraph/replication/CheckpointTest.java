@@ -1,0 +1,108 @@
+package io.idgraph.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.idgraph.replication.model.Message;
+import org.junit.jupiter.api.Test;
+
+class CheckpointTest {
+    private static final ReplicationSettings SETTINGS = ReplicationSettings.tiny();
+
+    private final TestCluster cluster = TestCluster.ofThree(SETTINGS);
+
+    @Test
+    void anIdleGroupDoesNotKeepTheLogFromShrinking() {
+        TestCluster two = new TestCluster(1, 3, 2, SETTINGS);
+        two.write(1, 1, 0);
+
+        two.write(0, 2000, 1000);
+        two.world.runFor(2000);
+
+        assertThat(two.drive("b").usedBytes()).isLessThan(2 * SETTINGS.logBytesMax());
+        assertThat(two.drive("b").fileNames()).contains("checkpoint-1");
+    }
+
+    @Test
+    void allNodesRestartFromTheirCheckpointsAndLogs() {
+        cluster.write(1000);
+        cluster.nodes.forEach(node -> cluster.machine(node).losePower());
+        cluster.nodes.forEach(cluster::start);
+
+        cluster.awaitAgreement();
+
+        assertThat(cluster.ledger("b", 0).size()).isEqualTo(1005);
+        assertThat(cluster.ledger("b", 0).restored()).isPositive();
+    }
+
+    @Test
+    void aFollowerBehindTheLogCatchesUpFromACheckpoint() {
+        cluster.machine("c").pause();
+        cluster.write(0, 1000, 1000);
+        cluster.machine("c").resume();
+
+        cluster.awaitAgreement();
+
+        assertThat(cluster.ledger("c", 0).restored()).isPositive();
+    }
+
+    @Test
+    void fetchingKeepsToItsRate() {
+        TestCluster paced =
+                TestCluster.ofThree(new ReplicationSettings(250, 16 << 10, 64 << 10, 256 << 10, 50, 0, 2000, 0));
+        paced.write(2000);
+        paced.machine("c").kill();
+        paced.drive("c").wipe();
+        long started = paced.world.millis();
+        paced.start("c");
+
+        paced.awaitAgreement();
+
+        long fetchedBytes = (long) paced.ledger("c", 0).restored() * Long.BYTES;
+        assertThat(fetchedBytes).isGreaterThan(8000);
+        assertThat(paced.world.millis() - started).isGreaterThan(fetchedBytes * 1000 / 2000);
+    }
+
+    @Test
+    void aDamagedCheckpointIsFetchedAgainAtRestart() {
+        cluster.write(0, 1000, 1000);
+        cluster.machine("b").kill();
+        cluster.drive("b").corrupt("checkpoint-0", 3000);
+        int[] chunks = {0};
+        cluster.drop((to, message) -> {
+            chunks[0] += message instanceof Message.Chunk ? 1 : 0;
+            return false;
+        });
+        cluster.start("b");
+
+        cluster.awaitAgreement();
+
+        assertThat(chunks[0]).isPositive();
+    }
+
+    @Test
+    void aDamagedCheckpointIsWrittenAgainAndNeverSent() {
+        cluster.machine("c").kill();
+        cluster.write(0, 1000, 1000);
+        cluster.world.runFor(2000);
+        cluster.drive("a").corrupt("checkpoint-0", 3000);
+        cluster.start("c");
+
+        cluster.awaitAgreement();
+
+        assertThat(cluster.ledger("c", 0).restored()).isEqualTo(1005);
+    }
+
+    @Test
+    void anEntryDamagedUnderARunningLeaderIsNeverSent() {
+        TestCluster uncached =
+                TestCluster.ofThree(new ReplicationSettings(250, 1 << 20, 1 << 30, 1 << 30, 50, 0, 1 << 20, 0));
+        uncached.machine("c").kill();
+        uncached.write(0, 10, 50_000);
+        uncached.drive("a").corrupt(uncached.drive("a").fileNames().getLast(), 120_000);
+        uncached.start("c");
+
+        uncached.awaitAgreement();
+
+        assertThat(uncached.ledger("c", 0).restored()).isEqualTo(15);
+    }
+}

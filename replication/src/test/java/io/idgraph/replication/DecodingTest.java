@@ -1,0 +1,105 @@
+package io.idgraph.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.idgraph.platform.DiskFile;
+import io.idgraph.replication.model.Envelope;
+import io.idgraph.replication.model.Message;
+import io.idgraph.simulated.Drive;
+import io.idgraph.wire.ByteWriter;
+import io.idgraph.wire.MalformedException;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.zip.CRC32C;
+import org.junit.jupiter.api.Test;
+
+class DecodingTest {
+    @Test
+    void everyKindOfMessageRoundTripsAndFailsOnlyAsMalformed() {
+        SplittableRandom random = new SplittableRandom(1);
+        Map<String, byte[]> samples = sampleMessages();
+        assertThat(samples).hasSize(13);
+
+        for (byte[] sample : samples.values()) {
+            assertThat(Envelope.decode(sample).encode()).isEqualTo(sample);
+            for (int length = 0; length < sample.length; length++) {
+                byte[] cut = Arrays.copyOf(sample, length);
+                assertThatThrownBy(() -> Envelope.decode(cut)).isInstanceOf(MalformedException.class);
+            }
+            int refused = 0;
+            for (int i = 0; i < 5000; i++) {
+                byte[] mutant = sample.clone();
+                for (int changes = random.nextInt(1, 4); changes > 0; changes--) {
+                    mutant[random.nextInt(mutant.length)] = (byte) random.nextInt();
+                }
+                try {
+                    Envelope.decode(mutant);
+                } catch (MalformedException e) {
+                    refused++;
+                }
+            }
+            assertThat(refused).isPositive();
+        }
+    }
+
+    @Test
+    void aNodeRecoversFromDamageAnywhereInItsFiles() {
+        TestCluster cluster = TestCluster.ofThree(ReplicationSettings.tiny());
+        for (int i = 0; i < 150; i++) {
+            cluster.write(20);
+            cluster.world.runFor(1000);
+            cluster.machine("b").kill();
+            Drive drive = cluster.drive("b");
+            if (i % 3 == 0) {
+                drive.corrupt(drive.fileNames().getLast(), i / 3); // The headers.
+            } else {
+                drive.corrupt();
+            }
+
+            cluster.start("b");
+
+            cluster.awaitAgreement();
+        }
+        cluster.write(500);
+        assertThat(cluster.drive("b").fileNames()).noneMatch(name -> name.startsWith("damaged-"));
+    }
+
+    @Test
+    void aFileOfANewerFormatStopsTheNodeAndIsLeftAlone() throws IOException {
+        TestCluster cluster = TestCluster.ofThree(ReplicationSettings.tiny());
+        cluster.machine("b").kill();
+        List<String> names = cluster.drive("b").fileNames();
+        ByteWriter header = new ByteWriter().i32(0x52474449).i32(2).i64(0);
+        CRC32C crc = new CRC32C();
+        crc.update(header.toBytes());
+        DiskFile file = cluster.machine("b").start().disk().open(names.getLast());
+        file.write(0, header.i32((int) crc.getValue()).toBytes(), 0, header.size());
+        cluster.machine("b").kill();
+
+        assertThatThrownBy(() -> cluster.start("b")).hasMessageContaining("format version 2");
+        assertThat(cluster.drive("b").fileNames()).isEqualTo(names);
+    }
+
+    /** One message of each kind, as a real group sends them. */
+    private static Map<String, byte[]> sampleMessages() {
+        Map<String, byte[]> samples = new TreeMap<>();
+        TestCluster cluster = new TestCluster(1, 4, 1, ReplicationSettings.tiny());
+        cluster.world.network().setFilter(sent -> {
+            Message message = Envelope.decode(sent.bytes()).message();
+            samples.merge(message.getClass().getSimpleName(), sent.bytes(), (a, b) -> a.length < b.length ? b : a);
+            return true;
+        });
+        cluster.lead("a");
+        cluster.machine("c").kill();
+        cluster.write(0, 5, 10);
+        cluster.lead("b");
+        cluster.start("c");
+        cluster.move(0, List.of("b", "c", "d"));
+        return samples;
+    }
+}

@@ -1,0 +1,210 @@
+package io.idgraph.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.idgraph.simulated.Drive;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class ForgetfulDiskTest {
+    private final TestCluster cluster = TestCluster.ofThree(ReplicationSettings.defaults());
+
+    enum Forgetting {
+        WIPED,
+        COPIED_FILES,
+        VOLUME_SNAPSHOT,
+        DAMAGED_LOG,
+        NEWEST_SEGMENT_DELETED
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aForgetfulDiskAndALaggardWaitForTheThird(Forgetting how) throws Exception {
+        Drive.Image old = cluster.drive("b").copy();
+        writeWhileOnlyAAndBHoldIt();
+
+        forget("b", how, old);
+        cluster.start("b");
+        cluster.start("c");
+
+        assertWaitsForAAndLosesNothing();
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aForgetfulDiskCatchesUpByItselfAndThenCounts(Forgetting how) throws Exception {
+        Drive.Image old = cluster.drive("b").copy();
+        writeAndRest();
+        cluster.machine("b").kill();
+
+        forget("b", how, old);
+        cluster.start("b");
+        cluster.await("b answering", () -> cluster.group("b", 0) != null);
+
+        assertThat(cluster.ledger("b", 0).size()).isEqualTo(cluster.history(0).size());
+        cluster.machine("a").kill();
+        cluster.write(1);
+    }
+
+    @Test
+    void aCopyMadeWhileTheLaggardWasAwayIsStillCaught() {
+        cluster.machine("c").kill();
+        writeAndRest();
+        Drive.Image old = cluster.drive("b").copy();
+        writeWhileOnlyAAndBHoldIt();
+
+        cluster.drive("b").restore(old, false);
+        cluster.start("b");
+        cluster.start("c");
+
+        assertWaitsForAAndLosesNothing();
+    }
+
+    @Test
+    void anOldDiskCannotCountItsWayPastTheEvidence() {
+        Drive.Image old = cluster.drive("b").copy();
+        writeWhileOnlyAAndBHoldIt();
+        cluster.drive("b").restore(old, true);
+
+        for (int i = 0; i < 20; i++) {
+            cluster.start("b");
+            cluster.world.runFor(3000);
+            cluster.machine("b").kill();
+        }
+        cluster.start("b");
+        cluster.start("c");
+
+        assertWaitsForAAndLosesNothing();
+    }
+
+    @Test
+    void aMereRestartServesWithTheLaggard() {
+        writeWhileOnlyAAndBHoldIt();
+        cluster.machine("b").losePower();
+
+        cluster.start("b");
+        cluster.start("c");
+        cluster.write(1);
+
+        assertThat(cluster.ledger(cluster.awaitLeader(0), 0).size())
+                .isEqualTo(cluster.history(0).size());
+    }
+
+    @Test
+    void allThreeRestoredFromBackupsOfDifferentAgesOpenWithTheNewest() {
+        Drive.Image a = cluster.drive("a").copy();
+        writeAndRest();
+        Drive.Image b = cluster.drive("b").copy();
+        writeAndRest();
+        Drive.Image c = cluster.drive("c").copy();
+        cluster.nodes.forEach(node -> cluster.machine(node).kill());
+
+        cluster.drive("a").restore(a, false);
+        cluster.drive("b").restore(b, false);
+        cluster.drive("c").restore(c, false);
+        cluster.nodes.forEach(cluster::start);
+
+        cluster.awaitAgreement();
+        cluster.write(1);
+    }
+
+    @Test
+    void twoEmptyDisksNeitherFoundTheGroupAgainNorTrustTheSurvivor() {
+        writeWhileOnlyAAndBHoldIt();
+        cluster.drive("a").wipe();
+        cluster.drive("b").wipe();
+
+        cluster.nodes.forEach(cluster::start);
+
+        assertThat(cluster.world.runUntil(() -> !cluster.leaders(0).isEmpty(), 20_000))
+                .isFalse();
+        assertThat(cluster.host("a").self().incarnation()).isNotEqualTo(Member.FOUNDER);
+    }
+
+    @Test
+    void aVoterWipedWhileTheGroupHasOnlyTwoRecovers() {
+        TestCluster four = new TestCluster(1, 4, 1, ReplicationSettings.defaults());
+        four.write(5);
+        four.lead("a");
+        four.group("a", 0).moveTo(List.of("a", "b", "d"));
+        four.await("two voters", () -> four.group("b", 0).voters().size() == 2);
+        four.machine("a").kill();
+
+        four.drive("a").wipe();
+        four.start("a");
+
+        four.write(1);
+        four.awaitAgreement();
+    }
+
+    @Test
+    void aWipedVoterAlsoWaitsForALearnerThatItMayHavePromoted() {
+        TestCluster four = new TestCluster(1, 4, 1, ReplicationSettings.defaults());
+        four.lead("a");
+        four.group("a", 0).moveTo(List.of("a", "b", "d"));
+        four.await("two voters", () -> four.group("b", 0).voters().size() == 2);
+        four.world.runFor(100);
+        four.machine("b").kill();
+        four.await("the promotion", () -> four.group("a", 0).isSettled());
+        four.write(5);
+        four.machine("a").kill();
+        four.machine("d").kill();
+
+        four.drive("a").wipe();
+        four.start("a");
+        four.start("b");
+
+        assertThat(four.world.runUntil(() -> !four.leaders(0).isEmpty(), 20_000))
+                .isFalse();
+        four.start("d");
+        four.awaitAgreement();
+    }
+
+    @Test
+    void aUsedDiskCannotBeFormatted() {
+        cluster.machine("a").kill();
+
+        assertThatThrownBy(ReplicaHost.format(cluster.machine("a").start().disk())::join)
+                .hasMessageContaining("already in use");
+    }
+
+    private void forget(String node, Forgetting how, Drive.Image old) throws Exception {
+        Drive drive = cluster.drive(node);
+        switch (how) {
+            case WIPED -> drive.wipe();
+            case COPIED_FILES -> drive.restore(old, false);
+            case VOLUME_SNAPSHOT -> drive.restore(old, true);
+            case DAMAGED_LOG -> drive.corrupt(drive.fileNames().getLast(), 700);
+            case NEWEST_SEGMENT_DELETED -> {
+                cluster.machine(node).start().disk().delete(drive.fileNames().getLast());
+                cluster.machine(node).kill();
+            }
+        }
+    }
+
+    private void writeAndRest() {
+        cluster.write(5);
+        cluster.world.runFor(1000);
+    }
+
+    /** Leaves all three down. */
+    private void writeWhileOnlyAAndBHoldIt() {
+        writeAndRest();
+        cluster.machine("c").kill();
+        cluster.write(10);
+        cluster.machine("a").kill();
+        cluster.machine("b").kill();
+    }
+
+    private void assertWaitsForAAndLosesNothing() {
+        assertThat(cluster.world.runUntil(() -> !cluster.leaders(0).isEmpty() || cluster.group("b", 0) != null, 20_000))
+                .as("serving without a")
+                .isFalse();
+        cluster.start("a");
+        cluster.awaitAgreement();
+        cluster.write(1);
+    }
+}

@@ -1,0 +1,100 @@
+package io.idgraph.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.idgraph.platform.Network;
+import io.idgraph.replication.model.EntryId;
+import io.idgraph.replication.model.Envelope;
+import io.idgraph.replication.model.Message;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Cases that MicroRaft gets wrong, or handles too slowly, when left to itself. */
+class LibraryWorkaroundsTest {
+    private final TestCluster cluster = TestCluster.ofThree(ReplicationSettings.defaults());
+
+    @Test
+    void aNewLeaderFindsALaggardInOneStepAndFeedsItFromBeyondTheWindow() {
+        cluster.machine("c").kill();
+        cluster.write(3000);
+        cluster.machine("a").kill();
+        int[] refusals = {0};
+        cluster.drop((to, message) -> {
+            refusals[0] += message instanceof Message.Refused ? 1 : 0;
+            assertThat(message).isNotInstanceOf(Message.Fetch.class);
+            return false;
+        });
+
+        cluster.start("c");
+        cluster.write(1);
+
+        assertThat(refusals[0]).isBetween(1, 2);
+    }
+
+    @Test
+    void appendsAreBoundedInBytes() {
+        cluster.drop((to, message) -> {
+            if (message instanceof Message.Append append) {
+                assertThat(append.entries()).hasSizeLessThan(3);
+            }
+            return false;
+        });
+
+        for (int i = 0; i < 20; i++) {
+            cluster.propose("a", 0, 600_000);
+        }
+        cluster.write(1);
+    }
+
+    @Test
+    void aRestartJustBeforeTheWindowTurnsLeavesNoHoleInIt() {
+        TestCluster small = TestCluster.ofThree(new ReplicationSettings(250, 1 << 20, 1, 1 << 30, 500, 0, 1 << 20, 0));
+        small.write(470);
+        small.machine("c").kill();
+        small.write(15);
+        small.world.runFor(1000);
+        for (String node : List.of("a", "b")) {
+            small.machine(node).kill();
+            small.start(node);
+        }
+        small.write(30);
+
+        small.start("c");
+
+        small.awaitAgreement();
+    }
+
+    @Test
+    void aVoterWithTheLongerLogLearnsTheHigherTermOfOneWithTheShorter() {
+        cluster.drop((to, message) -> to.equals("c") && message instanceof Message.Append);
+        cluster.write(1);
+
+        cluster.machine("a").kill();
+        cluster.machine("b").kill();
+        Message lostElection = new Message.VoteRequest(40, Message.Ballot.HANDOVER, EntryId.NONE);
+        cluster.machine("a")
+                .start()
+                .network()
+                .send("c", Network.Lane.REPLICATION, new Envelope(0, lostElection).encode());
+        cluster.world.runFor(100);
+        cluster.machine("a").kill();
+        cluster.drop((to, message) -> false);
+
+        cluster.start("b");
+
+        assertThat(cluster.awaitLeader(0)).isEqualTo("b");
+    }
+
+    @Test
+    void aLeaderCutOffWithOnlyALearnerStepsDown() {
+        TestCluster four = new TestCluster(1, 4, 1, ReplicationSettings.defaults());
+        four.lead("a");
+        four.group("a", 0).moveTo(List.of("a", "b", "d"));
+        four.await("the learner", () -> four.group("d", 0) != null);
+
+        four.world.network().isolate(List.of("a", "d"));
+        four.world.runFor(2000);
+
+        assertThat(four.group("a", 0).isLeader()).isFalse();
+    }
+}
