@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 final class SliceScan implements Scan, WriteWatcher {
     private static final int CHUNK_BYTES = 256 << 10;
     private static final int INDEX_KEYS_PER_STEP = 1 << 14;
-    private static final int RECORDS_PER_STEP = 1 << 11;
+    private static final int RECORDS_PER_STEP = 1 << 12;
     private static final Table[] TABLES = Table.values();
 
     private final Store store;

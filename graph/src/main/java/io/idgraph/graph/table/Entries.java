@@ -23,12 +23,23 @@ public final class Entries {
     }
 
     public void add(long key, long value) {
-        if (size == keys.length) {
-            keys = Arrays.copyOf(keys, size * 2);
-            values = Arrays.copyOf(values, size * 2);
-        }
+        reserve(1);
         keys[size] = key;
         values[size++] = value;
+    }
+
+    void reserve(int more) {
+        if (size + more > keys.length) {
+            keys = Arrays.copyOf(keys, Math.max(size + more, size * 2));
+            values = Arrays.copyOf(values, keys.length);
+        }
+    }
+
+    /** Adds without a branch, into room that has been reserved. */
+    void addIfNegative(long condition, long key, long value) {
+        keys[size] = key;
+        values[size] = value;
+        size += (int) (condition >>> (Long.SIZE - 1));
     }
 
     public void removeKeys(LongSet unwanted) {

@@ -11,7 +11,7 @@ import java.util.Arrays;
  * goes back to the system once nothing refers to it, which means that no table can outlive its pages.
  */
 public final class Memory {
-    static final int SMALLEST_BLOCK_BYTES = 192;
+    static final int SMALLEST_BLOCK_BYTES = 256;
     static final int BLOCK_SIZES = 7;
     public static final int PAGE_BYTES = SMALLEST_BLOCK_BYTES << (BLOCK_SIZES - 1);
 
@@ -20,6 +20,7 @@ public final class Memory {
     private static final Cleaner CLEANER = Cleaner.create();
 
     final Prefetch prefetch = new Prefetch();
+    final Entries entriesInTransit = new Entries();
 
     private final LongArrayList[] freeBlocks = new LongArrayList[BLOCK_SIZES];
     private long nextPage;

@@ -6,15 +6,15 @@ import java.util.Arrays;
 /**
  * A multimap from hashed 48-bit keys to 46-bit values, in which an entry may occur more than once.
  *
- * <p>The top bits of a key choose its {@link Segment}. A segment grows a page or two at a time and splits in half at
- * 16 pages, so no step copies more than 200 KB and the table is about four fifths full at every size. Segments cover
- * ranges of keys, which is what lets a cursor walk the table while it changes.
+ * <p>The top bits of a key choose its {@link Segment}. A segment grows by a quarter at a time and splits in half at 16
+ * pages, so no step copies more than some 300 KB, and the table is equally full at every size. Segments cover ranges
+ * of keys, which is what lets a cursor walk the table while it changes.
  */
 public final class SlotTable {
     public static final long ABSENT = -1;
     public static final long VALUE_END = 1L << 46;
 
-    private static final int SPLIT_SLOTS = 16 * 1024;
+    private static final int SPLIT_BYTES = 16 * Memory.PAGE_BYTES;
     private static final int DEEPEST = 20;
     private static final Segment[] NO_SEGMENTS = {};
 
@@ -38,56 +38,50 @@ public final class SlotTable {
 
     /** One of the key's values, or {@link #ABSENT}. */
     public long get(long key) {
-        if (size == 0) {
-            return ABSENT;
-        }
-        Segment segment = segmentOf(key);
-        int slot = segment.find(key);
-        return slot == Segment.NOT_FOUND ? ABSENT : segment.value(slot);
+        long place = find(key, Segment.ANY_VALUE);
+        return place == Segment.NOT_FOUND ? ABSENT : Group.value(place);
     }
 
     /** Replaces the list's content with all the key's values, in no particular order. */
     public void getAll(long key, LongArrayList out) {
         out.clear();
         if (size > 0) {
-            Segment segment = segmentOf(key);
-            for (int slot = segment.find(key); slot != Segment.NOT_FOUND; slot = segment.next(slot, key)) {
-                out.add(segment.value(slot));
-            }
+            segmentOf(key).addValuesTo(out, key);
         }
     }
 
     public void add(long key, long value) {
         checkValue(value);
         if (directory.length == 0) {
-            directory = new Segment[] {Segment.empty(memory)};
+            directory = new Segment[] {new Segment(memory, 0, 0)};
             bytes = directory[0].bytes();
         }
-        while (!segmentOf(key).add(key, value)) {
+        if (segmentOf(key).isFull()) {
             grow(key);
         }
+        segmentOf(key).add(key, value);
         size++;
     }
 
     /** Changes one occurrence of an entry. Returns false if there is none. */
     public boolean replace(long key, long oldValue, long newValue) {
         checkValue(newValue);
-        int slot = find(key, oldValue);
-        if (slot != Segment.NOT_FOUND) {
-            segmentOf(key).set(slot, key, newValue);
+        long place = find(key, oldValue);
+        if (place != Segment.NOT_FOUND) {
+            Group.set(place, key, newValue);
         }
-        return slot != Segment.NOT_FOUND;
+        return place != Segment.NOT_FOUND;
     }
 
     /** Removes one occurrence of an entry, if there is one. */
     public void remove(long key, long value) {
-        int slot = find(key, value);
-        if (slot != Segment.NOT_FOUND) {
+        long place = find(key, value);
+        if (place != Segment.NOT_FOUND) {
             Segment segment = segmentOf(key);
-            segment.remove(slot);
+            segment.remove(place);
             size--;
             if (segment.isSparse()) {
-                resize(segment, key, 0);
+                rebuild(segment, key, segment.depth);
             }
         }
     }
@@ -125,7 +119,7 @@ public final class SlotTable {
             for (int i = 0; i < count; i++) {
                 memory.prefetch.add(segmentOf(keys[i]).homeAddress(keys[i]));
             }
-            memory.prefetch.load(2);
+            memory.prefetch.load(1);
         }
     }
 
@@ -139,7 +133,7 @@ public final class SlotTable {
         bytes = 0;
     }
 
-    private int find(long key, long value) {
+    private long find(long key, long value) {
         return size == 0 ? Segment.NOT_FOUND : segmentOf(key).find(key, value);
     }
 
@@ -149,36 +143,33 @@ public final class SlotTable {
 
     private void grow(long key) {
         Segment segment = segmentOf(key);
-        if (segment.slots() < SPLIT_SLOTS || segment.depth == DEEPEST) {
-            resize(segment, key, segment.slots() + 1);
-            return;
-        }
-        if (segment.depth == Keys.BITS - shift) {
+        boolean splits = segment.bytes() >= SPLIT_BYTES && segment.depth < DEEPEST;
+        if (splits && segment.depth == Keys.BITS - shift) {
             Segment[] old = directory;
             directory = new Segment[old.length * 2];
             Arrays.setAll(directory, i -> old[i / 2]);
             shift--;
         }
-        long half = width(segment) / 2;
-        long first = key & -width(segment);
-        install(first, segment.copy(memory, segment.depth + 1, first, first + half, 0));
-        install(first + half, segment.copy(memory, segment.depth + 1, first + half, first + 2 * half, 0));
-        release(segment);
+        rebuild(segment, key, splits ? segment.depth + 1 : segment.depth);
     }
 
-    private void resize(Segment segment, long key, int leastSlots) {
-        install(key & -width(segment), segment.copy(memory, segment.depth, 0, Keys.END, leastSlots));
-        release(segment);
-    }
-
-    private void install(long firstKey, Segment segment) {
-        Arrays.fill(directory, (int) (firstKey >>> shift), (int) ((firstKey + width(segment)) >>> shift), segment);
-        bytes += segment.bytes();
-    }
-
-    private void release(Segment segment) {
-        segment.free(memory);
-        bytes -= segment.bytes();
+    /** Replaces a segment by one or two, of this depth, that fit its entries. */
+    private void rebuild(Segment old, long anyKey, int depth) {
+        Entries entries = memory.entriesInTransit;
+        long width = Keys.END >>> depth;
+        long start = anyKey & -width(old);
+        for (long first = start; first < start + width(old); first += width) {
+            entries.clear();
+            old.collect(first, first + width, entries);
+            Segment segment = new Segment(memory, depth, entries.size());
+            for (int i = 0; i < entries.size(); i++) {
+                segment.add(entries.key(i), entries.value(i));
+            }
+            Arrays.fill(directory, (int) (first >>> shift), (int) ((first + width) >>> shift), segment);
+            bytes += segment.bytes();
+        }
+        old.free(memory);
+        bytes -= old.bytes();
     }
 
     private static long width(Segment segment) {

@@ -36,12 +36,12 @@ class SlotTableTest {
     }
 
     @Test
-    void isAboutFourFifthsFullAtEverySizeAndShrinksAgain() {
+    void takesAboutTwentyBytesAnEntryAtEverySizeAndShrinksAgain() {
         long[] keys = random.longs(400_000, 0, Keys.END).toArray();
         for (int i = 1; i <= keys.length; i++) {
             table.add(keys[i - 1], i);
             if (i >= 10_000 && i % 1000 == 0) {
-                assertThat(12.0 * i / table.bytes()).isGreaterThan(0.7);
+                assertThat(table.bytes()).isLessThan(24L * i);
             }
         }
         long fullBytes = table.bytes();
@@ -58,7 +58,7 @@ class SlotTableTest {
         for (long first : new long[] {Keys.END / 7, Keys.END / 3}) {
             random.longs(100_000, first, first + Keys.END / 500).sorted().forEach(key -> table.add(key, 1));
         }
-        assertThat(12.0 * table.size() / table.bytes()).isGreaterThan(0.7);
+        assertThat(table.bytes()).isLessThan(24 * table.size());
     }
 
     @Test
