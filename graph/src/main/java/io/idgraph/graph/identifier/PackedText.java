@@ -199,7 +199,7 @@ public final class PackedText {
         int at = payload;
         int i = 0;
         for (; i + 1 < text.length; i += 3, at += 2) {
-            int group = (bytes[at] & 0xFF) << 8 | bytes[at + 1] & 0xFF;
+            int group = (bytes[at] & 0xFF) << 8 | (bytes[at + 1] & 0xFF);
             text[i] = BASE_40_DIGITS[group / 1600];
             text[i + 1] = BASE_40_DIGITS[group / 40 % 40];
             if (i + 2 < text.length) {
@@ -213,7 +213,7 @@ public final class PackedText {
 
     private static int textLength(byte[] bytes, int offset) {
         int first = bytes[offset];
-        return first >= 0 ? first : first & 0x7F | bytes[offset + 1] << 7;
+        return first >= 0 ? first : (first & 0x7F) | bytes[offset + 1] << 7;
     }
 
     private static int lengthBytes(int textLength) {

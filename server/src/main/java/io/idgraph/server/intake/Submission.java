@@ -10,7 +10,7 @@ import java.util.List;
  * @param eventCount all the events, refused ones too
  * @param remarks in order of index
  */
-public record Submission(EventBatch batch, int eventCount, List<Remark> remarks) {
+public record Submission(EventBatch batch, int eventCount, boolean hasUnlinks, List<Remark> remarks) {
     private static final int OBJECT_OVERHEAD = 96;
 
     /** About how much memory this holds while it waits to be saved. */

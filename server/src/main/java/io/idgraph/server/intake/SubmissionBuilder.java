@@ -31,6 +31,7 @@ final class SubmissionBuilder {
     private final EventBatch.Builder batch = new EventBatch.Builder();
     private final List<Remark> remarks = new ArrayList<>();
     private int eventCount;
+    private boolean hasUnlinks;
 
     private final IdentifierSet identifiers = new IdentifierSet();
     private final List<Remark.Ignored> ignored = new ArrayList<>();
@@ -110,6 +111,7 @@ final class SubmissionBuilder {
         Refusal refusal = judge(op, ts);
         if (refusal == null) {
             batch.add(op, id.array(), 0, id.size(), ts == Timestamps.ABSENT ? nowMillis : ts, identifiers);
+            hasUnlinks |= op == Op.UNLINK;
         }
         end(refusal);
     }
@@ -119,7 +121,7 @@ final class SubmissionBuilder {
     }
 
     Submission build() {
-        return new Submission(batch.build(), eventCount, remarks);
+        return new Submission(batch.build(), eventCount, hasUnlinks, remarks);
     }
 
     private void note(@Nullable Flaw flaw, JsonScanner json) {

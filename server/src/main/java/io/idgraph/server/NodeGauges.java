@@ -1,0 +1,37 @@
+package io.idgraph.server;
+
+import io.idgraph.cluster.Node;
+import io.idgraph.cluster.control.ShardLoad;
+import io.idgraph.replication.Group;
+import io.idgraph.replication.Replicas;
+import io.idgraph.server.api.Metrics;
+import io.idgraph.server.http.HttpListener;
+import java.util.function.Predicate;
+
+/** What a node reports of its own state. */
+final class NodeGauges {
+    private NodeGauges() {}
+
+    static void register(Metrics metrics, Node node, HttpListener listener) {
+        Replicas replicas = node.replicas();
+        metrics.gauge("idgraph.ready", "1 if the node has joined its cluster", () -> node.isReady() ? 1 : 0);
+        metrics.gauge(
+                "idgraph.disk.writable", "0 while the disk is full or failing", () -> replicas.canWrite() ? 1 : 0);
+        metrics.gauge("idgraph.replicas", "Raft groups with a replica here", () -> count(replicas, _ -> true));
+        metrics.gauge("idgraph.replicas.leading", "Raft groups led from here", () -> count(replicas, Group::isLeader));
+        metrics.gauge(
+                "idgraph.replicas.leaderless",
+                "Replicas here that know no leader",
+                () -> count(replicas, group -> group.leader() == null));
+        metrics.gauge(
+                "idgraph.graph.bytes",
+                "Memory held by tenants' graphs",
+                () -> node.loads().stream().mapToLong(ShardLoad::bytes).sum());
+        metrics.gauge("idgraph.http.connections", "Open client connections", listener::connectionCount);
+        metrics.gauge("idgraph.http.in.flight.bytes", "Memory held by requests and answers", listener::inFlightBytes);
+    }
+
+    private static long count(Replicas replicas, Predicate<Group> test) {
+        return replicas.groups().stream().filter(test).count();
+    }
+}

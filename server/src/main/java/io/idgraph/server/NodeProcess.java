@@ -1,0 +1,127 @@
+package io.idgraph.server;
+
+import io.idgraph.cluster.Node;
+import io.idgraph.cluster.control.NodeInfo;
+import io.idgraph.platform.Platform;
+import io.idgraph.platform.system.ClusterCredentials;
+import io.idgraph.platform.system.FileDisk;
+import io.idgraph.platform.system.SystemLoop;
+import io.idgraph.platform.system.TcpNetwork;
+import io.idgraph.server.api.Api;
+import io.idgraph.server.api.Metrics;
+import io.idgraph.server.http.HttpLimits;
+import io.idgraph.server.http.HttpListener;
+import io.netty.handler.ssl.SslContext;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.CountDownLatch;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A running node: the protocol code on the real loop, disk and network, behind the HTTP API. */
+public final class NodeProcess implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(NodeProcess.class);
+
+    private final NodeOptions options;
+    private final SystemLoop loop = new SystemLoop();
+    private final HttpListener listener;
+    private final CountDownLatch closed = new CountDownLatch(1);
+    private @Nullable FileDisk disk;
+
+    private NodeProcess(NodeOptions options) {
+        this.options = options;
+        this.listener = new HttpListener(loop, HttpLimits.forMemory(options.memoryBytes()));
+    }
+
+    /** Returns once the node listens. It is ready later, when it has joined its cluster. */
+    public static NodeProcess start(NodeOptions options) throws IOException {
+        ClusterCredentials credentials = ClusterCredentials.load(options.credentialsDirectory());
+        if (options.https() && !credentials.hasCertificate()) {
+            throw new IOException("serving HTTP beyond loopback needs TLS, but " + options.credentialsDirectory()
+                    + " has no certificate");
+        }
+        NodeProcess process = new NodeProcess(options);
+        try {
+            process.open(credentials);
+        } catch (IOException | RuntimeException e) {
+            process.close();
+            throw e;
+        }
+        LOG.info(
+                "Node {} serves {} and is reached by peers at {}",
+                options.id(),
+                process.url(),
+                options.advertisedPeer());
+        return process;
+    }
+
+    public String url() {
+        return options.advertisedUrl();
+    }
+
+    public void awaitClose() throws InterruptedException {
+        closed.await();
+    }
+
+    /** Stops at once. All that was acknowledged is on disk already, so there is nothing to save. */
+    @Override
+    public synchronized void close() {
+        if (closed.getCount() == 0) {
+            return;
+        }
+        listener.close();
+        loop.close();
+        try {
+            if (disk != null) {
+                disk.close();
+            }
+        } catch (IOException e) {
+            LOG.warn("Could not close the data directory", e);
+        }
+        closed.countDown();
+    }
+
+    private void open(ClusterCredentials credentials) throws IOException {
+        SslContext tls = options.https() ? credentials.httpsContext() : null;
+        disk = new FileDisk(options.dataDirectory(), loop);
+        TcpNetwork network =
+                TcpNetwork.start(loop, options.id(), options.peer(), options.advertisedPeer(), credentials);
+        Platform platform = new Platform(loop, network, disk);
+        CompletableFuture<Node> starting = CompletableFuture.supplyAsync(() -> newNode(platform), loop);
+        Metrics metrics = new Metrics();
+        Node node = join(starting);
+        NodeGauges.register(metrics, node, listener);
+        var backend = new Api.Backend(
+                node.service(), node.administration(), node::isReady, credentials.adminKey(), options.openMetrics());
+        listener.bind(options.http(), tls, new Api(backend, metrics));
+    }
+
+    private Node newNode(Platform platform) {
+        NodeInfo self = new NodeInfo(
+                options.id(),
+                options.advertisedPeer(),
+                options.advertisedUrl(),
+                options.zone(),
+                Runtime.getRuntime().availableProcessors(),
+                options.memoryBytes());
+        try {
+            return new Node(platform, self, options.seeds(), options.settings());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private static Node join(CompletableFuture<Node> starting) throws IOException {
+        try {
+            return starting.join();
+        } catch (CompletionException e) {
+            if (e.getCause() instanceof UncheckedIOException failure) {
+                throw failure.getCause();
+            }
+            throw e;
+        }
+    }
+}

@@ -1,0 +1,140 @@
+package io.idgraph.server.api;
+
+import io.idgraph.cluster.IdentityService;
+import io.idgraph.cluster.call.ServiceException;
+import io.idgraph.cluster.control.Administration;
+import io.idgraph.graph.identifier.InvalidIdentifierException;
+import io.idgraph.server.http.Application;
+import io.idgraph.server.http.HttpError;
+import io.idgraph.server.http.Request;
+import io.idgraph.server.http.Response;
+import io.idgraph.server.intake.MalformedJsonException;
+import io.idgraph.server.intake.TooManyEventsException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.BooleanSupplier;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The HTTP API: routes each request, checks its key, and turns failures into answers. */
+public final class Api implements Application {
+    private static final Pattern TENANT_NAME = Pattern.compile("[a-z0-9][a-z0-9_-]{0,62}");
+    // No tenant can have either name.
+    private static final String KEYLESS_ACCOUNT = "(keyless)";
+    private static final String OPERATOR_ACCOUNT = "(operator)";
+
+    private final List<Route> routes;
+    private final Router router;
+    private final Authenticator authenticator;
+    private final Metrics metrics;
+
+    /**
+     * What the API serves.
+     *
+     * @param ready whether the node has joined its cluster; asked from any thread
+     * @param openMetrics whether {@code /metrics} may be read without the admin key
+     */
+    public record Backend(
+            IdentityService service,
+            Administration administration,
+
+            BooleanSupplier ready,
+            String adminKey,
+            boolean openMetrics) {}
+
+    public Api(Backend backend, Metrics metrics) {
+        this.metrics = metrics;
+        authenticator = new Authenticator(backend.adminKey(), backend.administration());
+        Tenants tenants = new Tenants(backend.service(), backend.administration());
+        routes = Stream.of(
+                        new IntakeCalls(tenants, authenticator, metrics).routes(),
+                        new ProfileCalls(tenants).routes(),
+                        new FeedCalls(tenants).routes(),
+                        new TenantCalls(tenants, authenticator).routes(),
+                        new OperatorCalls(backend, metrics).routes(),
+                        StaticFiles.routes())
+                .flatMap(List::stream)
+                .toList();
+        router = new Router(routes);
+    }
+
+    @Override
+    public CompletableFuture<Admission> admit(Request request) {
+        Router.Match match = router.match(request.method(), request.path());
+        Access access = match.route().access();
+        request.setLabel(match.route().path());
+        String key = access == Access.OPEN ? null : Authenticator.headerKey(request, access == Access.SEGMENT);
+        if (access == Access.OPEN || (access == Access.SEGMENT && key == null)) {
+            return CompletableFuture.completedFuture(
+                    admit(match.route(), new Call(request, match.parameters(), null, null)));
+        }
+        return authenticator.identify(key, request).thenApply(caller -> {
+            String named = tenantInPath(match);
+            caller.require(access, named);
+            if (named != null && !TENANT_NAME.matcher(named).matches()) {
+                throw HttpError.malformed("a tenant's name must match " + TENANT_NAME);
+            }
+            return admit(
+                    match.route(),
+                    new Call(request, match.parameters(), caller, named == null ? caller.tenant() : named));
+        });
+    }
+
+    @Override
+    public Response failure(Throwable thrown) {
+        return errorOf(thrown).toResponse();
+    }
+
+    @Override
+    public void answered(Request request, int status, long nanos) {
+        metrics.answered(request.label(), status, nanos);
+    }
+
+    List<Route> routes() {
+        return routes;
+    }
+
+    private static Admission admit(Route route, Call call) {
+        route.gate().check(call);
+        boolean hasKey = call.caller() != null;
+        String account = call.knownTenant() != null ? call.tenant() : hasKey ? OPERATOR_ACCOUNT : KEYLESS_ACCOUNT;
+        int maxBodyBytes =
+                hasKey ? route.maxBodyBytes() : Math.min(route.maxBodyBytes(), IntakeCalls.MAX_KEYLESS_BYTES);
+        return new Admission(
+                account, hasKey, maxBodyBytes, () -> route.handler().serve(call));
+    }
+
+    private static @Nullable String tenantInPath(Router.Match match) {
+        return match.route().path().startsWith(Route.TENANT)
+                ? match.parameters().getFirst()
+                : null;
+    }
+
+    private static HttpError errorOf(Throwable thrown) {
+        return switch (thrown) {
+            case CompletionException wrapper when wrapper.getCause() instanceof Throwable cause -> errorOf(cause);
+            case HttpError error -> error;
+            case MalformedJsonException _ -> HttpError.malformed("" + thrown.getMessage());
+            case InvalidIdentifierException _ -> HttpError.malformed("invalid identifier: " + thrown.getMessage());
+            case TooManyEventsException _ -> HttpError.tooLarge("" + thrown.getMessage());
+            default -> errorOf(ServiceException.of(thrown));
+        };
+    }
+
+    private static HttpError errorOf(ServiceException error) {
+        String message = error.getMessage();
+        return switch (error.failure()) {
+            case INVALID -> HttpError.malformed(message);
+            case UNKNOWN_TENANT -> new HttpError(404, "unknown_tenant", message);
+            case NOT_FOUND -> new HttpError(404, "not_found", message);
+            case CONFLICT -> new HttpError(409, "conflict", message);
+            case GONE -> new HttpError(410, "gone", message);
+            case TOO_LARGE -> HttpError.tooLarge(message);
+            case OVERLOADED -> HttpError.overloaded(message);
+            case UNAVAILABLE -> HttpError.unavailable(message);
+            default -> HttpError.unavailable("the cluster is rearranging itself; send the request again");
+        };
+    }
+}

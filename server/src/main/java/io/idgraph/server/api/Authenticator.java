@@ -1,0 +1,93 @@
+package io.idgraph.server.api;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.idgraph.cluster.call.Failure;
+import io.idgraph.cluster.call.ServiceException;
+import io.idgraph.cluster.control.Administration;
+import io.idgraph.cluster.control.KeyEntry;
+import io.idgraph.cluster.control.KeyHash;
+import io.idgraph.server.http.HttpError;
+import io.idgraph.server.http.Request;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import java.security.SecureRandom;
+import java.util.Base64;
+import java.util.HexFormat;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Makes keys, and tells whose a key is. Only hashes are compared, so timing gives nothing away. */
+final class Authenticator {
+    private static final String KEY_PREFIX = "idg_";
+    private static final int KEY_BYTES = 24;
+    private static final String BEARER = "Bearer ";
+    private static final String BASIC = "Basic ";
+
+    private final KeyHash adminKey;
+    private final Administration administration;
+    private final SecureRandom random = new SecureRandom();
+
+    Authenticator(String adminKey, Administration administration) {
+        this.adminKey = KeyHash.of(adminKey);
+        this.administration = administration;
+    }
+
+    String newKey() {
+        byte[] secret = new byte[KEY_BYTES];
+        random.nextBytes(secret);
+        return KEY_PREFIX + HexFormat.of().formatHex(secret);
+    }
+
+    /** The key in the Authorization header: a Bearer token, or the user name of Basic credentials. */
+    static @Nullable String headerKey(Request request, boolean basicToo) {
+        String header = request.header(HttpHeaderNames.AUTHORIZATION);
+        if (header == null) {
+            return null;
+        }
+        if (header.regionMatches(true, 0, BEARER, 0, BEARER.length())) {
+            return header.substring(BEARER.length()).strip();
+        }
+        if (!basicToo || !header.regionMatches(true, 0, BASIC, 0, BASIC.length())) {
+            return null;
+        }
+        try {
+            byte[] decoded =
+                    Base64.getDecoder().decode(header.substring(BASIC.length()).strip());
+            return new String(decoded, UTF_8).split(":", 2)[0];
+        } catch (IllegalArgumentException notBase64) {
+            throw unknownKey();
+        }
+    }
+
+    CompletableFuture<Caller> identify(@Nullable String key, Request request) {
+        if (key == null) {
+            throw new HttpError(401, "unauthorized", "this call needs the header Authorization: Bearer KEY");
+        }
+        KeyHash hash = KeyHash.of(key);
+        if (hash.equals(adminKey)) {
+            return CompletableFuture.completedFuture(Caller.CLUSTER_ADMIN);
+        }
+        KeyEntry cached = administration.cachedKey(hash);
+        if (cached != null) {
+            return CompletableFuture.completedFuture(callerOf(cached));
+        }
+        if (!key.startsWith(KEY_PREFIX) || key.length() != KEY_PREFIX.length() + 2 * KEY_BYTES) {
+            throw unknownKey();
+        }
+        return request.onLoop(() -> administration.key(hash)).handle((entry, thrown) -> {
+            if (thrown == null) {
+                return callerOf(entry);
+            }
+            ServiceException error = ServiceException.of(thrown);
+            throw error.failure() == Failure.NOT_FOUND ? unknownKey() : error;
+        });
+    }
+
+    private static Caller callerOf(KeyEntry key) {
+        return new Caller(key.tenant(), key.scope());
+    }
+
+    private static HttpError unknownKey() {
+        return new HttpError(401, "unauthorized", "the key is unknown, or has been revoked");
+    }
+}

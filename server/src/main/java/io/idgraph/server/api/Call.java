@@ -1,0 +1,87 @@
+package io.idgraph.server.api;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import io.idgraph.server.http.HttpError;
+import io.idgraph.server.http.Request;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A request that has been routed and allowed, with typed access to its query. A parameter that is empty counts as
+ * absent.
+ *
+ * @param parameters the varying parts of the path
+ * @param caller null if no key was needed, or none has been seen yet
+ * @param knownTenant the tenant that the path names, or else the one that the key belongs to
+ */
+record Call(
+        Request request,
+        List<String> parameters,
+        @Nullable Caller caller,
+        @Nullable String knownTenant) {
+    String tenant() {
+        return Objects.requireNonNull(knownTenant);
+    }
+
+    <T> CompletableFuture<T> onLoop(Supplier<CompletableFuture<T>> work) {
+        return request.onLoop(work);
+    }
+
+    CompletableFuture<?> tellLoop(Runnable task) {
+        return onLoop(() -> {
+            task.run();
+            return CompletableFuture.completedFuture(true);
+        });
+    }
+
+    @Nullable
+    String text(String name) {
+        List<String> values = request.query().getOrDefault(name, List.of(""));
+        if (values.size() > 1) {
+            throw HttpError.malformed(name + " is given more than once");
+        }
+        return values.getFirst().isEmpty() ? null : values.getFirst();
+    }
+
+    /** The parameter's bytes as they were sent, valid UTF-8 or not. */
+    byte[] requiredBytes(String name) {
+        String text = text(name);
+        if (text == null) {
+            throw HttpError.malformed("this call needs the parameter " + name);
+        }
+        return text.getBytes(ISO_8859_1);
+    }
+
+    boolean flag(String name) {
+        String text = Objects.requireNonNullElse(text(name), "false");
+        if (!text.equalsIgnoreCase("true") && !text.equalsIgnoreCase("false")) {
+            throw HttpError.malformed(name + " must be true or false");
+        }
+        return text.equalsIgnoreCase("true");
+    }
+
+    long number(String name, long least, long byDefault) {
+        String text = text(name);
+        if (text == null) {
+            return byDefault;
+        }
+        try {
+            long value = Long.parseLong(text);
+            if (value >= least) {
+                return value;
+            }
+        } catch (NumberFormatException e) {
+            // The message below covers this too.
+        }
+        throw HttpError.malformed(name + " must be a whole number, " + least + " or more");
+    }
+
+    /** A page may always be shorter than asked, so a limit that is too high is lowered. */
+    int limit(int byDefault, int most) {
+        return (int) Math.min(number("limit", 1, byDefault), most);
+    }
+}

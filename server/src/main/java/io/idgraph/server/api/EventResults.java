@@ -1,0 +1,116 @@
+package io.idgraph.server.api;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import com.fasterxml.jackson.core.io.NumberOutput;
+import io.idgraph.graph.event.EventCursor;
+import io.idgraph.graph.event.Op;
+import io.idgraph.graph.rules.Outcomes;
+import io.idgraph.graph.rules.Status;
+import io.idgraph.server.http.JsonFields;
+import io.idgraph.server.http.Response;
+import io.idgraph.server.intake.Remark;
+import io.idgraph.server.intake.Submission;
+import io.idgraph.wire.ByteWriter;
+import io.netty.handler.codec.http.HttpHeaderValues;
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Writes one result for each event of a request. The usual one, a status and a position, goes straight to bytes. */
+final class EventResults {
+    private static final String SAVED = "saved";
+    private static final byte[] START = "{\"results\":[".getBytes(US_ASCII);
+    private static final byte[] END = "]}\n".getBytes(US_ASCII);
+    private static final byte[] SAVED_OPENING = opening(SAVED);
+    private static final byte[][] OPENINGS =
+            Arrays.stream(Status.values()).map(status -> opening(status.text())).toArray(byte[][]::new);
+    private static final int USUAL_RESULT_BYTES = 44;
+    private static final int MOST_DIGITS = 20;
+
+    private final Submission submission;
+    private final @Nullable Outcomes outcomes;
+    private final boolean discreet;
+    private final ByteWriter out;
+
+    /**
+     * Prepares an answer.
+     *
+     * @param outcomes null if every event was refused
+     * @param discreet whether to hide all that would tell something of profiles, as from a write key
+     */
+    EventResults(Submission submission, @Nullable Outcomes outcomes, boolean discreet) {
+        this.submission = submission;
+        this.outcomes = outcomes;
+        this.discreet = discreet;
+        this.out = new ByteWriter(64 + USUAL_RESULT_BYTES * submission.eventCount());
+    }
+
+    Response toResponse() {
+        out.raw(START);
+        Iterator<Remark> remarks = submission.remarks().iterator();
+        Remark next = remarks.hasNext() ? remarks.next() : null;
+        // Only an unlink's result depends on its op, so a batch of links is not walked again.
+        EventCursor ops = submission.hasUnlinks() ? submission.batch().cursor() : null;
+        int saved = 0;
+        for (int index = 0; index < submission.eventCount(); index++) {
+            if (index > 0) {
+                out.u8(',');
+            }
+            Remark remark = next != null && next.index() == index ? next : null;
+            if (remark != null) {
+                next = remarks.hasNext() ? remarks.next() : null;
+            }
+            if (remark != null && remark.refusal() != null) {
+                writeRefused(remark);
+            } else {
+                writeSaved(
+                        Objects.requireNonNull(outcomes),
+                        saved++,
+                        remark,
+                        ops != null && ops.next() && ops.op() == Op.UNLINK);
+            }
+        }
+        return Response.of(HttpHeaderValues.APPLICATION_JSON, out.raw(END));
+    }
+
+    private void writeRefused(Remark remark) {
+        append(json -> {
+            json.writeStringField("status", "refused");
+            Views.remark(json, remark);
+        });
+    }
+
+    private void writeSaved(Outcomes all, int event, @Nullable Remark remark, boolean isUnlink) {
+        Status status = all.status(event);
+        boolean showHeld = status == Status.HELD && !discreet;
+        if (remark == null && !showHeld && !isUnlink) {
+            out.raw(discreet ? SAVED_OPENING : OPENINGS[status.ordinal()]).reserve(MOST_DIGITS);
+            out.resize(NumberOutput.outputLong(all.position(event), out.array(), out.size()));
+            out.u8('}');
+            return;
+        }
+        append(json -> {
+            json.writeStringField("status", discreet ? SAVED : status.text());
+            json.writeNumberField("position", all.position(event));
+            if (showHeld) {
+                Views.held(json, all.held(event));
+            }
+            if (isUnlink && status == Status.APPLIED) {
+                json.writeBooleanField("still_connected", all.stillConnected(event));
+            }
+            if (remark != null) {
+                Views.remark(json, remark);
+            }
+        });
+    }
+
+    private void append(JsonFields fields) {
+        fields.appendTo(out);
+    }
+
+    private static byte[] opening(String status) {
+        return ("{\"status\":\"" + status + "\",\"position\":").getBytes(US_ASCII);
+    }
+}

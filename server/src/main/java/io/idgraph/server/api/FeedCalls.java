@@ -1,0 +1,114 @@
+package io.idgraph.server.api;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import io.idgraph.cluster.IdentityService;
+import io.idgraph.cluster.history.LogEntry;
+import io.idgraph.graph.event.Event;
+import io.idgraph.graph.profile.ProfileView;
+import io.idgraph.graph.rules.Change;
+import io.idgraph.server.http.BodyStream;
+import io.idgraph.server.http.JsonFields;
+import io.idgraph.server.http.Response;
+import io.idgraph.wire.ByteWriter;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/** The calls with which a consumer keeps a copy: the log, the changes and the export. */
+record FeedCalls(Tenants tenants) {
+    private static final int DEFAULT_PAGE = 1000;
+    private static final int MAX_PAGE = 10_000;
+    private static final long MAX_WAIT_SECONDS = 30;
+
+    List<Route> routes() {
+        return List.of(
+                Route.get(Route.TENANT + "/log", Access.READ, this::log),
+                Route.get(Route.TENANT + "/changes", Access.READ, this::changes),
+                Route.get(Route.TENANT + "/export", Access.READ, this::export));
+    }
+
+    private CompletableFuture<Response> log(Call call) {
+        long after = call.number("after", 0, 0);
+        int limit = call.limit(DEFAULT_PAGE, MAX_PAGE);
+        return tenants.onLoop(call, tenant -> tenants.service().log(tenant, after, limit))
+                .thenApply(entries ->
+                        Response.json(json -> Views.objects(json, "events", entries, entry -> write(json, entry))));
+    }
+
+    private CompletableFuture<Response> changes(Call call) {
+        long after = call.number("after", 0, 0);
+        int limit = call.limit(DEFAULT_PAGE, MAX_PAGE);
+        long waitMillis = 1000 * Math.min(call.number("wait", 0, 0), MAX_WAIT_SECONDS);
+        return tenants.onLoop(call, tenant -> tenants.service().changes(tenant, after, limit, waitMillis))
+                .thenApply(changes ->
+                        Response.json(json -> Views.objects(json, "changes", changes, change -> write(json, change))));
+    }
+
+    private CompletableFuture<Response> export(Call call) {
+        return tenants.onLoop(call, tenants.service()::export).thenApply(export -> {
+            ByteWriter firstLine = new ByteWriter();
+            JsonFields asOf = json -> json.writeNumberField("as_of", export.asOf());
+            asOf.appendTo(firstLine);
+            return Response.of("application/x-ndjson", firstLine.u8('\n')).followedBy(new ExportLines(call, export));
+        });
+    }
+
+    private static void write(JsonGenerator json, LogEntry entry) throws IOException {
+        json.writeNumberField("position", entry.position());
+        switch (entry) {
+            case LogEntry.OfPolicy change -> {
+                json.writeStringField("op", "policy");
+                PolicyJson.write(json, change.policy());
+            }
+            case LogEntry.OfEvent saved -> {
+                Event event = saved.event();
+                json.writeStringField("op", event.op().text());
+                json.writeStringField("id", event.id());
+                json.writeNumberField("ts", event.ts());
+                Views.texts(json, "identifiers", event.identifiers());
+            }
+        }
+    }
+
+    private static void write(JsonGenerator json, Change change) throws IOException {
+        json.writeNumberField("position", change.position());
+        json.writeStringField("kind", change.kind().text());
+        Views.texts(json, "from", change.from());
+        Views.texts(json, "to", change.to());
+        json.writeObjectFieldStart("moved");
+        for (var moved : change.moved().entrySet()) {
+            json.writeStringField(moved.getKey().toString(), moved.getValue());
+        }
+        json.writeEndObject();
+    }
+
+    private record ExportLines(Call call, IdentityService.Export export) implements BodyStream {
+        @Override
+        public CompletableFuture<Optional<ByteWriter>> next() {
+            return call.onLoop(export::next)
+                    .thenApply(page -> Optional.ofNullable(page).map(ExportLines::lines));
+        }
+
+        @Override
+        public void close() {
+            call.tellLoop(export::close);
+        }
+
+        private static ByteWriter lines(List<ProfileView> profiles) {
+            ByteWriter out = new ByteWriter();
+            try (JsonGenerator json = JsonFields.generatorOn(out)) {
+                for (ProfileView profile : profiles) {
+                    json.writeStartObject();
+                    Views.profile(json, profile);
+                    json.writeEndObject();
+                    json.writeRaw('\n');
+                }
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+            return out;
+        }
+    }
+}

@@ -1,0 +1,179 @@
+package io.idgraph.server.api;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.idgraph.cluster.IdentityService;
+import io.idgraph.cluster.Refusal;
+import io.idgraph.cluster.control.KeyScope;
+import io.idgraph.cluster.control.TenantEntry;
+import io.idgraph.graph.rules.Outcomes;
+import io.idgraph.server.http.HttpError;
+import io.idgraph.server.http.RequestBody;
+import io.idgraph.server.http.Response;
+import io.idgraph.server.intake.EventParser;
+import io.idgraph.server.intake.Remark;
+import io.idgraph.server.intake.SegmentEnvelope;
+import io.idgraph.server.intake.Submission;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** The ways in for events: the native call, and the paths of the Segment and RudderStack SDKs. */
+final class IntakeCalls {
+    /** Some Segment SDKs put the key at the end of the body. Their batches stop at 500 KiB. */
+    static final int MAX_KEYLESS_BYTES = 1 << 20;
+
+    private static final int MAX_BODY_BYTES = 8 << 20;
+    /** A body this small is parsed even under overload, since it may hold the unlink or block that ends it. */
+    private static final int CURE_BYTES = 4096;
+
+    private static final int NOTES_PER_REQUEST = 20;
+    private static final int LONGEST_NOTED_TEXT = 100;
+    private static final List<String> SEGMENT_BATCH_PATHS = List.of("batch", "import");
+    private static final List<String> SEGMENT_EVENT_PATHS =
+            List.of("identify", "track", "page", "screen", "group", "alias");
+
+    private final Tenants tenants;
+    private final IdentityService service;
+    private final Authenticator authenticator;
+    private final Metrics metrics;
+
+    IntakeCalls(Tenants tenants, Authenticator authenticator, Metrics metrics) {
+        this.tenants = tenants;
+        this.service = tenants.service();
+        this.authenticator = authenticator;
+        this.metrics = metrics;
+    }
+
+    List<Route> routes() {
+        List<Route> routes = new ArrayList<>();
+        routes.add(Route.post(Route.TENANT + "/events", Access.WRITE, this::events));
+        for (String path : SEGMENT_BATCH_PATHS) {
+            routes.add(Route.post("/v1/" + path, Access.SEGMENT, call -> segment(call, EventParser::segmentBatch)));
+        }
+        for (String path : SEGMENT_EVENT_PATHS) {
+            routes.add(Route.post(
+                    "/v1/" + path,
+                    Access.SEGMENT,
+                    call -> segment(call, (parser, _) -> parser.segmentEvent(path.equals("group")))));
+        }
+        routes.replaceAll(route -> route.withBodyUpTo(MAX_BODY_BYTES)
+                .withGate(call -> shed(call, call.request().declaredLength())));
+        return routes;
+    }
+
+    private CompletableFuture<Response> events(Call call) {
+        String format = Objects.requireNonNullElse(call.text("format"), "native");
+        JsonBody.require(format.equals("native") || format.equals("segment"), "format must be native or segment");
+        boolean writeKey = Objects.requireNonNull(call.caller()).scope() == KeyScope.WRITE;
+        return save(
+                call,
+                format,
+                parser -> format.equals("native") ? parser.nativeEvents(writeKey) : parser.segmentEvents(),
+                (submission, outcomes) -> new EventResults(submission, outcomes, writeKey).toResponse());
+    }
+
+    private CompletableFuture<Response> segment(Call call, BiFunction<EventParser, SegmentEnvelope, Submission> parse) {
+        RequestBody body = call.request().body();
+        SegmentEnvelope envelope = new SegmentEnvelope(body.array(), body.length());
+        CompletableFuture<Caller> identified = call.caller() instanceof Caller known
+                ? completedFuture(known)
+                : authenticator.identify(envelope.writeKey(), call.request());
+        return identified.thenCompose(caller -> {
+            caller.require(Access.SEGMENT, null);
+            Call allowed = new Call(call.request(), call.parameters(), caller, caller.tenant());
+            body.chargeTo(allowed.tenant());
+            return save(allowed, "segment", parser -> parse.apply(parser, envelope), IntakeCalls::segmentAnswer);
+        });
+    }
+
+    /** The SDKs look at the status alone, but Segment's Java SDK sends the batch again unless it gets an object. */
+    private static Response segmentAnswer(Submission submission, @Nullable Outcomes outcomes) {
+        int saved = submission.batch().count();
+        return Response.json(json -> {
+            json.writeBooleanField("success", true);
+            json.writeNumberField("saved", saved);
+            json.writeNumberField("refused", submission.eventCount() - saved);
+        });
+    }
+
+    private CompletableFuture<Response> save(
+            Call call, String source, Function<EventParser, Submission> parse, Answer answer) {
+        RequestBody body = call.request().body();
+        shed(call, body.length());
+        return tenants.withRegion(call, tenant -> {
+            long now = System.currentTimeMillis();
+            Submission submission =
+                    parse.apply(new EventParser(body.array(), body.length(), tenant.regionOrNull(), now));
+            body.replaceWith(submission.bytes());
+            CompletableFuture<@Nullable Outcomes> written = submission.batch().count() == 0
+                    ? completedFuture(null)
+                    : call.onLoop(() -> service.write(tenant.entry(), tenant.phoneRegion(), submission.batch()));
+            return written.thenApply(outcomes -> {
+                if (outcomes != null) {
+                    metrics.saved(outcomes);
+                }
+                if (!submission.remarks().isEmpty()) {
+                    metrics.remarked(submission.remarks());
+                    note(call, tenant.entry(), notesOf(submission.remarks(), source, now));
+                }
+                return answer.of(submission, outcomes);
+            });
+        });
+    }
+
+    private void shed(Call call, long bodyBytes) {
+        if (bodyBytes > CURE_BYTES && call.knownTenant() != null && tenants.isOverloaded(call.tenant())) {
+            throw HttpError.overloaded("the tenant is sending more than can be saved; nothing in this request was");
+        }
+    }
+
+    private void note(Call call, TenantEntry tenant, List<Refusal> notes) {
+        if (!notes.isEmpty()) {
+            call.tellLoop(() -> notes.forEach(note -> service.noteRefusal(tenant, note)));
+        }
+    }
+
+    /** A native sender reads which identifiers were left out. An SDK does not, so for it they are noted too. */
+    private static List<Refusal> notesOf(List<Remark> remarks, String source, long now) {
+        List<Refusal> refused = new ArrayList<>();
+        List<Refusal> ignored = new ArrayList<>();
+        for (Remark remark : remarks) {
+            if (remark.refusal() != null && refused.size() < NOTES_PER_REQUEST) {
+                refused.add(new Refusal(
+                        now,
+                        source,
+                        shortened(remark.eventId()),
+                        remark.refusal().code(),
+                        ""));
+            }
+            if (source.equals("segment") && ignored.size() < NOTES_PER_REQUEST) {
+                remark.ignored()
+                        .forEach(left -> ignored.add(new Refusal(
+                                now,
+                                source,
+                                shortened(remark.eventId()),
+                                left.flaw().code(),
+                                shortened(left.text()))));
+            }
+        }
+        refused.addAll(ignored);
+        return refused;
+    }
+
+    private static String shortened(@Nullable String text) {
+        if (text == null || text.codePointCount(0, text.length()) <= LONGEST_NOTED_TEXT) {
+            return Objects.requireNonNullElse(text, "");
+        }
+        return text.substring(0, text.offsetByCodePoints(0, LONGEST_NOTED_TEXT)) + "...";
+    }
+
+    private interface Answer {
+        /** The outcomes are null if every event was refused. */
+        Response of(Submission submission, @Nullable Outcomes outcomes);
+    }
+}

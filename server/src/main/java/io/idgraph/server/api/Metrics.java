@@ -1,0 +1,109 @@
+package io.idgraph.server.api;
+
+import io.idgraph.graph.rules.Outcomes;
+import io.idgraph.graph.rules.Status;
+import io.idgraph.server.intake.Remark;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.Timer;
+import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
+import io.micrometer.core.instrument.binder.system.FileDescriptorMetrics;
+import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
+import io.micrometer.core.instrument.binder.system.UptimeMetrics;
+import io.micrometer.prometheusmetrics.PrometheusConfig;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
+import java.util.stream.LongStream;
+
+/** A node's Prometheus metrics. No label names a tenant, so their number is bounded and they give no tenant away. */
+public final class Metrics {
+    private static final Duration[] BUCKETS = LongStream.of(1, 2, 5, 10, 25, 50, 100, 250, 500, 1000, 2500, 8000)
+            .mapToObj(Duration::ofMillis)
+            .toArray(Duration[]::new);
+
+    private final PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+    private final Map<RouteStatus, Timer> requests = new ConcurrentHashMap<>();
+    private final List<Runnable> gaugeReaders = new CopyOnWriteArrayList<>();
+    private final Counter[] saved = Arrays.stream(Status.values())
+            .map(status -> Counter.builder("idgraph.events.saved")
+                    .description("Events that came in through this node and were saved")
+                    .tag("status", status.text())
+                    .register(registry))
+            .toArray(Counter[]::new);
+
+    private record RouteStatus(String route, int status) {}
+
+    public Metrics() {
+        new JvmMemoryMetrics().bindTo(registry);
+        new ProcessorMetrics().bindTo(registry);
+        new UptimeMetrics().bindTo(registry);
+        new FileDescriptorMetrics().bindTo(registry);
+    }
+
+    /** The value is read on the loop. */
+    public void gauge(String name, String description, LongSupplier value) {
+        AtomicLong reading = new AtomicLong();
+        gaugeReaders.add(() -> reading.set(value.getAsLong()));
+        Gauge.builder(name, reading::get).description(description).register(registry);
+    }
+
+    /** To be called on the loop, before a scrape. */
+    void readGauges() {
+        gaugeReaders.forEach(Runnable::run);
+    }
+
+    void answered(String route, int status, long nanos) {
+        requests.computeIfAbsent(new RouteStatus(route, status), this::newTimer).record(nanos, TimeUnit.NANOSECONDS);
+    }
+
+    void saved(Outcomes outcomes) {
+        int[] counts = new int[saved.length];
+        for (int event = 0; event < outcomes.count(); event++) {
+            counts[outcomes.status(event).ordinal()]++;
+        }
+        for (int status = 0; status < counts.length; status++) {
+            if (counts[status] > 0) {
+                saved[status].increment(counts[status]);
+            }
+        }
+    }
+
+    void remarked(List<Remark> remarks) {
+        for (Remark remark : remarks) {
+            if (remark.refusal() != null) {
+                registry.counter(
+                                "idgraph.events.refused",
+                                "reason",
+                                remark.refusal().code())
+                        .increment();
+            }
+            for (Remark.Ignored ignored : remark.ignored()) {
+                registry.counter(
+                                "idgraph.identifiers.ignored",
+                                "reason",
+                                ignored.flaw().code())
+                        .increment();
+            }
+        }
+    }
+
+    String scrape() {
+        return registry.scrape();
+    }
+
+    private Timer newTimer(RouteStatus key) {
+        return Timer.builder("idgraph.http.requests")
+                .description("Time from a request's head to the start of its answer")
+                .tags("route", key.route(), "status", Integer.toString(key.status()))
+                .serviceLevelObjectives(BUCKETS)
+                .register(registry);
+    }
+}

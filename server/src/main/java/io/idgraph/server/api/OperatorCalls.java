@@ -1,0 +1,85 @@
+package io.idgraph.server.api;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.idgraph.cluster.control.TenantEntry;
+import io.idgraph.server.http.HttpError;
+import io.idgraph.server.http.Response;
+import io.idgraph.wire.ByteWriter;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.CompletableFuture;
+
+/** The calls about the cluster and this node. */
+record OperatorCalls(Api.Backend backend, Metrics metrics) {
+    private static final long HEALTH_MILLIS = 5_000;
+
+    List<Route> routes() {
+        return List.of(
+                Route.get("/v1/cluster", Access.CLUSTER_ADMIN, this::cluster),
+                Route.get("/v1/tenants", Access.CLUSTER_ADMIN, this::tenants),
+                Route.post("/v1/nodes/{id}/decommission", Access.CLUSTER_ADMIN, this::decommission),
+                Route.get("/metrics", backend.openMetrics() ? Access.OPEN : Access.CLUSTER_ADMIN, this::scrape),
+                Route.get("/healthz", Access.OPEN, OperatorCalls::health),
+                Route.get("/readyz", Access.OPEN, _ -> readiness()));
+    }
+
+    private CompletableFuture<Response> cluster(Call call) {
+        return call.onLoop(backend.administration()::cluster)
+                .thenApply(view -> Response.json(json -> {
+                    Views.objects(json, "nodes", view.nodes(), node -> {
+                        json.writeStringField("id", node.id());
+                        json.writeStringField("url", node.url());
+                        json.writeStringField("state", node.state().name().toLowerCase(Locale.ROOT));
+                        json.writeStringField("zone", node.zone());
+                        json.writeNumberField("bytes", node.bytes());
+                    });
+                    Views.objects(json, "shards", view.shards(), shard -> {
+                        json.writeNumberField("id", shard.id());
+                        json.writeStringField("leader", shard.leader());
+                        Views.texts(json, "replicas", shard.replicas());
+                        json.writeNumberField("bytes", shard.bytes());
+                    });
+                    json.writeStringField("control_leader", view.controlLeader());
+                }));
+    }
+
+    private CompletableFuture<Response> tenants(Call call) {
+        return call.onLoop(backend.administration()::tenants)
+                .thenApply(tenants -> Response.json(json -> Views.texts(
+                        json, "tenants", tenants.stream().map(TenantEntry::name).toList())));
+    }
+
+    private CompletableFuture<Response> decommission(Call call) {
+        String node = call.parameters().getFirst();
+        return call.onLoop(() -> backend.administration().decommission(node))
+                .thenApply(_ -> Response.json(json -> {
+                    json.writeStringField("id", node);
+                    json.writeStringField("state", "draining");
+                }));
+    }
+
+    private CompletableFuture<Response> scrape(Call call) {
+        return call.tellLoop(metrics::readGauges)
+                .thenApply(_ -> Response.of(
+                        "text/plain; version=0.0.4; charset=utf-8",
+                        new ByteWriter().raw(metrics.scrape().getBytes(UTF_8))));
+    }
+
+    /** Goes through the loop, so that a node whose loop is stuck does not look alive. */
+    private static CompletableFuture<Response> health(Call call) {
+        return call.request().within(HEALTH_MILLIS, call.onLoop(() -> completedFuture(status("alive"))));
+    }
+
+    private CompletableFuture<Response> readiness() {
+        if (!backend.ready().getAsBoolean()) {
+            throw HttpError.unavailable("this node has not joined its cluster, or is catching up");
+        }
+        return completedFuture(status("ready"));
+    }
+
+    private static Response status(String text) {
+        return Response.json(json -> json.writeStringField("status", text));
+    }
+}

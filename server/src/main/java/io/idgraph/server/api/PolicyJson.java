@@ -1,0 +1,83 @@
+package io.idgraph.server.api;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.databind.JsonNode;
+import io.idgraph.graph.rules.Policy;
+import io.idgraph.graph.rules.PolicyChange;
+import io.idgraph.server.http.HttpError;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** A tenant's policy as JSON fields, in both directions. */
+final class PolicyJson {
+    static final List<String> FIELDS =
+            List.of("max_profile_size", "limits", "weak_types", "auto_repair", "phone_region", "partitions");
+
+    private PolicyJson() {}
+
+    static PolicyChange read(JsonNode body) {
+        try {
+            return new PolicyChange(
+                    field(body, "max_profile_size", value -> integer("max_profile_size", value)),
+                    field(body, "limits", PolicyJson::limits),
+                    field(body, "weak_types", PolicyJson::weakTypes),
+                    field(body, "auto_repair", PolicyJson::autoRepair),
+                    field(body, "phone_region", PolicyJson::phoneRegion),
+                    field(body, "partitions", value -> integer("partitions", value)));
+        } catch (IllegalArgumentException e) {
+            throw HttpError.malformed("" + e.getMessage());
+        }
+    }
+
+    static void write(JsonGenerator json, Policy policy) throws IOException {
+        json.writeNumberField("max_profile_size", policy.maxProfileSize());
+        json.writeObjectFieldStart("limits");
+        for (var limit : policy.limits().entrySet()) {
+            json.writeNumberField(limit.getKey(), limit.getValue());
+        }
+        json.writeEndObject();
+        Views.texts(json, "weak_types", policy.weakTypes());
+        json.writeBooleanField("auto_repair", policy.autoRepair());
+        json.writeStringField("phone_region", policy.phoneRegion());
+        json.writeNumberField("partitions", policy.partitions());
+    }
+
+    private static <T> @Nullable T field(JsonNode body, String name, Function<JsonNode, T> read) {
+        return body.has(name) ? read.apply(body.get(name)) : null;
+    }
+
+    private static int integer(String name, JsonNode value) {
+        JsonBody.require(
+                value.canConvertToExactIntegral() && value.canConvertToInt(),
+                name + " must be a whole number in its range");
+        return value.intValue();
+    }
+
+    private static Map<String, @Nullable Integer> limits(JsonNode value) {
+        JsonBody.require(value.isObject(), "limits must be an object, such as {\"email\": 5}");
+        Map<String, @Nullable Integer> limits = new TreeMap<>();
+        value.forEachEntry((type, limit) -> limits.put(type, limit.isNull() ? null : integer("limits." + type, limit)));
+        return limits;
+    }
+
+    private static List<String> weakTypes(JsonNode value) {
+        JsonBody.require(
+                value.isArray() && value.valueStream().allMatch(JsonNode::isTextual),
+                "weak_types must be an array of strings");
+        return value.valueStream().map(JsonNode::textValue).toList();
+    }
+
+    private static boolean autoRepair(JsonNode value) {
+        JsonBody.require(value.isBoolean(), "auto_repair must be true or false");
+        return value.booleanValue();
+    }
+
+    private static String phoneRegion(JsonNode value) {
+        JsonBody.require(value.isTextual() || value.isNull(), "phone_region must be a string, such as \"US\", or null");
+        return value.isNull() ? PolicyChange.NO_REGION : value.textValue();
+    }
+}

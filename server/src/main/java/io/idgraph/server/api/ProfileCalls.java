@@ -1,0 +1,198 @@
+package io.idgraph.server.api;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.idgraph.cluster.IdentityService;
+import io.idgraph.cluster.read.Query;
+import io.idgraph.graph.identifier.Flaw;
+import io.idgraph.graph.identifier.Identifier;
+import io.idgraph.graph.identifier.InvalidIdentifierException;
+import io.idgraph.graph.identifier.Normaliser;
+import io.idgraph.graph.profile.ProfileView;
+import io.idgraph.graph.query.Resolution;
+import io.idgraph.server.api.Tenants.Tenant;
+import io.idgraph.server.http.HttpError;
+import io.idgraph.server.http.Response;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
+
+/** Reads of a tenant's graph as it stands. */
+record ProfileCalls(Tenants tenants) {
+    private static final int MAX_LOOKUPS = 1000;
+    private static final int MAX_LOOKUP_BODY_BYTES = 4 << 20;
+    private static final int DEFAULT_PAGE = 100;
+    private static final int MAX_PAGE = 1000;
+
+    List<Route> routes() {
+        return List.of(
+                Route.get(Route.TENANT + "/resolve", Access.READ, withRegion(this::resolveOne)),
+                Route.post(Route.TENANT + "/resolve", Access.READ, withRegion(this::resolveMany))
+                        .withBodyUpTo(MAX_LOOKUP_BODY_BYTES),
+                Route.get(Route.TENANT + "/profiles/{id}", Access.READ, this::profile),
+                Route.get(Route.TENANT + "/explain", Access.READ, withRegion(this::explain)),
+                Route.get(Route.TENANT + "/links", Access.READ, withRegion(this::links)),
+                Route.get(Route.TENANT + "/held", Access.READ, withRegion(this::held)),
+                Route.get(Route.TENANT + "/blocked", Access.READ, this::blocked),
+                Route.get(Route.TENANT + "/hotspots", Access.READ, this::hotspots));
+    }
+
+    private CompletableFuture<Response> resolveOne(Call call, Tenant tenant) {
+        List<Identifier> wanted;
+        try {
+            wanted = List.of(identifier(call, tenant, "identifier"));
+        } catch (InvalidIdentifierException e) {
+            if (e.flaw() != Flaw.PLACEHOLDER) {
+                throw e;
+            }
+            // A placeholder is well formed, and unknown at every position.
+            wanted = List.of();
+        }
+        return read(call, Query.resolve(wanted, call.flag("members"))).thenApply(found -> {
+            ProfileView profile =
+                    found.profiles().isEmpty() ? null : found.profiles().getFirst();
+            return profile == null
+                    ? unknownIdentifier(found.asOf())
+                    : Response.json(json -> Views.profile(json, profile, found.asOf()));
+        });
+    }
+
+    private CompletableFuture<Response> resolveMany(Call call, Tenant tenant) {
+        JsonNode body = JsonBody.read(call, List.of("identifiers", "members", "at_least"));
+        JsonNode texts = body.path("identifiers");
+        JsonNode members = body.path("members");
+        JsonNode atLeast = body.path("at_least");
+        JsonBody.require(
+                texts.isArray() && texts.valueStream().allMatch(JsonNode::isTextual),
+                "identifiers must be an array of strings");
+        JsonBody.require(!body.hasNonNull("members") || members.isBoolean(), "members must be true or false");
+        JsonBody.require(
+                !body.hasNonNull("at_least")
+                        || (atLeast.isIntegralNumber() && atLeast.canConvertToLong() && atLeast.longValue() >= 0),
+                "at_least must be a whole number, 0 or more");
+        if (texts.size() > MAX_LOOKUPS) {
+            throw HttpError.tooLarge("a request resolves at most " + MAX_LOOKUPS + " identifiers");
+        }
+        Normaliser normaliser = tenant.normaliser();
+        List<@Nullable Identifier> asked = new ArrayList<>(texts.size());
+        texts.forEach(text -> asked.add(parseOrNull(normaliser, text.textValue())));
+        Query<Resolution> query =
+                Query.resolve(asked.stream().filter(Objects::nonNull).toList(), members.booleanValue());
+        long position = atLeast.isNumber() ? atLeast.longValue() : IdentityService.LATEST;
+        return call.onLoop(() -> tenants.service().read(tenant.entry(), query, position))
+                .thenApply(found -> {
+                    Iterator<@Nullable ProfileView> next = found.profiles().iterator();
+                    List<@Nullable ProfileView> profiles = new ArrayList<>(asked.size());
+                    asked.forEach(identifier -> profiles.add(identifier == null ? null : next.next()));
+                    return Response.json(json -> {
+                        json.writeNumberField("as_of", found.asOf());
+                        Views.objects(
+                                json, "profiles", profiles, profile -> Views.profile(json, profile, found.asOf()));
+                    });
+                });
+    }
+
+    private CompletableFuture<Response> profile(Call call) {
+        return read(call, Query.profile(call.parameters().getLast(), call.flag("members")))
+                .thenApply(found -> {
+                    if (!(found.profile() instanceof ProfileView profile)) {
+                        return unknown("unknown_profile", "no profile has, or ever had, this ID", found.asOf());
+                    }
+                    return Response.json(json -> {
+                        Views.profile(json, profile, found.asOf());
+                        if (found.redirectedFrom() != null) {
+                            json.writeStringField("redirected_from", found.redirectedFrom());
+                        }
+                    });
+                });
+    }
+
+    private CompletableFuture<Response> explain(Call call, Tenant tenant) {
+        return read(call, Query.explain(identifier(call, tenant, "from"), identifier(call, tenant, "to")))
+                .thenApply(found -> Response.json(json -> {
+                    json.writeNumberField("as_of", found.asOf());
+                    Views.texts(json, "path", found.path());
+                    Views.links(json, found.links());
+                }));
+    }
+
+    private CompletableFuture<Response> links(Call call, Tenant tenant) {
+        return read(call, Query.links(identifier(call, tenant, "identifier"))).thenApply(found -> {
+            if (!(found.profile() instanceof ProfileView profile)) {
+                return unknownIdentifier(found.asOf());
+            }
+            return Response.json(json -> {
+                Views.profile(json, profile, found.asOf());
+                Views.links(json, found.links());
+                json.writeBooleanField("truncated", found.truncated());
+            });
+        });
+    }
+
+    private CompletableFuture<Response> held(Call call, Tenant tenant) {
+        Identifier only = call.text("identifier") == null ? null : identifier(call, tenant, "identifier");
+        return read(call, Query.held(only, call.text("cursor"), call.limit(DEFAULT_PAGE, MAX_PAGE)))
+                .thenApply(page -> Response.json(json -> {
+                    Views.held(json, page.held());
+                    json.writeStringField("cursor", page.cursor());
+                }));
+    }
+
+    private CompletableFuture<Response> blocked(Call call) {
+        return read(call, Query.blocked(call.text("cursor"), call.limit(DEFAULT_PAGE, MAX_PAGE)))
+                .thenApply(page -> Response.json(json -> {
+                    Views.texts(json, "blocked", page.blocked());
+                    json.writeStringField("cursor", page.cursor());
+                }));
+    }
+
+    private CompletableFuture<Response> hotspots(Call call) {
+        return read(call, Query.hotspots())
+                .thenApply(found -> Response.json(json -> {
+                    json.writeNumberField("as_of", found.asOf());
+                    Views.objects(json, "largest_profiles", found.largestProfiles(), profile -> {
+                        json.writeStringField("profile_id", profile.id());
+                        json.writeNumberField("size", profile.size());
+                    });
+                    Views.objects(json, "busiest_hubs", found.busiestHubs(), hub -> {
+                        json.writeStringField("identifier", hub.identifier().toString());
+                        json.writeNumberField("partners", hub.partners());
+                        json.writeBooleanField("blocked", hub.blocked());
+                    });
+                }));
+    }
+
+    private <R> CompletableFuture<R> read(Call call, Query<R> query) {
+        long atLeast = call.number("at_least", 0, IdentityService.LATEST);
+        return tenants.onLoop(call, tenant -> tenants.service().read(tenant, query, atLeast));
+    }
+
+    private Route.Handler withRegion(BiFunction<Call, Tenant, CompletableFuture<Response>> handler) {
+        return call -> tenants.withRegion(call, tenant -> handler.apply(call, tenant));
+    }
+
+    private static Identifier identifier(Call call, Tenant tenant, String parameter) {
+        byte[] text = call.requiredBytes(parameter);
+        return tenant.normaliser().parse(text, 0, text.length);
+    }
+
+    /** An invalid identifier has no profile, and is no reason to fail the others. */
+    private static @Nullable Identifier parseOrNull(Normaliser normaliser, String text) {
+        try {
+            return normaliser.parse(text);
+        } catch (InvalidIdentifierException e) {
+            return null;
+        }
+    }
+
+    private static Response unknownIdentifier(long asOf) {
+        return unknown("unknown_identifier", "no saved event has created this identifier", asOf);
+    }
+
+    private static Response unknown(String code, String message, long asOf) {
+        return new HttpError(404, code, message).toResponse(json -> json.writeNumberField("as_of", asOf));
+    }
+}

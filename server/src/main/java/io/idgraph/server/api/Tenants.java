@@ -1,0 +1,48 @@
+package io.idgraph.server.api;
+
+import io.idgraph.cluster.IdentityService;
+import io.idgraph.cluster.control.Administration;
+import io.idgraph.cluster.control.TenantEntry;
+import io.idgraph.graph.identifier.Normaliser;
+import io.idgraph.server.http.Response;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Finds a call's tenant. Once the node knows a tenant, this needs no trip to the loop. */
+record Tenants(IdentityService service, Administration administration) {
+    /** Each step has its own time limit, and clients are promised an answer to the whole within 8 seconds. */
+    private static final long ALL_STEPS_MILLIS = 7_500;
+
+    /** A tenant, with its phone region or the empty string. */
+    record Tenant(TenantEntry entry, String phoneRegion) {
+        @Nullable
+        String regionOrNull() {
+            return phoneRegion.isEmpty() ? null : phoneRegion;
+        }
+
+        Normaliser normaliser() {
+            return new Normaliser(regionOrNull());
+        }
+    }
+
+    boolean isOverloaded(String name) {
+        return administration.cachedTenant(name) instanceof TenantEntry known && service.isOverloaded(known);
+    }
+
+    /** Runs the work on the loop, and completes on the request's thread. */
+    <T> CompletableFuture<T> onLoop(Call call, Function<TenantEntry, CompletableFuture<T>> work) {
+        return call.onLoop(() -> service.tenant(call.tenant()).thenCompose(work));
+    }
+
+    /** For calls that take identifiers. The work runs on the request's thread. */
+    CompletableFuture<Response> withRegion(Call call, Function<Tenant, CompletableFuture<Response>> work) {
+        if (administration.cachedTenant(call.tenant()) instanceof TenantEntry known
+                && service.fixedPhoneRegion(known) instanceof String region) {
+            return work.apply(new Tenant(known, region));
+        }
+        CompletableFuture<Tenant> found =
+                onLoop(call, entry -> service.phoneRegion(entry).thenApply(region -> new Tenant(entry, region)));
+        return call.request().within(ALL_STEPS_MILLIS, found.thenCompose(work));
+    }
+}

@@ -1,0 +1,90 @@
+package io.idgraph.server.api;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import io.idgraph.graph.profile.ProfileView;
+import io.idgraph.graph.query.Link;
+import io.idgraph.graph.rules.HeldPair;
+import io.idgraph.server.intake.Remark;
+import java.io.IOException;
+import java.util.Collection;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The pieces of JSON that several answers share. */
+final class Views {
+    private Views() {}
+
+    /** Writes the fields of one item's object. */
+    interface Item<T> {
+        void write(T item) throws IOException;
+    }
+
+    /** An array of objects. */
+    static <T> void objects(JsonGenerator json, String name, Collection<T> items, Item<T> fields) throws IOException {
+        json.writeArrayFieldStart(name);
+        for (T item : items) {
+            if (item == null) {
+                json.writeNull();
+            } else {
+                json.writeStartObject();
+                fields.write(item);
+                json.writeEndObject();
+            }
+        }
+        json.writeEndArray();
+    }
+
+    /** An array of strings, or null. */
+    static void texts(JsonGenerator json, String name, @Nullable Collection<?> items) throws IOException {
+        if (items == null) {
+            json.writeNullField(name);
+            return;
+        }
+        json.writeArrayFieldStart(name);
+        for (Object item : items) {
+            json.writeString(item.toString());
+        }
+        json.writeEndArray();
+    }
+
+    static void profile(JsonGenerator json, ProfileView profile, long asOf) throws IOException {
+        profile(json, profile);
+        json.writeNumberField("as_of", asOf);
+    }
+
+    static void profile(JsonGenerator json, ProfileView profile) throws IOException {
+        json.writeStringField("profile_id", profile.id());
+        json.writeNumberField("version", profile.version());
+        json.writeNumberField("size", profile.size());
+        if (profile.members() != null) {
+            texts(json, "identifiers", profile.members());
+        }
+    }
+
+    static void held(JsonGenerator json, List<HeldPair> pairs) throws IOException {
+        objects(json, "held", pairs, pair -> {
+            texts(json, "pair", List.of(pair.a(), pair.b()));
+            json.writeStringField("reason", pair.reason().text());
+        });
+    }
+
+    static void links(JsonGenerator json, List<Link> links) throws IOException {
+        objects(json, "links", links, link -> {
+            texts(json, "pair", List.of(link.a(), link.b()));
+            json.writeObjectField("ts", link.ts());
+        });
+    }
+
+    static void remark(JsonGenerator json, Remark remark) throws IOException {
+        if (remark.refusal() != null) {
+            json.writeStringField("reason", remark.refusal().code());
+            json.writeStringField("message", remark.refusal().explanation());
+        }
+        if (!remark.ignored().isEmpty()) {
+            objects(json, "ignored", remark.ignored(), ignored -> {
+                json.writeStringField("identifier", ignored.text());
+                json.writeStringField("reason", ignored.flaw().code());
+            });
+        }
+    }
+}

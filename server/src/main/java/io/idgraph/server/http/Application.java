@@ -1,0 +1,30 @@
+package io.idgraph.server.http;
+
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * What the listener serves. It is called on a connection's thread and must complete its futures there. It may throw
+ * in place of returning a failed future.
+ */
+public interface Application {
+    /** Judges a request by its head, before any of the body is kept. */
+    CompletableFuture<Admission> admit(Request request);
+
+    /** The answer for whatever was thrown. */
+    Response failure(Throwable thrown);
+
+    void answered(Request request, int status, long nanos);
+
+    /**
+     * Leave to send a body.
+     *
+     * @param account whose share of memory the request uses
+     * @param trusted whether the sender has shown a key, and so may reserve memory for bytes it has not yet sent
+     */
+    record Admission(String account, boolean trusted, int maxBodyBytes, Endpoint endpoint) {}
+
+    /** Answers a request whose body has arrived. */
+    interface Endpoint {
+        CompletableFuture<Response> serve();
+    }
+}

@@ -1,0 +1,64 @@
+package io.idgraph.server.http;
+
+import static java.util.stream.Collectors.joining;
+
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import java.util.Collection;
+
+/** Ends a request with {@code {"error": code, "message": ...}}. */
+public final class HttpError extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    private final int status;
+    private final String code;
+    private String allowedMethods = "";
+
+    public HttpError(int status, String code, String message) {
+        super(message, null, false, false);
+        this.status = status;
+        this.code = code;
+    }
+
+    public static HttpError malformed(String message) {
+        return new HttpError(400, "malformed", message);
+    }
+
+    public static HttpError methodNotAllowed(Collection<HttpMethod> allowed) {
+        String names = allowed.stream().map(HttpMethod::name).collect(joining(", "));
+        HttpError error = new HttpError(405, "method_not_allowed", "this path takes " + names);
+        error.allowedMethods = names;
+        return error;
+    }
+
+    public static HttpError tooLarge(String message) {
+        return new HttpError(413, "too_large", message);
+    }
+
+    public static HttpError overloaded(String message) {
+        return new HttpError(429, "overloaded", message);
+    }
+
+    public static HttpError unavailable(String message) {
+        return new HttpError(503, "unavailable", message);
+    }
+
+    public Response toResponse() {
+        return toResponse(_ -> {});
+    }
+
+    public Response toResponse(JsonFields moreFields) {
+        Response response = Response.json(json -> {
+                    json.writeStringField("error", code);
+                    json.writeStringField("message", getMessage());
+                    moreFields.write(json);
+                })
+                .withStatus(HttpResponseStatus.valueOf(status));
+        return switch (status) {
+            case 401 -> response.withHeader("www-authenticate", "Bearer");
+            case 405 -> response.withHeader("allow", allowedMethods);
+            case 429, 503 -> response.withHeader("retry-after", "1");
+            default -> response;
+        };
+    }
+}

@@ -1,0 +1,51 @@
+package io.idgraph.server.http;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.netty.util.concurrent.EventExecutor;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.Executor;
+
+/**
+ * What the connections of one thread share. One sweep checks all their deadlines, and its count serves as their clock.
+ * So a request sets no timer, and a pause of the whole process is not held against the clients.
+ */
+final class HttpWorker {
+    private static final int SWEEPS_PER_STALL = 10;
+
+    private final LoopBridge bridge;
+    private final Set<HttpConnection> connections = new HashSet<>();
+    private long millis;
+
+    HttpWorker(EventExecutor thread, Executor loop, HttpLimits limits) {
+        bridge = new LoopBridge(thread, loop);
+        long period = limits.stallMillis() / SWEEPS_PER_STALL;
+        thread.scheduleWithFixedDelay(() -> sweep(period), period, period, MILLISECONDS);
+    }
+
+    LoopBridge bridge() {
+        return bridge;
+    }
+
+    long millis() {
+        return millis;
+    }
+
+    void add(HttpConnection connection) {
+        connections.add(connection);
+    }
+
+    void remove(HttpConnection connection) {
+        connections.remove(connection);
+    }
+
+    private void sweep(long period) {
+        millis += period;
+        List<HttpConnection> late = connections.stream()
+                .filter(connection -> connection.isLate(millis))
+                .toList();
+        late.forEach(HttpConnection::expire);
+    }
+}

@@ -1,0 +1,45 @@
+package io.idgraph.server.http;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.json.JsonWriteFeature;
+import io.idgraph.wire.ByteWriter;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+
+/** Writes the fields of one JSON object. */
+public interface JsonFields {
+    JsonFactory FACTORY = JsonFactory.builder()
+            .enable(JsonWriteFeature.COMBINE_UNICODE_SURROGATES_IN_UTF8)
+            .build();
+
+    void write(JsonGenerator json) throws IOException;
+
+    /** Appends the whole object, braces included. */
+    default void appendTo(ByteWriter out) {
+        try (JsonGenerator json = generatorOn(out)) {
+            json.writeStartObject();
+            write(json);
+            json.writeEndObject();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** A generator that puts nothing between top-level values. */
+    static JsonGenerator generatorOn(ByteWriter out) throws IOException {
+        OutputStream stream = new OutputStream() {
+            @Override
+            public void write(int value) {
+                out.u8(value);
+            }
+
+            @Override
+            public void write(byte[] bytes, int offset, int length) {
+                out.raw(bytes, offset, length);
+            }
+        };
+        return FACTORY.createGenerator(stream).setRootValueSeparator(null);
+    }
+}

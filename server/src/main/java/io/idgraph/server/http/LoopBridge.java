@@ -1,0 +1,73 @@
+package io.idgraph.server.http;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.function.Supplier;
+
+/**
+ * Carries calls from one HTTP thread to the node's loop, and their results back. Waking a thread costs more than a
+ * small request does, so all that gathers during one turn of either thread crosses together.
+ */
+final class LoopBridge {
+    private final Mailbox calls;
+    private final Mailbox results;
+
+    LoopBridge(Executor httpThread, Executor loop) {
+        calls = new Mailbox(httpThread, loop);
+        results = new Mailbox(loop, httpThread);
+    }
+
+    <T> CompletableFuture<T> call(Supplier<CompletableFuture<T>> call) {
+        CompletableFuture<T> result = new CompletableFuture<>();
+        calls.post(() -> start(call)
+                .whenComplete((value, thrown) -> results.post(() -> {
+                    if (thrown == null) {
+                        result.complete(value);
+                    } else {
+                        result.completeExceptionally(thrown);
+                    }
+                })));
+        return result;
+    }
+
+    /** Turns a throw into a failed future. On the loop a throw would stop the node. */
+    static <T> CompletableFuture<T> start(Supplier<CompletableFuture<T>> call) {
+        try {
+            return call.get();
+        } catch (RuntimeException e) {
+            return CompletableFuture.failedFuture(e);
+        }
+    }
+
+    /** Used by the sender's thread only. */
+    private static final class Mailbox {
+        private final Executor sender;
+        private final Executor receiver;
+        private List<Runnable> posted = new ArrayList<>();
+
+        Mailbox(Executor sender, Executor receiver) {
+            this.sender = sender;
+            this.receiver = receiver;
+        }
+
+        void post(Runnable task) {
+            posted.add(task);
+            if (posted.size() == 1) {
+                sender.execute(this::deliver);
+            }
+        }
+
+        private void deliver() {
+            List<Runnable> tasks = posted;
+            posted = new ArrayList<>();
+            try {
+                receiver.execute(() -> tasks.forEach(Runnable::run));
+            } catch (RejectedExecutionException shuttingDown) {
+                // The connections that waited for these are closed.
+            }
+        }
+    }
+}

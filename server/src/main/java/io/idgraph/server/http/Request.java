@@ -1,0 +1,104 @@
+package io.idgraph.server.http;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.QueryStringDecoder;
+import io.netty.util.concurrent.EventExecutor;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** One request. It belongs to its connection's thread. */
+public final class Request {
+    private static final int MAX_PARAMETERS = 64;
+
+    private final HttpRequest head;
+    private final QueryStringDecoder uri;
+    private final EventExecutor thread;
+    private final LoopBridge bridge;
+    private @Nullable RequestBody body;
+    private String label = "unknown";
+
+    Request(HttpRequest head, EventExecutor thread, LoopBridge bridge) {
+        this.thread = thread;
+        this.head = head;
+        this.bridge = bridge;
+        // Latin-1 keeps every byte as it came. UTF-8 would replace the bad ones.
+        this.uri = new QueryStringDecoder(head.uri(), ISO_8859_1, true, MAX_PARAMETERS, true);
+    }
+
+    public HttpMethod method() {
+        return head.method();
+    }
+
+    /** Not percent-decoded: every name that can be in a path is URL-safe. */
+    public String path() {
+        return uri.rawPath();
+    }
+
+    public @Nullable String header(CharSequence name) {
+        return head.headers().get(name);
+    }
+
+    /** The query's parameters, with one character for each byte. */
+    public Map<String, List<String>> query() {
+        try {
+            return uri.parameters();
+        } catch (IllegalArgumentException e) {
+            throw HttpError.malformed("the query has a broken percent-escape");
+        }
+    }
+
+    /** 0 if the body comes in chunks. */
+    public long declaredLength() {
+        return HttpUtil.getContentLength(head, 0L);
+    }
+
+    public RequestBody body() {
+        return Objects.requireNonNull(body, "the request has not been admitted");
+    }
+
+    /** Starts the call on the node's loop. The result completes on this request's thread. */
+    public <T> CompletableFuture<T> onLoop(Supplier<CompletableFuture<T>> call) {
+        return bridge.call(call);
+    }
+
+    /** The same future, which now fails with a 503 if it takes longer. */
+    public <T> CompletableFuture<T> within(long millis, CompletableFuture<T> result) {
+        Future<?> timer = thread.schedule(
+                () -> result.completeExceptionally(HttpError.unavailable("no answer in time; send the request again")),
+                millis,
+                TimeUnit.MILLISECONDS);
+        result.whenComplete((_, _) -> timer.cancel(false));
+        return result;
+    }
+
+    /** What the request is counted as in metrics. */
+    public String label() {
+        return label;
+    }
+
+    public void setLabel(String label) {
+        this.label = label;
+    }
+
+    HttpRequest head() {
+        return head;
+    }
+
+    void setBody(RequestBody body) {
+        this.body = body;
+    }
+
+    void dropBody() {
+        body = null;
+    }
+}

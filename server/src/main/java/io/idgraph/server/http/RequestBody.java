@@ -1,0 +1,114 @@
+package io.idgraph.server.http;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.Arrays;
+import java.util.zip.GZIPInputStream;
+import org.jspecify.annotations.Nullable;
+
+/** Gathers and unpacks a body, within its size limit and its memory lease. */
+public final class RequestBody {
+    private static final byte[] EMPTY = {};
+    /** Covers a request's objects, so that requests without bodies are bounded too. */
+    private static final int OVERHEAD_BYTES = 2048;
+
+    private static final int INFLATE_BUFFER_BYTES = 8192;
+
+    private final int limit;
+    private final boolean gzipped;
+    private final MemoryBudget.Lease lease;
+    private byte[] bytes = EMPTY;
+    private int length;
+
+    RequestBody(Request request, Application.Admission admission, MemoryBudget.Lease lease) {
+        this.limit = admission.maxBodyBytes();
+        this.gzipped = isGzip(request.header(HttpHeaderNames.CONTENT_ENCODING));
+        this.lease = lease;
+        long declared = request.declaredLength();
+        checkSize(declared);
+        resize(admission.trusted() ? (int) declared : 0);
+    }
+
+    /** Only the first {@link #length} bytes count. */
+    public byte[] array() {
+        return bytes;
+    }
+
+    public int length() {
+        return length;
+    }
+
+    /** Lets go of the bytes, in favour of what was made of them. Throws a 429 if that is larger and has no room. */
+    public void replaceWith(long parsedBytes) {
+        bytes = EMPTY;
+        length = 0;
+        lease.growTo(OVERHEAD_BYTES + parsedBytes);
+        lease.set(OVERHEAD_BYTES + parsedBytes);
+    }
+
+    /** Moves the memory to another account, once the body has told whose it is. Throws a 429 if that has no room. */
+    public void chargeTo(String account) {
+        lease.moveTo(account);
+    }
+
+    void append(ByteBuf content) {
+        int more = content.readableBytes();
+        makeRoom(more);
+        content.readBytes(bytes, length, more);
+        length += more;
+    }
+
+    /** A bomb is inflated no further than the limit. */
+    void unpack() {
+        if (!gzipped) {
+            return;
+        }
+        var packed = new ByteArrayInputStream(bytes, 0, length);
+        int guess = (int) Math.min(limit, 4L * length);
+        length = 0;
+        bytes = EMPTY;
+        resize(guess);
+        try (InputStream in = new GZIPInputStream(packed, INFLATE_BUFFER_BYTES)) {
+            for (int next = in.read(); next >= 0; next = in.read()) {
+                makeRoom(1);
+                bytes[length++] = (byte) next;
+                length += in.readNBytes(bytes, length, bytes.length - length);
+            }
+        } catch (IOException e) {
+            throw HttpError.malformed("the body is not whole, valid gzip");
+        }
+    }
+
+    private void makeRoom(int more) {
+        if (more > bytes.length - length) {
+            checkSize((long) length + more);
+            resize(Math.max(length + more, Math.min(limit, 2 * bytes.length)));
+        }
+    }
+
+    private void resize(int capacity) {
+        lease.growTo((long) OVERHEAD_BYTES + capacity);
+        if (capacity > 0) {
+            bytes = Arrays.copyOf(bytes, capacity);
+        }
+    }
+
+    private void checkSize(long size) {
+        if (size > limit) {
+            throw HttpError.tooLarge("this call takes a body of at most " + limit + " bytes, unpacked");
+        }
+    }
+
+    private static boolean isGzip(@Nullable String encoding) {
+        if (encoding == null || encoding.isEmpty() || encoding.equalsIgnoreCase("identity")) {
+            return false;
+        }
+        if (encoding.equalsIgnoreCase("gzip") || encoding.equalsIgnoreCase("x-gzip")) {
+            return true;
+        }
+        throw new HttpError(415, "unsupported_encoding", "Content-Encoding must be gzip, or absent");
+    }
+}

@@ -1,0 +1,135 @@
+package io.idgraph.server;
+
+import static java.net.InetAddress.getLoopbackAddress;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.idgraph.platform.system.ClusterCredentials;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.extension.ExtensionContext;
+import org.junit.jupiter.api.extension.ParameterContext;
+import org.junit.jupiter.api.extension.ParameterResolver;
+
+/** Three real nodes in this JVM. All tests share one such cluster, and each makes tenants of its own. */
+public final class TestCluster implements AutoCloseable {
+    private static final int NODES = 3;
+
+    private final Path directory = Files.createTempDirectory("idgraph-server-test");
+    private final List<NodeProcess> nodes = new ArrayList<>();
+    private final String adminKey = ClusterCredentials.create(directory).adminKey();
+    private int tenants;
+
+    private TestCluster() throws IOException {
+        List<InetSocketAddress> addresses = freeAddresses(2 * NODES);
+        Map<String, String> seeds = new TreeMap<>();
+        for (int i = 0; i < NODES; i++) {
+            seeds.put(
+                    "node-" + i,
+                    addresses.get(i).getHostString() + ":" + addresses.get(i).getPort());
+        }
+        for (int i = 0; i < NODES; i++) {
+            nodes.add(NodeProcess.start(NodeOptions.builder("node-" + i, directory.resolve("node-" + i), directory)
+                    .peer(addresses.get(i))
+                    .http(addresses.get(NODES + i))
+                    .seeds(seeds)
+                    .memoryBytes(1 << 30)
+                    .build()));
+        }
+        nodes.forEach(node ->
+                await(() -> new TestClient(node.url(), null).get("/readyz").status() == 200));
+    }
+
+    public static void await(BooleanSupplier condition) {
+        long deadline = System.nanoTime() + Duration.ofSeconds(60).toNanos();
+        while (!condition.getAsBoolean()) {
+            assertThat(deadline - System.nanoTime()).as("time left to wait").isPositive();
+            LockSupport.parkNanos(Duration.ofMillis(20).toNanos());
+        }
+    }
+
+    static List<InetSocketAddress> freeAddresses(int count) throws IOException {
+        List<ServerSocket> sockets = new ArrayList<>();
+        List<InetSocketAddress> addresses = new ArrayList<>();
+        for (int i = 0; i < count; i++) {
+            sockets.add(new ServerSocket(0, 1, getLoopbackAddress()));
+            addresses.add(new InetSocketAddress(
+                    getLoopbackAddress(), sockets.getLast().getLocalPort()));
+        }
+        for (ServerSocket socket : sockets) {
+            socket.close();
+        }
+        return addresses;
+    }
+
+    public TestClient admin() {
+        return client(adminKey);
+    }
+
+    public TestClient client(String key) {
+        return new TestClient(nodes.getFirst().url(), key);
+    }
+
+    public List<TestClient> adminOfEachNode() {
+        return nodes.stream().map(node -> new TestClient(node.url(), adminKey)).toList();
+    }
+
+    /** Makes a tenant, and returns its path. */
+    public String newTenant(String policy) {
+        String path = "/v1/tenants/t" + ++tenants;
+        admin().send("PUT", path, policy).ok();
+        return path;
+    }
+
+    public String newKey(String tenant, String scope) {
+        return admin().post(tenant + "/keys", "{\"scope\":\"" + scope + "\"}")
+                .ok()
+                .get("key")
+                .textValue();
+    }
+
+    @Override
+    public void close() throws IOException {
+        nodes.forEach(NodeProcess::close);
+        try (Stream<Path> files = Files.walk(directory)) {
+            for (Path file : files.sorted(Comparator.reverseOrder()).toList()) {
+                Files.delete(file);
+            }
+        }
+    }
+
+    /** Hands the cluster to a test's constructor. JUnit closes it after the last test. */
+    public static final class Shared implements ParameterResolver {
+        @Override
+        public boolean supportsParameter(ParameterContext parameter, ExtensionContext context) {
+            return parameter.getParameter().getType() == TestCluster.class;
+        }
+
+        @Override
+        public TestCluster resolveParameter(ParameterContext parameter, ExtensionContext context) {
+            return context.getRoot()
+                    .getStore(ExtensionContext.Namespace.GLOBAL)
+                    .computeIfAbsent(TestCluster.class, _ -> start(), TestCluster.class);
+        }
+
+        private static TestCluster start() {
+            try {
+                return new TestCluster();
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        }
+    }
+}
