@@ -17,6 +17,7 @@ import io.idgraph.cli.local.UpCommand;
 import io.idgraph.cli.operations.CredentialsCommand;
 import io.idgraph.cli.operations.DecommissionCommand;
 import io.idgraph.cli.operations.InitCommand;
+import io.idgraph.cli.operations.NodeCommand;
 import io.idgraph.cli.operations.StatusCommand;
 import io.idgraph.cli.testing.BenchCommand;
 import io.idgraph.cli.testing.CheckCommand;
@@ -64,6 +65,7 @@ import picocli.CommandLine.ScopeType;
             FeedCommands.Log.class,
             CredentialsCommand.class,
             InitCommand.class,
+            NodeCommand.class,
             StatusCommand.class,
             DecommissionCommand.class,
             BenchCommand.class,
@@ -86,6 +88,7 @@ public final class Main {
                 .setOut(out)
                 .setErr(err)
                 .setExpandAtFiles(false)
+                .setOverwrittenOptionsAllowed(true)
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setParameterExceptionHandler(Errors::usage)
                 .setExecutionExceptionHandler(Errors::failure)

@@ -206,8 +206,9 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     private List<String> arguments(int node) {
-        String seeds =
-                IntStream.range(0, FOUNDERS).mapToObj(this::advertisedText).collect(Collectors.joining(","));
+        String seeds = IntStream.range(0, FOUNDERS)
+                .mapToObj(founder -> ClusterDirectory.nodeId(founder) + "=" + advertisedText(founder))
+                .collect(Collectors.joining(","));
         List<String> arguments = new ArrayList<>(List.of("--data", nodeDir(node).toString()));
         arguments.addAll(List.of(
                 "--id=" + ClusterDirectory.nodeId(node),
@@ -215,6 +216,7 @@ public final class LocalCluster implements AutoCloseable {
                 "--port=" + ports.http(node),
                 "--peer-port=" + ports.peer(node),
                 "--advertise=" + advertisedText(node),
+                "--memory=" + NodeJvm.machineMemoryMebibytes() / FOUNDERS + "m",
                 "--seeds=" + seeds));
         arguments.addAll(nodeOptions.apply(node));
         return arguments;

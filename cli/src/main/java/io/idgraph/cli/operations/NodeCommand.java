@@ -1,0 +1,118 @@
+package io.idgraph.cli.operations;
+
+import io.idgraph.cli.Exit;
+import io.idgraph.cluster.NodeSettings;
+import io.idgraph.server.NodeOptions;
+import io.idgraph.server.NodeProcess;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "node",
+        description = {
+            "Run one node in the foreground.",
+            "A new cluster needs 'idgraph credentials' once, and 'idgraph init' on each of its three founders."
+                    + " Beyond loopback, a node uses TLS."
+        })
+public final class NodeCommand implements Callable<Integer> {
+    @Option(names = "--id", required = true, paramLabel = "ID", description = "The node's name, for life.")
+    private String id = "";
+
+    @Option(names = "--data", required = true, paramLabel = "DIR", description = "Where it keeps all its data.")
+    private Path data = Path.of("");
+
+    @Option(names = "--credentials", required = true, paramLabel = "DIR", description = "The cluster's credentials.")
+    private Path credentials = Path.of("");
+
+    @Option(
+            names = "--seeds",
+            required = true,
+            split = ",",
+            paramLabel = "ID=HOST:PORT",
+            description = "Peer addresses: for a founder all three founders, and for others any running nodes.")
+    private Map<String, String> seeds = new LinkedHashMap<>();
+
+    @Option(names = "--host", paramLabel = "HOST", description = "The address to listen on. Default: ${DEFAULT-VALUE}")
+    private String host = "127.0.0.1";
+
+    @Option(names = "--port", paramLabel = "PORT", description = "For the HTTP API. Default: ${DEFAULT-VALUE}")
+    private int port = NodeOptions.DEFAULT_HTTP_PORT;
+
+    @Option(names = "--peer-port", paramLabel = "PORT", description = "For other nodes. Default: ${DEFAULT-VALUE}")
+    private int peerPort = NodeOptions.DEFAULT_PEER_PORT;
+
+    @Option(
+            names = "--advertise",
+            paramLabel = "HOST:PORT",
+            description = "Where peers reach it, if not as it listens.")
+    private @Nullable String advertisedPeer;
+
+    @Option(
+            names = "--advertise-url",
+            paramLabel = "URL",
+            description = "Where clients reach it, if not as it listens.")
+    private @Nullable String advertisedUrl;
+
+    @Option(names = "--zone", paramLabel = "NAME", description = "A shard's replicas are kept in different zones.")
+    private String zone = "";
+
+    @Option(
+            names = "--memory",
+            paramLabel = "SIZE",
+            converter = ByteSize.class,
+            description = "What the process may use, such as 4g. Default: the machine's memory.")
+    private @Nullable Long memoryBytes;
+
+    @Option(
+            names = "--rebuild-after",
+            paramLabel = "SECONDS",
+            description = "How long a node may be gone before its replicas are rebuilt elsewhere. Default: 60")
+    private @Nullable Integer rebuildAfterSeconds;
+
+    @Option(
+            names = "--events-kept",
+            paramLabel = "N",
+            description = "How many of a shard's newest events stay readable as log and changes. Default: 1000000")
+    private @Nullable Long eventsKept;
+
+    @Option(names = "--plain-http", description = "Serve clients without TLS, as behind a proxy that ends it.")
+    private boolean plainHttp;
+
+    @Option(names = "--open-metrics", description = "Serve /metrics without a key.")
+    private boolean openMetrics;
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        NodeOptions.Builder options = NodeOptions.builder(id, data, credentials)
+                .http(new InetSocketAddress(host, port))
+                .peer(new InetSocketAddress(host, peerPort))
+                .advertisedPeer(advertisedPeer)
+                .advertisedUrl(advertisedUrl)
+                .seeds(seeds)
+                .zone(zone)
+                .plainHttp(plainHttp)
+                .openMetrics(openMetrics)
+                .settings(this::tuned);
+        if (memoryBytes != null) {
+            options.memoryBytes(memoryBytes);
+        }
+        NodeProcess node = NodeProcess.start(options.build());
+        Runtime.getRuntime().addShutdownHook(new Thread(node::close));
+        node.awaitClose();
+        return Exit.OK;
+    }
+
+    private NodeSettings tuned(NodeSettings defaults) {
+        NodeSettings settings = eventsKept == null ? defaults : defaults.withEventsKept(eventsKept);
+        return rebuildAfterSeconds == null
+                ? settings
+                : settings.withControl(settings.control().withRebuildAfterMillis(rebuildAfterSeconds * 1000L));
+    }
+}
