@@ -3,7 +3,7 @@ package io.idgraph.replication;
 /**
  * Sizes and times of replication.
  *
- * @param heartbeatMillis how often a leader speaks and a busy disk's counter rises; a leader is given up after four
+ * @param heartbeatMillis how often a leader speaks and a disk's counter rises; a leader is given up after four
  * @param segmentBytes the size at which the log moves to a new file
  * @param checkpointLogBytes the least log that makes a checkpoint worth writing
  * @param logBytesMax the size of the whole log at which the groups that hold its oldest file are checkpointed

@@ -3,6 +3,7 @@ package io.idgraph.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.idgraph.replication.model.Message;
 import io.idgraph.simulated.Drive;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -57,6 +58,23 @@ class ForgetfulDiskTest {
         writeWhileOnlyAAndBHoldIt();
 
         cluster.drive("b").restore(old, false);
+        cluster.start("b");
+        cluster.start("c");
+
+        assertWaitsForAAndLosesNothing();
+    }
+
+    @Test
+    void aVolumeSnapshotOfAnIdleDiskIsCaughtToo() {
+        cluster.world.runFor(2000);
+        Drive.Image old = cluster.drive("b").copy();
+        cluster.world.runFor(1000);
+        cluster.machine("c").kill();
+        cluster.write(5);
+        cluster.machine("a").kill();
+        cluster.machine("b").kill();
+
+        cluster.drive("b").restore(old, true);
         cluster.start("b");
         cluster.start("c");
 
@@ -146,12 +164,13 @@ class ForgetfulDiskTest {
         four.lead("a");
         four.group("a", 0).moveTo(List.of("a", "b", "d"));
         four.await("two voters", () -> four.group("b", 0).voters().size() == 2);
-        four.world.runFor(100);
-        four.machine("b").kill();
+        four.drop((to, message) -> to.equals("b") && message instanceof Message.Append);
         four.await("the promotion", () -> four.group("a", 0).isSettled());
         four.write(5);
         four.machine("a").kill();
+        four.machine("b").kill();
         four.machine("d").kill();
+        four.drop((to, message) -> false);
 
         four.drive("a").wipe();
         four.start("a");

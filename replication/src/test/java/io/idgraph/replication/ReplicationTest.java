@@ -117,7 +117,7 @@ class ReplicationTest {
     }
 
     @Test
-    void anIdleGroupStaysFreshWithoutTouchingTheDisk() {
+    void anIdleGroupStaysFreshWithOneSyncAHeartbeat() {
         cluster.world.runFor(5000);
         long syncs = cluster.drive("b").syncs();
         cluster.drop((to, message) -> {
@@ -129,7 +129,7 @@ class ReplicationTest {
             cluster.world.runFor(70);
             assertThat(cluster.group("b", 0).stalenessMillis()).isLessThan(1000);
         }
-        assertThat(cluster.drive("b").syncs()).isEqualTo(syncs);
+        assertThat(cluster.drive("b").syncs() - syncs).isLessThanOrEqualTo(7000 / 250);
     }
 
     @Test

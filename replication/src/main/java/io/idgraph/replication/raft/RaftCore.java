@@ -24,6 +24,7 @@ import io.microraft.model.message.InstallSnapshotRequest;
 import io.microraft.model.message.PreVoteRequest;
 import io.microraft.model.message.PreVoteResponse;
 import io.microraft.model.message.RaftMessage;
+import io.microraft.model.message.VoteRequest;
 import io.microraft.model.message.VoteResponse;
 import io.microraft.transport.Transport;
 import java.util.List;
@@ -54,6 +55,7 @@ public final class RaftCore {
     private Message.@Nullable Append handling;
     private long syncRequestedIndex;
     private int syncedTerm;
+    private int unsentBallots;
     private long standFromMillis;
 
     public RaftCore(
@@ -193,6 +195,8 @@ public final class RaftCore {
     private boolean admits(Message.Raft message) {
         Standing floor = store.floor();
         return switch (message) {
+            // Its own request is still waiting for the disk. Encouraging a rival now would split the vote.
+            case Message.VoteRequest m when m.ballot() == Message.Ballot.TRIAL && unsentBallots > 0 -> false;
             case Message.VoteRequest m -> floor == null || !m.last().isBefore(floor.last());
             case Message.Vote m -> !m.isTrial() || mayStand();
             case Message.TakeOver _ -> mayStand();
@@ -260,6 +264,12 @@ public final class RaftCore {
         }
     }
 
+    private void requestVote(String voter, Message request) {
+        unsentBallots++;
+        disk.log().afterSync(() -> unsentBallots--);
+        sendWhenSynced(voter, request);
+    }
+
     /** MicroRaft would stand against the candidate at its next heartbeat, even before the vote has left. */
     private void grantVote(String candidate, Message vote) {
         standFromMillis = Long.MAX_VALUE;
@@ -292,6 +302,7 @@ public final class RaftCore {
                 case AppendEntriesSuccessResponse m when m.getFlowControlSequenceNumber() == 0 -> {}
                 case PreVoteRequest _ when !mayStand() -> {}
                 case PreVoteRequest _, PreVoteResponse _ -> owner.send(to, LibraryMessages.fromLibrary(message));
+                case VoteRequest m -> requestVote(to, LibraryMessages.fromLibrary(m));
                 case VoteResponse m when m.isGranted() -> grantVote(to, LibraryMessages.fromLibrary(m));
                 default -> sendWhenSynced(to, LibraryMessages.fromLibrary(message));
             }

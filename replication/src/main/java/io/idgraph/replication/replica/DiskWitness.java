@@ -13,12 +13,10 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Catches a disk that has gone back in time. While anything is being written the disk's mark rises every heartbeat, and
- * the nodes that share a group with it keep the mark on their own disks. An idle disk has nothing new to forget.
+ * Catches a disk that has gone back in time. The disk's mark rises every heartbeat, and the nodes that share a group with it keep the mark on their own disks. It rises when idle too, so that an old copy differs from what a peer last heard even if all the writes came after that peer left.
  */
 public final class DiskWitness {
     private static final Logger LOG = LoggerFactory.getLogger(DiskWitness.class);
-    private static final int IDLE_HEARTBEATS = 8;
 
     private final NodeContext context;
     private final NodeStore store;
@@ -27,9 +25,7 @@ public final class DiskWitness {
     private final Map<String, DiskMark> checked = new TreeMap<>();
 
     private Set<String> groupMates = new TreeSet<>();
-    private boolean heardNews;
     private boolean saving;
-    private int idleHeartbeats;
 
     public DiskWitness(NodeContext context, Runnable onDistrust) {
         this.context = context;
@@ -39,20 +35,10 @@ public final class DiskWitness {
     }
 
     public void heartbeat() {
-        if (saving) {
-            return;
-        }
-        boolean wrote = store.takeChanged();
-        if (wrote) {
-            history.advance();
-        }
-        if (wrote || heardNews) {
-            heardNews = false;
-            store.saveHistory();
-        }
-        if (wrote || ++idleHeartbeats >= IDLE_HEARTBEATS) {
-            idleHeartbeats = 0;
+        if (!saving) {
             saving = true;
+            history.advance();
+            store.saveHistory();
             DiskMark mark = history.mark();
             store.log().afterSync(() -> announce(mark));
         }
@@ -68,7 +54,6 @@ public final class DiskWitness {
                 : claimed.generation() > known.generation() || marks.checked().equals(known);
         if (supersedes) {
             history.remember(node, claimed, groupMates);
-            heardNews = true;
         }
     }
 

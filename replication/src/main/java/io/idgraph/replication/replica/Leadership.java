@@ -88,13 +88,12 @@ final class Leadership {
     }
 
     void applied(long index, @Nullable Object result) {
-        stalledHeartbeats = 0;
         proposals.applied(index, result);
     }
 
     /** Carries on in a later task, so that everything proposed meanwhile shares one append. */
     void wake() {
-        if (!appendScheduled && (successor != null || mayAppend())) {
+        if (!appendScheduled && (successor != null || mayAppend() || awaitsPromotion())) {
             appendScheduled = true;
             context.loop().execute(this::carryOn);
         }
@@ -126,6 +125,7 @@ final class Leadership {
         } else if (ack.term() == term && store.members().contains(node)) {
             raft.heardFromFollower(node, ack.commitIndex());
             rounds.acknowledged(node, ack);
+            reconcile();
         }
     }
 
@@ -141,9 +141,9 @@ final class Leadership {
     }
 
     void heartbeat() {
-        stalledHeartbeats = proposals.isEmpty() && open ? 0 : stalledHeartbeats + 1;
-        boolean stalled = stalledHeartbeats > STALLED_HEARTBEATS_MAX
-                && store.commitIndex() == recentCommits[heartbeats % CAUGHT_UP_HEARTBEATS];
+        boolean isWaiting = !proposals.isEmpty() && store.commitIndex() == commitIndexOfLate();
+        stalledHeartbeats = isWaiting ? stalledHeartbeats + 1 : 0;
+        boolean stalled = stalledHeartbeats > STALLED_HEARTBEATS_MAX;
         if (stalled || rounds.hasLostMajority() || context.store().log().isFailing()) {
             raft.stepDown(term);
             return;
@@ -153,9 +153,8 @@ final class Leadership {
             if (successor != null && context.now() > successorDeadline) {
                 successor = null;
             }
-            if (context.store().canWrite()) {
-                reconcile();
-            } else {
+            reconcile();
+            if (!context.store().canWrite()) {
                 store.members().voters().forEach(this::handOver);
             }
             wake();
@@ -168,10 +167,25 @@ final class Leadership {
         return proposals.canTake() && successor == null && context.store().log().unsyncedBytes() < UNSYNCED_BYTES_MAX;
     }
 
+    /** Two voters can survive no failure, so this does not wait for a heartbeat. */
+    private boolean awaitsPromotion() {
+        Membership members = store.members();
+        return members.voters().size() < Reconciler.VOTERS
+                && !members.learners().isEmpty()
+                && !isChanging();
+    }
+
+    private long commitIndexOfLate() {
+        return recentCommits[heartbeats % CAUGHT_UP_HEARTBEATS];
+    }
+
     private void carryOn() {
         appendScheduled = false;
         if (closed) {
             return;
+        }
+        if (awaitsPromotion()) {
+            reconcile();
         }
         long lastIndex = store.log().lastIndex();
         if (mayAppend()) {
@@ -182,10 +196,14 @@ final class Leadership {
     }
 
     private void reconcile() {
-        if (isChanging() || successor != null) {
+        if (!open
+                || closed
+                || isChanging()
+                || successor != null
+                || !context.store().canWrite()) {
             return;
         }
-        switch (Reconciler.next(store.members(), context.self(), wanted, this::isCaughtUp)) {
+        switch (Reconciler.next(store.members(), context.self(), wanted, this::isWellRightNow)) {
             case Reconciler.Change(Membership members) -> {
                 LOG.info("Group {} changes to {}", store.id(), members);
                 raft.append(List.of(Entry.of(term, members)));
@@ -204,14 +222,21 @@ final class Leadership {
         return !node.equals(context.self()) && store.members().voters().contains(node);
     }
 
+    private boolean isWellRightNow(String node) {
+        return isCaughtUp(node)
+                && context.now() - rounds.follower(node).heardAtMillis
+                        <= context.settings().heartbeatMillis() / 2;
+    }
+
     private boolean isCaughtUp(String node) {
         Follower follower = rounds.follower(node);
         StoredEntry change = store.log().lastMemberChange(store.commitIndex());
-        long needed = Math.max(recentCommits[heartbeats % CAUGHT_UP_HEARTBEATS], change == null ? 0 : change.index());
+
         return rounds.isAnswering(node)
                 && follower.isReady
                 && follower.canWrite
                 && !follower.isRecovering
-                && Math.min(follower.appliedIndex, raft.matchIndex(node)) >= needed;
+                && follower.appliedIndex >= commitIndexOfLate()
+                && raft.matchIndex(node) >= Math.max(commitIndexOfLate(), change == null ? 1 : change.index());
     }
 }

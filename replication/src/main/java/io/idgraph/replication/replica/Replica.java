@@ -33,7 +33,6 @@ public final class Replica implements RaftOwner {
 
     private @Nullable RaftCore raft;
     private @Nullable Leadership leadership;
-    private long raftStartedAt;
 
     /** It answers only once it has applied as much as it held at its start, or had to catch up on. */
     private long answerFromIndex;
@@ -124,11 +123,7 @@ public final class Replica implements RaftOwner {
 
     @Override
     public boolean isFitToLead() {
-        // The first voter has a head start, which spares a new group a split vote.
-        boolean mustWait = context.now() - raftStartedAt < context.settings().heartbeatMillis()
-                && !store.members().voters().getFirst().equals(context.self());
-        return !mustWait
-                && !checkpoints.isFetching()
+        return !checkpoints.isFetching()
                 && applier.appliedIndex() >= store.settled().index();
     }
 
@@ -194,7 +189,7 @@ public final class Replica implements RaftOwner {
     void restartRaft() {
         stopRaft();
         if (admission.isAdmitted() && store.hasLog()) {
-            raftStartedAt = context.now();
+
             answerFromIndex = Long.MAX_VALUE;
             raft = new RaftCore(context.platform(), context.settings(), context.store(), store, this);
             raft.start();

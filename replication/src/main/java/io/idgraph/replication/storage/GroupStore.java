@@ -18,7 +18,6 @@ import org.jspecify.annotations.Nullable;
 public final class GroupStore {
     private final int id;
     private final SharedLog shared;
-    private final Runnable onChange;
     private final GroupLog log = new GroupLog();
 
     private int term;
@@ -34,10 +33,9 @@ public final class GroupStore {
     private long checkpointBytes;
 
     /** A group that the disk has no record of starts in doubt: an earlier disk of this node may have held it. */
-    GroupStore(int id, SharedLog shared, Runnable onChange) {
+    GroupStore(int id, SharedLog shared) {
         this.id = id;
         this.shared = shared;
-        this.onChange = onChange;
     }
 
     public int id() {
@@ -124,7 +122,6 @@ public final class GroupStore {
     public void append(StoredEntry entry) {
         log.add(entry);
         shared.append(id, entry);
-        onChange.run();
     }
 
     /** Notes progress, and records it whenever the members change or a multiple of {@code window} is passed. */
@@ -262,6 +259,5 @@ public final class GroupStore {
     private void save() {
         saved = true;
         write(shared.record());
-        onChange.run();
     }
 }

@@ -32,7 +32,7 @@ public final class NodeStore {
     private final SharedLog log;
     private final DiskHistory history;
     private final Map<Integer, GroupStore> groups = new TreeMap<>();
-    private boolean changed = true;
+
     private boolean hasDamagedFiles;
     private long freeBytes;
 
@@ -79,7 +79,7 @@ public final class NodeStore {
     }
 
     public GroupStore group(int id) {
-        return groups.computeIfAbsent(id, key -> new GroupStore(id, log, () -> changed = true));
+        return groups.computeIfAbsent(id, key -> new GroupStore(id, log));
     }
 
     public Collection<GroupStore> groups() {
@@ -88,13 +88,6 @@ public final class NodeStore {
 
     public boolean canWrite() {
         return !log.isFailing() && freeBytes >= settings.reservedDiskBytes();
-    }
-
-    /** Whether any group has written since the last call. */
-    public boolean takeChanged() {
-        boolean was = changed;
-        changed = false;
-        return was;
     }
 
     public void saveHistory() {
@@ -106,7 +99,7 @@ public final class NodeStore {
         history.startGeneration(
                 Math.max(generation, loop.wallMillis()), loop.random().nextLong());
         saveHistory();
-        changed = true;
+
         groups.values().forEach(group -> group.raiseDoubt(level));
     }
 
