@@ -89,12 +89,15 @@ final class RocksSlice extends Slice {
     }
 
     @Override
-    public void touch(long[] indexKeys, int count) {
+    public void touch(long[] indexKeys, int count, long[] handles) {
         load(Arrays.stream(indexKeys, 0, count).map(key -> row(Table.INDEX, key)).toArray());
         load(Arrays.stream(indexKeys, 0, count)
                 .flatMap(key -> handlesOf(key).longStream())
                 .map(this::profileRow)
                 .toArray());
+        for (int i = 0; i < count; i++) {
+            handles[i] = handlesOf(indexKeys[i]).longStream().findFirst().orElse(NO_HANDLE);
+        }
     }
 
     void flush() throws RocksDBException {

@@ -25,6 +25,15 @@ final class Counters {
         return ++lastHandle << 1 | (profile.isGiant() ? 1 : 0);
     }
 
+    /** The ID that {@link #newId} will give after this many others. */
+    long comingId(int others) {
+        return lastId + 1 + others;
+    }
+
+    long comingHandle(int others) {
+        return (lastHandle + 1 + others) << 1;
+    }
+
     /** The handle that a profile must change to when it becomes a giant, or stops being one. */
     static long handleAcrossGiantLine(long handle) {
         return handle ^ 1;

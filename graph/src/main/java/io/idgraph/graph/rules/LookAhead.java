@@ -3,54 +3,131 @@ package io.idgraph.graph.rules;
 import io.idgraph.graph.event.Event;
 import io.idgraph.graph.event.EventCursor;
 import io.idgraph.graph.slice.Slice;
+import io.idgraph.graph.slice.Table;
+import io.idgraph.graph.table.Keys;
+import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs a few events ahead of the rules and pulls what they will read into the processor's cache, so that many cache
  * misses are waited for at once. It never changes a result.
+ *
+ * <p>It starts from each event's weakest identifier. If that is known, the event is most likely a repeat, which needs
+ * nothing but the profile. If it is new, the rest of what the event needs is fetched too.
  */
 final class LookAhead {
-    private static final int MOST_EVENTS = Slice.TOUCH_KEYS / 2;
+    private static final int MOST_EVENTS = 32;
+    private static final int ROW = Event.MAX_IDENTIFIERS + 1;
 
+    private final Counters counters;
     private final Slice slice;
+    private final Keys keys;
     private final EventCursor scout;
-    private final long[] keys = new long[Slice.TOUCH_KEYS];
-    private final long[] firstKeys = new long[MOST_EVENTS];
+    private final @Nullable BitSet settled;
+
+    /** For each event, a row of the offsets of its identifiers. */
+    private final int[] offsets = new int[MOST_EVENTS * ROW];
+
+    private final int[] weakest = new int[MOST_EVENTS];
+    private final long[] weakestKeys = new long[MOST_EVENTS];
+    private final long[] handles = new long[MOST_EVENTS];
+    private final long[] eventKeys = new long[Event.MAX_IDENTIFIERS];
+    private final long[] indexKeys = new long[Slice.TOUCH_KEYS];
+    private final long[] otherKeys = new long[Slice.TOUCH_KEYS];
+    private int indexKeyCount;
+    private int pairKeyCount;
     private int events;
     private int next;
     private int fullEvents;
 
-    LookAhead(Slice slice, EventCursor scout) {
+    LookAhead(Counters counters, Slice slice, EventCursor scout, @Nullable BitSet settled) {
+        this.counters = counters;
         this.slice = slice;
+        this.keys = slice.keys();
         this.scout = scout;
+        this.settled = settled;
     }
 
-    /** The key of the next event's first identifier. Call it once for each event, in order. */
-    long nextFirstKey() {
+    /**
+     * A profile that held the next event's weakest identifier a moment ago, or {@link Slice#NO_HANDLE}. Call it once for
+     * each event that is not settled, in order.
+     */
+    long nextLikelyProfile() {
         if (next == events) {
             scoutMore();
         }
-        return firstKeys[next++];
+        return handles[next++];
     }
 
-    /** Notes that an event was no repeat. While many are not, all identifiers are fetched instead of each first one. */
+    /** Notes that an event was no repeat. While most are not, everything is fetched for every event. */
     void noteFullEvent() {
         fullEvents++;
     }
 
     private void scoutMore() {
-        boolean allIdentifiers = fullEvents * 4 > events;
+        boolean everything = fullEvents * 2 > events;
         events = 0;
         next = 0;
         fullEvents = 0;
-        int count = 0;
-        while (events < MOST_EVENTS && count <= keys.length - Event.MAX_IDENTIFIERS && scout.next()) {
-            int first = count;
-            for (int i = 0; i < (allIdentifiers ? scout.identifierCount() : 1); i++) {
-                keys[count++] =
-                        slice.keys().identifier(scout.array(), scout.identifierOffset(i), scout.identifierLength(i));
+        while (events < MOST_EVENTS && scout.next()) {
+            if (settled == null || !settled.get(scout.index())) {
+                noteEvent(events++);
             }
-            firstKeys[events++] = keys[first];
         }
-        slice.touch(keys, count);
+        slice.touch(weakestKeys, events, handles);
+        int unknown = 0;
+        for (int event = 0; event < events; event++) {
+            if (handles[event] == Slice.NO_HANDLE || everything) {
+                gatherKeysOf(event);
+                unknown += handles[event] == Slice.NO_HANDLE ? 1 : 0;
+            }
+        }
+        touchGathered();
+        touchPlacesOfNewProfiles(unknown);
+    }
+
+    private void noteEvent(int event) {
+        int count = scout.identifierCount();
+        for (int i = 0; i <= count; i++) {
+            offsets[event * ROW + i] = scout.identifierOffset(i);
+        }
+        weakest[event] = count - 1;
+        weakestKeys[event] = keyOf(event, count - 1);
+    }
+
+    /** The pairs of a very wide event are fetched only as far as there is room. */
+    private void gatherKeysOf(int event) {
+        if (indexKeyCount + weakest[event] > indexKeys.length || pairKeyCount * 4 > otherKeys.length * 3) {
+            touchGathered();
+        }
+        eventKeys[weakest[event]] = weakestKeys[event];
+        for (int i = weakest[event] - 1; i >= 0; i--) {
+            eventKeys[i] = keyOf(event, i);
+            indexKeys[indexKeyCount++] = eventKeys[i];
+            for (int j = i + 1; j <= weakest[event] && pairKeyCount < otherKeys.length && slice.hasPairs(); j++) {
+                otherKeys[pairKeyCount++] = keys.pair(eventKeys[i], eventKeys[j]);
+            }
+        }
+    }
+
+    private void touchGathered() {
+        slice.touch(indexKeys, indexKeyCount);
+        slice.touch(Table.PAIRS, otherKeys, pairKeyCount);
+        indexKeyCount = 0;
+        pairKeyCount = 0;
+    }
+
+    private void touchPlacesOfNewProfiles(int count) {
+        for (int i = 0; i < count; i++) {
+            indexKeys[i] = keys.profile(counters.comingHandle(i));
+            otherKeys[i] = keys.id(counters.comingId(i));
+        }
+        slice.touch(Table.PROFILES, indexKeys, count);
+        slice.touch(Table.IDS, otherKeys, count);
+    }
+
+    private long keyOf(int event, int identifier) {
+        int start = offsets[event * ROW + identifier];
+        return keys.identifier(scout.array(), start, offsets[event * ROW + identifier + 1] - start);
     }
 }

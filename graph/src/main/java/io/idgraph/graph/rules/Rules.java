@@ -68,11 +68,11 @@ public final class Rules {
         long firstPosition = home.position() + 1;
         outcomes.start(firstPosition);
         EventCursor event = batch.cursor(firstEvent);
-        LookAhead lookAhead = new LookAhead(slice, batch.cursor(firstEvent));
+        LookAhead lookAhead = new LookAhead(home.counters, slice, batch.cursor(firstEvent), settledRepeats);
         while (event.next()) {
             home.counters.position++;
-            long firstKey = lookAhead.nextFirstKey();
-            if ((settledRepeats != null && settledRepeats.get(event.index())) || applyRepeat(event, firstKey)) {
+            if ((settledRepeats != null && settledRepeats.get(event.index()))
+                    || applyRepeat(event, lookAhead.nextLikelyProfile())) {
                 outcomes.add(Status.APPLIED);
                 work.addRepeat();
             } else {
@@ -88,16 +88,11 @@ public final class Rules {
         return new Decided(firstPosition, built.count(), work.units(), built, changes.toBytes());
     }
 
-    private boolean applyRepeat(EventCursor event, long firstKey) {
-        if (event.op() == Op.LINK) {
-            for (int i = 0, count = slice.candidates(firstKey); i < count; i++) {
-                long handle = slice.candidate(i);
-                if (repeats.apply(ProfileStore.sliceOf(home, slice, handle), handle, event)) {
-                    return true;
-                }
-            }
-        }
-        return false;
+    /** A wrong guess at the profile is harmless: the full rules give a repeat the same result. */
+    private boolean applyRepeat(EventCursor event, long handle) {
+        return event.op() == Op.LINK
+                && handle != Slice.NO_HANDLE
+                && repeats.apply(ProfileStore.sliceOf(home, slice, handle), handle, event);
     }
 
     private void applyInFull(EventCursor event) {

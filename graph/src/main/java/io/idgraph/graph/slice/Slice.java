@@ -19,6 +19,8 @@ public class Slice implements AutoCloseable {
     /** The most keys that {@link #touch} takes. */
     public static final int TOUCH_KEYS = Prefetch.MOST_KEYS;
 
+    public static final long NO_HANDLE = SlotTable.ABSENT;
+
     private static final byte[] NOTHING = {};
 
     /** Receives held and retracted pairs. */
@@ -209,18 +211,21 @@ public class Slice implements AutoCloseable {
 
     /** Loads the index entries of these identifier keys, and the profiles they lead to, into the processor's cache. */
     public void touch(long[] indexKeys, int count) {
-        if (store.isWorthTouching(Table.INDEX)) {
-            store.touch(Table.INDEX, indexKeys, count);
-            long[] profileKeys = store.keysToTouch();
-            int found = 0;
-            for (int i = 0; i < count; i++) {
-                long handle = store.index.get(indexKeys[i]);
-                if (handle != SlotTable.ABSENT) {
-                    profileKeys[found++] = keys.profile(handle);
-                }
-            }
-            store.touch(Table.PROFILES, profileKeys, found);
+        touch(indexKeys, count, store.keysToTouch());
+    }
+
+    /** Also gives, for each key, one of its candidates or {@link #NO_HANDLE}. Which one is not defined. */
+    public void touch(long[] indexKeys, int count, long[] handles) {
+        store.touch(Table.INDEX, indexKeys, count);
+        long[] profileKeys = store.keysToTouch();
+        int found = 0;
+        for (int i = 0; i < count; i++) {
+            long handle = store.index.get(indexKeys[i]);
+            handles[i] = handle;
+            profileKeys[found] = keys.profile(handle);
+            found += handle == NO_HANDLE ? 0 : 1;
         }
+        store.touch(Table.PROFILES, profileKeys, found);
     }
 
     /** Loads what one table has under these keys into the processor's cache. */

@@ -159,12 +159,8 @@ final class Store {
         }
     }
 
-    boolean isWorthTouching(Table table) {
-        return size(table) > ALWAYS_CACHED_KEYS;
-    }
-
     void touch(Table table, long[] tableKeys, int count) {
-        if (isWorthTouching(table)) {
+        if (count > 0 && size(table) > ALWAYS_CACHED_KEYS) {
             if (table == Table.INDEX) {
                 index.touch(tableKeys, count);
             } else {

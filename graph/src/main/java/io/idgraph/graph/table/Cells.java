@@ -3,16 +3,24 @@ package io.idgraph.graph.table;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 
 /**
- * A stack of cells of one size, with no holes. Its first blocks are small and each is twice the last, up to a page,
- * so few records take little room.
+ * A stack of cells of one size. It never has more than a few holes, because the top cell moves into any further one.
+ * So memory stays dense even when all records outgrow a size together, as they do in a backfill. The first blocks are
+ * small and each is twice the last, up to a page, so few records take little room.
  */
 final class Cells {
     static final int LARGEST_BYTES = 2048;
 
     private static final int STEP_BITS = 4;
 
-    final int cellBytes;
+    /** Most holes are taken again soon, which saves a move and the cache miss of finding the moved record's slot. */
+    private static final int MOST_HOLES = 16;
 
+    interface MoveListener {
+        void moved(long from, long to);
+    }
+
+    private final int cellBytes;
+    private final LongArrayList holes = new LongArrayList(0);
     private final Memory memory;
     private final LongArrayList blocks = new LongArrayList(2);
     private int lastBlockBytes;
@@ -35,7 +43,10 @@ final class Cells {
         return bytes;
     }
 
-    long push() {
+    long take() {
+        if (!holes.isEmpty()) {
+            return holes.popLong();
+        }
         if (usedInLastBlock + cellBytes > lastBlockBytes) {
             lastBlockBytes = blockBytes(blocks.size());
             blocks.add(memory.allocate(lastBlockBytes));
@@ -46,11 +57,16 @@ final class Cells {
         return top();
     }
 
-    long top() {
-        return blocks.topLong() + usedInLastBlock - cellBytes;
-    }
-
-    void pop() {
+    void free(long cell, MoveListener listener) {
+        holes.add(cell);
+        if (holes.size() <= MOST_HOLES) {
+            return;
+        }
+        long top = top();
+        if (!holes.rem(top)) {
+            Native.copy(top, holes.popLong(), cellBytes);
+            listener.moved(top, cell);
+        }
         usedInLastBlock -= cellBytes;
         if (usedInLastBlock == 0) {
             freeLastBlock();
@@ -58,9 +74,14 @@ final class Cells {
     }
 
     void clear() {
+        holes.clear();
         while (!blocks.isEmpty()) {
             freeLastBlock();
         }
+    }
+
+    private long top() {
+        return blocks.topLong() + usedInLastBlock - cellBytes;
     }
 
     private void freeLastBlock() {

@@ -9,9 +9,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * A map from hashed 48-bit keys to records of any length.
  *
- * <p>A {@link SlotTable} gives the address of a record's cell, which holds its key, its length and its bytes. A freed
- * cell is filled at once with the last cell of its size. So pages have no holes, even when all records grow together
- * as they do in a backfill. The few records too large for a cell are kept on the Java heap.
+ * <p>A {@link SlotTable} gives the address of a record's cell, which holds its key, its length and its bytes. The key lets
+ * {@link Cells} move a record and the slot follow it. The few records too large for a cell are kept on the Java heap.
  */
 public final class RecordTable {
     private static final int HEADER_BYTES = Long.BYTES;
@@ -19,6 +18,9 @@ public final class RecordTable {
     private static final int ALIGNMENT_BITS = 2;
     private static final long ON_HEAP = 0;
     private static final int HEAP_OVERHEAD_BYTES = 64;
+    private static final int FEW_RECORDS = 2048;
+    private static final int RECENT_KEYS = 512;
+    private static final long NO_KEY = -1;
 
     private record Packed(byte[] content) implements LargeRecord {
         @Override
@@ -38,12 +40,17 @@ public final class RecordTable {
     private final Memory memory;
     private final SlotTable slots;
     private final Long2ObjectOpenHashMap<Counted> large = new Long2ObjectOpenHashMap<>(0);
+    private final Cells.MoveListener onMove = this::followMove;
     private @Nullable Cells[] cellsBySize = new Cells[0];
+    /** Keys used lately, each followed by its slot's value. An event looks up the same record several times. */
+    private long[] recent = {};
+
     private long heapBytes;
 
     public RecordTable(Memory memory) {
         this.memory = memory;
         slots = new SlotTable(memory);
+        forgetAll(1);
     }
 
     public long size() {
@@ -59,12 +66,12 @@ public final class RecordTable {
     }
 
     public boolean contains(long key) {
-        return slots.get(key) != SlotTable.ABSENT;
+        return valueOf(key) != SlotTable.ABSENT;
     }
 
     /** Appends the record's bytes. Returns false if there is no such record. */
     public boolean read(long key, ByteWriter out) {
-        long value = slots.get(key);
+        long value = valueOf(key);
         if (value == ON_HEAP) {
             largeRecord(key).writeTo(out);
         } else if (value != SlotTable.ABSENT) {
@@ -89,10 +96,10 @@ public final class RecordTable {
             put(key, new Packed(Arrays.copyOfRange(source, offset, offset + length)));
             return;
         }
-        long old = slots.get(key);
+        long old = valueOf(key);
         Cells cells = cellsFor(recordBytes);
         boolean fits = old > ON_HEAP && cellsAt(old << ALIGNMENT_BITS) == cells;
-        long cell = fits ? old << ALIGNMENT_BITS : cells.push();
+        long cell = fits ? old << ALIGNMENT_BITS : cells.take();
         Native.putLong(cell, key << LENGTH_BITS | length);
         Native.write(cell + HEADER_BYTES, source, offset, length);
         if (!fits) {
@@ -101,7 +108,7 @@ public final class RecordTable {
     }
 
     public void put(long key, LargeRecord record) {
-        repoint(key, slots.get(key), ON_HEAP);
+        repoint(key, valueOf(key), ON_HEAP);
         Counted counted = new Counted(record, record.bytes() + HEAP_OVERHEAD_BYTES);
         large.put(key, counted);
         countHeapBytes(counted.bytes);
@@ -109,7 +116,7 @@ public final class RecordTable {
 
     /** Overwrites part of a record that exists and is not {@link #live}. */
     public void patch(long key, int at, byte[] source, int offset, int length) {
-        long value = slots.get(key);
+        long value = valueOf(key);
         if (value > ON_HEAP) {
             long cell = value << ALIGNMENT_BITS;
             Objects.checkFromIndexSize(at, length, lengthAt(cell));
@@ -122,9 +129,10 @@ public final class RecordTable {
     }
 
     public void delete(long key) {
-        long old = slots.get(key);
+        long old = valueOf(key);
         if (old != SlotTable.ABSENT) {
             slots.remove(key, old);
+            remember(key, SlotTable.ABSENT);
             release(key, old);
         }
     }
@@ -139,6 +147,7 @@ public final class RecordTable {
         slots.touch(keys, count);
         for (int i = 0; i < count; i++) {
             long value = slots.get(keys[i]);
+            remember(keys[i], value);
             if (value > ON_HEAP) {
                 memory.prefetch.add(value << ALIGNMENT_BITS);
             }
@@ -148,6 +157,7 @@ public final class RecordTable {
 
     public void clear() {
         slots.clear();
+        forgetAll(1);
         for (Cells cells : cellsBySize) {
             if (cells != null) {
                 cells.clear();
@@ -158,8 +168,12 @@ public final class RecordTable {
     }
 
     private void repoint(long key, long old, long value) {
+        remember(key, value);
         if (old == SlotTable.ABSENT) {
             slots.add(key, value);
+            if (slots.size() > FEW_RECORDS && recent.length < 2 * RECENT_KEYS) {
+                forgetAll(RECENT_KEYS);
+            }
         } else {
             slots.replace(key, old, value);
             release(key, old);
@@ -171,14 +185,37 @@ public final class RecordTable {
             countHeapBytes(-Objects.requireNonNull(large.remove(key)).bytes);
             return;
         }
-        long hole = value << ALIGNMENT_BITS;
-        Cells cells = cellsAt(hole);
-        long last = cells.top();
-        if (last != hole) {
-            Native.copy(last, hole, cells.cellBytes);
-            slots.replace(Native.getLong(hole) >>> LENGTH_BITS, last >>> ALIGNMENT_BITS, value);
+        long cell = value << ALIGNMENT_BITS;
+        cellsAt(cell).free(cell, onMove);
+    }
+
+    private void followMove(long from, long to) {
+        long key = Native.getLong(to) >>> LENGTH_BITS;
+        slots.replace(key, from >>> ALIGNMENT_BITS, to >>> ALIGNMENT_BITS);
+        remember(key, to >>> ALIGNMENT_BITS);
+    }
+
+    private long valueOf(long key) {
+        int at = recentIndex(key);
+        if (recent[at] != key) {
+            remember(key, slots.get(key));
         }
-        cells.pop();
+        return recent[at + 1];
+    }
+
+    private void remember(long key, long value) {
+        int at = recentIndex(key);
+        recent[at] = key;
+        recent[at + 1] = value;
+    }
+
+    private int recentIndex(long key) {
+        return (int) key & (recent.length - 2);
+    }
+
+    private void forgetAll(int roomForKeys) {
+        recent = new long[2 * roomForKeys];
+        Arrays.fill(recent, NO_KEY);
     }
 
     private Cells cellsAt(long cell) {
