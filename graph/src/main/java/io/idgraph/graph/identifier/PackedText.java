@@ -36,6 +36,8 @@ public final class PackedText {
     private static final byte[] BASE_40_DIGITS = "-.0123456789@_abcdefghijklmnopqrstuvwxyz".getBytes(US_ASCII);
     private static final byte[] HEX_VALUES = valuesOf(HEX_DIGITS);
     private static final byte[] BASE_40_VALUES = valuesOf(BASE_40_DIGITS);
+    private static final int ENCODINGS = 8;
+    private static final byte[] SHORT_LENGTHS = shortLengths();
 
     private PackedText() {}
 
@@ -64,10 +66,22 @@ public final class PackedText {
 
     /** The number of bytes that the packed form takes. */
     public static int length(int encoding, byte[] bytes, int offset) {
-        if (encoding == UUID) {
-            return UUID_BYTES;
+        int known = SHORT_LENGTHS[(encoding << Byte.SIZE) | (bytes[offset] & 0xFF)] & 0xFF;
+        return known != 0 ? known : packedLength(encoding, textLength(bytes, offset));
+    }
+
+    /** By encoding and first byte, or 0 if that is not enough. Encodings alternate, so branching on them is slow. */
+    private static byte[] shortLengths() {
+        byte[] lengths = new byte[ENCODINGS << Byte.SIZE];
+        for (int at = 0; at < lengths.length; at++) {
+            int encoding = at >> Byte.SIZE;
+            int first = (byte) at;
+            lengths[at] = (byte) (encoding == UUID ? UUID_BYTES : first < 0 ? 0 : packedLength(encoding, first));
         }
-        int length = textLength(bytes, offset);
+        return lengths;
+    }
+
+    private static int packedLength(int encoding, int length) {
         return lengthBytes(length)
                 + switch (encoding) {
                     case HEX -> (length + 1) / 2;

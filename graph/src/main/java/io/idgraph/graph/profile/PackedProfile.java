@@ -18,7 +18,6 @@ public final class PackedProfile {
     private static final int MAX_CONTENT_BYTES = 12 * 1024;
     private static final int EDGES_START = 2;
     private static final int MARK_SHIFT = 2 * Byte.SIZE;
-    private static final long ENDS_MASK = (1L << MARK_SHIFT) - 1;
     private static final long PACKED_NO_MARK = Long.MIN_VALUE >> MARK_SHIFT;
 
     private PackedProfile() {}
@@ -75,24 +74,20 @@ public final class PackedProfile {
         return found;
     }
 
-    /** Whether some linked pair among these members has a mark below {@code ts}. */
-    public static boolean hasOlderMark(byte[] record, int offset, long members, long ts) {
+    /**
+     * Raises the marks of the linked pairs among these members to a time that {@link #holdsMark}, and returns whether
+     * any rose. Which edges those are cannot be guessed, so it does not branch on that.
+     */
+    public static boolean raiseMarks(byte[] record, int offset, long members, long ts) {
+        long risen = 0;
         for (int i = 0, count = edgeCount(record, offset); i < count; i++) {
             long edge = edge(record, offset, i);
-            if (joins(edge, members) != 0 && edge >> MARK_SHIFT < ts) {
-                return true;
-            }
+            long lag = ts - (edge >> MARK_SHIFT);
+            long rise = lag & ~(lag >> (Long.SIZE - 1)) & -joins(edge, members);
+            LittleEndian.putLong(record, offset + EDGES_START + Long.BYTES * i, edge + (rise << MARK_SHIFT));
+            risen |= rise;
         }
-        return false;
-    }
-
-    /** Raises the marks of the linked pairs among these members to a time that {@link #holdsMark}. */
-    public static void raiseMarks(byte[] record, int offset, long members, long ts) {
-        for (int i = 0, count = edgeCount(record, offset); i < count; i++) {
-            long edge = edge(record, offset, i);
-            long raised = joins(edge, members) != 0 ? Math.max(edge, ts << MARK_SHIFT | edge & ENDS_MASK) : edge;
-            LittleEndian.putLong(record, offset + EDGES_START + Long.BYTES * i, raised);
-        }
+        return risen != 0;
     }
 
     static void readEdges(ByteReader in, Edges edges) {

@@ -22,6 +22,7 @@ public final class Home implements AutoCloseable {
     private static final int BLOCKLIST_ENTRIES_PER_CHUNK = 4096;
 
     final Counters counters = new Counters();
+    final EarlyRetractions earlyRetractions = new EarlyRetractions();
 
     private final Slice giants;
     private final Blocklist blocklist;
@@ -173,6 +174,7 @@ public final class Home implements AutoCloseable {
         ByteWriter out = new ByteWriter().constant(Chunk.SUMMARY);
         policy.writeTo(out);
         counters.writeTo(out);
+        earlyRetractions.writeTo(out);
         repairs.writeTo(out);
         largestProfiles.writeTo(out);
         busiestHubs.writeTo(out);
@@ -182,6 +184,7 @@ public final class Home implements AutoCloseable {
     private void readSummary(ByteReader in) {
         setPolicy(Policy.read(in));
         counters.read(in);
+        earlyRetractions.read(in);
         repairs.read(in);
         largestProfiles.read(in);
         busiestHubs.read(in);

@@ -45,6 +45,10 @@ public record PairRecord(Standing standing, @Nullable HoldReason reason, long ma
         return new PairRecord(standing, standing == Standing.HELD ? in.constant(REASONS) : null, in.zigzag());
     }
 
+    boolean isStored() {
+        return standing != Standing.NONE || mark != Marks.NONE;
+    }
+
     byte[] toBytes() {
         ByteWriter out = new ByteWriter(12).constant(standing);
         if (reason != null) {

@@ -22,11 +22,10 @@ final class PairStore {
 
     /** The record of a pair that is not linked. */
     PairRecord read(End a, End b) {
-        if (!slice.hasPairs()) {
-            return PairRecord.NEVER_SEEN;
-        }
-        long key = keyOf(a, b);
-        byte[] value = slice.hasPairAt(key) ? slice.pair(key, PairRecord.name(a, b)) : null;
+        EarlyRetractions early = home.earlyRetractions;
+        boolean mayExist =
+                (hasUnlinkedPairs(a) && hasUnlinkedPairs(b)) || (!early.isEmpty() && early.mayContain(keyOf(a, b)));
+        byte[] value = mayExist ? slice.pair(keyOf(a, b), PairRecord.name(a, b)) : null;
         return value == null ? PairRecord.NEVER_SEEN : PairRecord.of(value);
     }
 
@@ -34,12 +33,15 @@ final class PairStore {
     void write(End a, End b, Standing before, PairRecord record) {
         slice.putPair(keyOf(a, b), PairRecord.name(a, b), record.toBytes());
         work.addRecordWritten();
+        if (record.standing() == Standing.NONE) {
+            home.earlyRetractions.add(keyOf(a, b));
+        }
         changeStanding(a, b, before, record.standing());
     }
 
     /** Removes the record of a pair that is being linked. */
     void remove(End a, End b, PairRecord record) {
-        if (!record.equals(PairRecord.NEVER_SEEN)) {
+        if (record.isStored()) {
             slice.deletePair(keyOf(a, b), PairRecord.name(a, b));
             changeStanding(a, b, record.standing(), Standing.NONE);
         }
@@ -56,6 +58,10 @@ final class PairStore {
     private void tell(End end, End partner, Standing from, Standing to) {
         profiles.willChange(end.draft());
         end.profile().holds().change(end.member, partner.array, partner.offset, from, to);
+    }
+
+    private static boolean hasUnlinkedPairs(End end) {
+        return end.exists() && end.profile().holds().of(end.member) != null;
     }
 
     private long keyOf(End a, End b) {

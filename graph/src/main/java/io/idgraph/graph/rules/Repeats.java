@@ -42,7 +42,6 @@ public final class Repeats {
             Profile live = reader.live();
             if (live == null) {
                 byte[] record = reader.packed();
-                PackedProfile.raiseMarks(record, 0, packedMembers, link.ts());
                 slice.patchProfile(handle, 0, record, 0, PackedProfile.headLength(record, 0));
             } else {
                 slice.beforeMarksChange(handle);
@@ -72,7 +71,8 @@ public final class Repeats {
 
     private boolean allLinkedInRecord(int count, long ts) {
         byte[] record = reader.packed();
-        marksRise = PackedProfile.hasOlderMark(record, 0, packedMembers, ts);
+        // The record is a copy, so this changes nothing until it is written back.
+        marksRise = PackedProfile.raiseMarks(record, 0, packedMembers, ts);
         return PackedProfile.countEdges(record, 0, packedMembers) == count * (count - 1) / 2;
     }
 
