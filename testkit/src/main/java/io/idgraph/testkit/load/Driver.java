@@ -22,8 +22,10 @@ import java.util.function.Supplier;
 public final class Driver {
     private static final Duration PATIENCE = Duration.ofMinutes(2);
     private static final Duration RETRY_PAUSE = Duration.ofMillis(50);
-    private static final int PROBES_PER_SECOND_PER_THREAD = 250;
-    private static final int PROBE_THREADS_MIN = 4;
+    private static final int PROBE_THREADS_MAX = 256;
+
+    /** So few that lookups of up to 100 ms never queue in the driver. */
+    private static final int PROBES_PER_SECOND_PER_THREAD = 10;
 
     /**
      * How to send.
@@ -72,7 +74,7 @@ public final class Driver {
             for (int lane = 0; lane < settings.lanes(); lane++) workers.start(() -> sendBatches(pace));
             if (load.probesPerSecond() > 0) {
                 var probePace = new Pace(load.probesPerSecond());
-                double threads = Math.max(PROBE_THREADS_MIN, load.probesPerSecond() / PROBES_PER_SECOND_PER_THREAD);
+                double threads = Math.min(PROBE_THREADS_MAX, load.probesPerSecond() / PROBES_PER_SECOND_PER_THREAD);
                 for (int i = 0; i < threads; i++) workers.start(() -> sendProbes(probePace));
             }
             workers.join();

@@ -7,7 +7,7 @@ import java.util.List;
  * How well profiles match the true people.
  *
  * @param wronglyMerged people who share a profile with someone else
- * @param split people whose identifiers lie in several profiles, including those whose links never showed the connection
+ * @param split people whose lasting identifiers lie in several profiles, even if no event ever connected them
  */
 public record Accuracy(long people, long wronglyMerged, long split) {
     public static final Accuracy NONE = new Accuracy(0, 0, 0);
@@ -19,6 +19,7 @@ public record Accuracy(long people, long wronglyMerged, long split) {
         var split = new BitSet();
         for (List<String> members : profiles) {
             int[] people = members.stream()
+                    .filter(identifier -> !tenant.isPassing(identifier))
                     .mapToInt(tenant::personOf)
                     .filter(person -> person != Tenant.SHARED)
                     .distinct()

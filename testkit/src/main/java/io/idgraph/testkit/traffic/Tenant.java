@@ -31,19 +31,29 @@ public record Tenant(String name, int people, long key) {
 
     /** The number of the person behind an identifier that this tenant's traffic carried, or {@link #SHARED}. */
     public int personOf(String identifier) {
-        String value = identifier.substring(identifier.indexOf(':') + 1);
         if (identifier.startsWith("phone:")) {
-            return BigInteger.valueOf(Long.parseLong(value.substring(2)) - FIRST_PHONE - phoneOffset())
+            return BigInteger.valueOf(Long.parseLong(identifier.substring(PHONE.length)) - FIRST_PHONE - phoneOffset())
                     .multiply(PHONE_STRIDE_INVERSE)
                     .mod(BigInteger.valueOf(PHONES))
                     .intValue();
         }
+        long plain = decode(identifier);
+        return (int) plain == Person.TABLET ? SHARED : (int) (plain >>> Integer.SIZE);
+    }
+
+    /** Whether this is a cookie that came with one event, often with nothing to tie it to its person. */
+    boolean isPassing(String identifier) {
+        return identifier.startsWith("cookie:") && (int) decode(identifier) >= Person.SLOTS;
+    }
+
+    /** The person's number in the upper half and the slot in the lower. Not for phones. */
+    private long decode(String identifier) {
+        String value = identifier.substring(identifier.indexOf(':') + 1);
         long code;
         if (identifier.startsWith("login:")) code = HexFormat.fromHexDigitsToLong(value);
         else if (identifier.startsWith("email:")) code = Long.parseUnsignedLong(value, 0, MAILBOX_DIGITS, 32);
         else code = HexFormat.fromHexDigitsToLong(value.substring(0, 8) + value.substring(28));
-        long plain = Scramble.unmix(code) ^ key;
-        return (int) plain == Person.TABLET ? SHARED : (int) (plain >>> Integer.SIZE);
+        return Scramble.unmix(code) ^ key;
     }
 
     /** Whether the traffic ever retracts a link to this identifier. */
