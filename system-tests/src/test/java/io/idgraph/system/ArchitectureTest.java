@@ -35,7 +35,8 @@ class ArchitectureTest {
             "java.util.(Random|SplittableRandom).<init>\\(\\)",
             "java.util.UUID.randomUUID\\(\\)",
             "java.util.Collections.shuffle\\(java.util.List\\)",
-            "java.util.concurrent.CompletableFuture.(\\w+Async|orTimeout|completeOnTimeout|delayedExecutor)\\(.*",
+            "java.util.concurrent.CompletableFuture.(orTimeout|completeOnTimeout|delayedExecutor)\\(.*",
+            "java.util.concurrent.CompletableFuture.\\w+Async\\((?!.*Executor).*",
             "java.util\\..*\\.parallel\\w*\\(.*");
 
     private static final String NONDETERMINISTIC_CLASSES = String.join(

@@ -10,11 +10,25 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
 import java.util.Properties;
 import kafka.server.KafkaConfig;
 import kafka.server.KafkaRaftServer;
 import kafka.tools.StorageTool;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.serialization.StringDeserializer;
+import org.apache.kafka.common.serialization.StringSerializer;
 import org.apache.kafka.common.utils.Time;
 
 /** A real Kafka broker on loopback, in this JVM. */
@@ -53,6 +67,52 @@ final class Broker implements AutoCloseable {
 
     String address() {
         return address;
+    }
+
+    private Map<String, Object> config() {
+        return Map.of("bootstrap.servers", address);
+    }
+
+    /** Makes a topic with these records, and the dead-letter topic of the tenant of the same name. */
+    void produce(String topic, List<String> values) throws Exception {
+        try (Admin admin = Admin.create(config());
+                var producer = new KafkaProducer<>(config(), new StringSerializer(), new StringSerializer())) {
+            admin.createTopics(List.of(
+                            new NewTopic(topic, 1, (short) 1),
+                            new NewTopic("idgraph-" + topic + "-refused", 1, (short) 1)))
+                    .all()
+                    .get();
+            for (String value : values) {
+                producer.send(new ProducerRecord<>(topic, value));
+            }
+        }
+    }
+
+    long committed(String tenant) throws Exception {
+        try (Admin admin = Admin.create(config())) {
+            return admin
+                    .listConsumerGroupOffsets("idgraph-" + tenant)
+                    .partitionsToOffsetAndMetadata()
+                    .get()
+                    .values()
+                    .stream()
+                    .mapToLong(OffsetAndMetadata::offset)
+                    .sum();
+        }
+    }
+
+    List<ConsumerRecord<String, String>> consume(String topic) {
+        TopicPartition partition = new TopicPartition(topic, 0);
+        List<ConsumerRecord<String, String>> records = new ArrayList<>();
+        try (var consumer = new KafkaConsumer<>(config(), new StringDeserializer(), new StringDeserializer())) {
+            consumer.assign(List.of(partition));
+            consumer.seekToBeginning(List.of(partition));
+            long end = consumer.endOffsets(List.of(partition)).get(partition);
+            while (consumer.position(partition) < end) {
+                consumer.poll(Duration.ofMillis(100)).forEach(records::add);
+            }
+        }
+        return records;
     }
 
     @Override

@@ -14,16 +14,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
-import org.apache.kafka.clients.admin.Admin;
-import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
-import org.apache.kafka.clients.consumer.KafkaConsumer;
-import org.apache.kafka.clients.consumer.OffsetAndMetadata;
-import org.apache.kafka.clients.producer.KafkaProducer;
-import org.apache.kafka.clients.producer.ProducerRecord;
-import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.serialization.StringDeserializer;
-import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
@@ -66,20 +57,20 @@ class KafkaSourceTest {
             events.add("{\"ts\":1," + pair);
             events.add("{\"op\":\"unlink\",\"id\":\"x\",\"ts\":2," + pair);
         }
-        produce("killed", events);
+        broker.produce("killed", events);
 
         for (int kill = 0; kill < 2; kill++) {
             long before = tenant.info().position();
             startSource("killed", "native");
             await(() -> tenant.info().position() > before + 500);
             killSource();
-            assertThat(committed("killed"))
+            assertThat(broker.committed("killed"))
                     .as("offsets are behind what is saved, and the stream is not over")
                     .isLessThanOrEqualTo(tenant.info().identifiers())
                     .isLessThan(events.size());
         }
         startSource("killed", "native");
-        await(() -> committed("killed") == events.size());
+        await(() -> broker.committed("killed") == events.size());
 
         assertThat(tenant.info().profiles()).isEqualTo(2L * PEOPLE);
         List<Change> changes = new ArrayList<>();
@@ -99,10 +90,10 @@ class KafkaSourceTest {
                 {"type": "identify", "userId": 42, "anonymousId": "a1",
                  "traits": {"email": "Ada@Example.com"}, "timestamp": "2026-01-01T00:00:00Z"}""";
         String nobody = "{\"type\":\"track\",\"userId\":\"null\"}";
-        produce("segment", Arrays.asList("not json", null, identify, nobody));
+        broker.produce("segment", Arrays.asList("not json", null, identify, nobody));
 
         startSource("segment", "segment");
-        await(() -> committed("segment") == 4);
+        await(() -> broker.committed("segment") == 4);
         source.destroy();
         source.waitFor();
 
@@ -111,7 +102,7 @@ class KafkaSourceTest {
                         .orElseThrow()
                         .identifiers())
                 .containsExactlyInAnyOrder("login:42", "email:ada@example.com", "cookie:a1");
-        List<ConsumerRecord<String, String>> letters = consume("idgraph-segment-refused");
+        List<ConsumerRecord<String, String>> letters = broker.consume("idgraph-segment-refused");
         assertThat(letters).extracting(ConsumerRecord::value).containsExactly("not json", nobody);
         assertThat(header(letters.getFirst(), "idgraph.reason")).isEqualTo("malformed_json");
         assertThat(header(letters.getLast(), "idgraph.offset")).isEqualTo("3");
@@ -124,15 +115,16 @@ class KafkaSourceTest {
                 max.poll.records=200
                 group.instance.id=only
                 """);
-        source = Run.inBackground(
-                directory.resolve(name + ".log"),
-                SharedCluster.command(
-                        "kafka",
-                        "--tenant=" + name,
-                        "--topic=" + name,
-                        "--format=" + format,
-                        "--brokers=" + broker.address(),
-                        "--config=" + config));
+        String[] arguments = SharedCluster.command(
+                "kafka",
+                "--tenant=" + name,
+                "--topic=" + name,
+                "--format=" + format,
+                "--brokers=" + broker.address(),
+                "--config=" + config);
+        source = Run.process(SharedCluster.SHORT_LIVED_JVM, List.of(arguments))
+                .redirectOutput(directory.resolve(name + ".log").toFile())
+                .start();
     }
 
     private void await(Callable<Boolean> condition) throws Exception {
@@ -140,51 +132,6 @@ class KafkaSourceTest {
             assertThat(source.isAlive()).as("the source is running").isTrue();
             Thread.sleep(20);
         }
-    }
-
-    private static Map<String, Object> config() {
-        return Map.of("bootstrap.servers", broker.address());
-    }
-
-    private static void produce(String topic, List<String> values) throws Exception {
-        try (Admin admin = Admin.create(config());
-                var producer = new KafkaProducer<>(config(), new StringSerializer(), new StringSerializer())) {
-            admin.createTopics(List.of(
-                            new NewTopic(topic, 1, (short) 1),
-                            new NewTopic("idgraph-" + topic + "-refused", 1, (short) 1)))
-                    .all()
-                    .get();
-            for (String value : values) {
-                producer.send(new ProducerRecord<>(topic, value));
-            }
-        }
-    }
-
-    private static long committed(String name) throws Exception {
-        try (Admin admin = Admin.create(config())) {
-            return admin
-                    .listConsumerGroupOffsets("idgraph-" + name)
-                    .partitionsToOffsetAndMetadata()
-                    .get()
-                    .values()
-                    .stream()
-                    .mapToLong(OffsetAndMetadata::offset)
-                    .sum();
-        }
-    }
-
-    private static List<ConsumerRecord<String, String>> consume(String topic) {
-        TopicPartition partition = new TopicPartition(topic, 0);
-        List<ConsumerRecord<String, String>> records = new ArrayList<>();
-        try (var consumer = new KafkaConsumer<>(config(), new StringDeserializer(), new StringDeserializer())) {
-            consumer.assign(List.of(partition));
-            consumer.seekToBeginning(List.of(partition));
-            long end = consumer.endOffsets(List.of(partition)).get(partition);
-            while (consumer.position(partition) < end) {
-                consumer.poll(Duration.ofMillis(100)).forEach(records::add);
-            }
-        }
-        return records;
     }
 
     private static String header(ConsumerRecord<?, ?> record, String name) {

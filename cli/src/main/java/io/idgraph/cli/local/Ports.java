@@ -6,9 +6,9 @@ import java.net.ServerSocket;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
 
-/** A local cluster's ports: node i has HTTP on base + i and its peers on base + 1000 + i. */
+/** A local cluster's ports: node i has HTTP on base + i and its peers on base + 500 + i. */
 record Ports(int base) {
-    static final int MAX_NODES = 1000;
+    static final int MAX_NODES = 500;
 
     /** Free ports are looked for below the range that Linux gives to outgoing connections. */
     private static final int SEARCH_FROM = 10_000;

@@ -29,7 +29,7 @@ public final class UpCommand implements Callable<Integer> {
     @Option(
             names = "--port",
             paramLabel = "PORT",
-            description = "Node i serves on PORT+i, and its peers on PORT+1000+i. Default: as before, or 7400.")
+            description = "Node i serves on PORT+i, and its peers on PORT+500+i. Default: as before, or 7400.")
     private @Nullable Integer port;
 
     @Parameters(paramLabel = "NODE_OPTION", description = "After --, options of 'idgraph node' for each node started.")
