@@ -30,9 +30,6 @@ public record ProfileView(
     }
 
     public void writeTo(ByteWriter out) {
-        out.string(id).varint(version).varint(size).bool(members != null);
-        if (members != null) {
-            out.list(members, Identifier::writeTo);
-        }
+        out.string(id).varint(version).varint(size).optional(members, (all, to) -> to.list(all, Identifier::writeTo));
     }
 }

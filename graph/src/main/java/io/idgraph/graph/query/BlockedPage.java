@@ -14,13 +14,10 @@ import org.jspecify.annotations.Nullable;
 public record BlockedPage(
         List<Identifier> blocked, @Nullable String cursor) {
     public static BlockedPage read(ByteReader in) {
-        return new BlockedPage(in.list(Identifier::read), in.bool() ? in.string() : null);
+        return new BlockedPage(in.list(Identifier::read), in.optional(ByteReader::string));
     }
 
     public void writeTo(ByteWriter out) {
-        out.list(blocked, Identifier::writeTo).bool(cursor != null);
-        if (cursor != null) {
-            out.string(cursor);
-        }
+        out.list(blocked, Identifier::writeTo).optional(cursor, (text, to) -> to.string(text));
     }
 }

@@ -30,10 +30,8 @@ public record Explanation(long asOf, @Nullable List<Identifier> path, List<Link>
     }
 
     public void writeTo(ByteWriter out) {
-        out.varint(asOf).bool(path != null);
-        if (path != null) {
-            out.list(path, Identifier::writeTo);
-        }
-        out.list(links, Link::writeTo);
+        out.varint(asOf)
+                .optional(path, (members, to) -> to.list(members, Identifier::writeTo))
+                .list(links, Link::writeTo);
     }
 }

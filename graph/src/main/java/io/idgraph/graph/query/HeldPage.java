@@ -13,13 +13,10 @@ import org.jspecify.annotations.Nullable;
  */
 public record HeldPage(List<HeldPair> held, @Nullable String cursor) {
     public static HeldPage read(ByteReader in) {
-        return new HeldPage(in.list(HeldPair::read), in.bool() ? in.string() : null);
+        return new HeldPage(in.list(HeldPair::read), in.optional(ByteReader::string));
     }
 
     public void writeTo(ByteWriter out) {
-        out.list(held, HeldPair::writeTo).bool(cursor != null);
-        if (cursor != null) {
-            out.string(cursor);
-        }
+        out.list(held, HeldPair::writeTo).optional(cursor, (text, to) -> to.string(text));
     }
 }

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SortedMap;
 import java.util.TreeMap;
 
 /** One page of held pairs, in the order of their keys, which stays the same however the tenant is spread. */
@@ -110,7 +111,7 @@ final class HeldWalk {
     }
 
     /** Takes whole keys while there is room, and returns the first key left out, or {@link Keys#END}. */
-    private static <T> long take(TreeMap<Long, List<T>> byKey, int room, List<T> taken) {
+    private static <T> long take(SortedMap<Long, List<T>> byKey, int room, List<T> taken) {
         for (Map.Entry<Long, List<T>> entry : byKey.entrySet()) {
             if (taken.size() >= room) {
                 return entry.getKey();

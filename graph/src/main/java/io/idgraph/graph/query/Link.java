@@ -12,13 +12,10 @@ import org.jspecify.annotations.Nullable;
  */
 public record Link(Identifier a, Identifier b, @Nullable Long ts) {
     public static Link read(ByteReader in) {
-        return new Link(Identifier.read(in), Identifier.read(in), in.bool() ? in.zigzag() : null);
+        return new Link(Identifier.read(in), Identifier.read(in), in.optional(ByteReader::zigzag));
     }
 
     public void writeTo(ByteWriter out) {
-        out.raw(a.packed()).raw(b.packed()).bool(ts != null);
-        if (ts != null) {
-            out.zigzag(ts);
-        }
+        out.raw(a.packed()).raw(b.packed()).optional(ts, (time, to) -> to.zigzag(time));
     }
 }

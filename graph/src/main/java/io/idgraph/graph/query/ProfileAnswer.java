@@ -14,17 +14,12 @@ import org.jspecify.annotations.Nullable;
 public record ProfileAnswer(
         long asOf, @Nullable ProfileView profile, @Nullable String redirectedFrom) {
     public static ProfileAnswer read(ByteReader in) {
-        return new ProfileAnswer(in.varint(), in.bool() ? ProfileView.read(in) : null, in.bool() ? in.string() : null);
+        return new ProfileAnswer(in.varint(), in.optional(ProfileView::read), in.optional(ByteReader::string));
     }
 
     public void writeTo(ByteWriter out) {
-        out.varint(asOf).bool(profile != null);
-        if (profile != null) {
-            profile.writeTo(out);
-        }
-        out.bool(redirectedFrom != null);
-        if (redirectedFrom != null) {
-            out.string(redirectedFrom);
-        }
+        out.varint(asOf)
+                .optional(profile, ProfileView::writeTo)
+                .optional(redirectedFrom, (text, to) -> to.string(text));
     }
 }

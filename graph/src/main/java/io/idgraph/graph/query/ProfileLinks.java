@@ -16,14 +16,13 @@ public record ProfileLinks(long asOf, @Nullable ProfileView profile, List<Link> 
     public static final int MAX_LINKS = 2000;
 
     public static ProfileLinks read(ByteReader in) {
-        return new ProfileLinks(in.varint(), in.bool() ? ProfileView.read(in) : null, in.list(Link::read), in.bool());
+        return new ProfileLinks(in.varint(), in.optional(ProfileView::read), in.list(Link::read), in.bool());
     }
 
     public void writeTo(ByteWriter out) {
-        out.varint(asOf).bool(profile != null);
-        if (profile != null) {
-            profile.writeTo(out);
-        }
-        out.list(links, Link::writeTo).bool(truncated);
+        out.varint(asOf)
+                .optional(profile, ProfileView::writeTo)
+                .list(links, Link::writeTo)
+                .bool(truncated);
     }
 }

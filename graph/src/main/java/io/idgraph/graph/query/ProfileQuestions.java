@@ -95,10 +95,7 @@ final class ProfileQuestions {
     }
 
     private static void writeIfListed(@Nullable List<Identifier> identifiers, ByteWriter out) {
-        out.bool(identifiers != null);
-        if (identifiers != null) {
-            out.list(identifiers, Identifier::writeTo);
-        }
+        out.optional(identifiers, (all, to) -> to.list(all, Identifier::writeTo));
     }
 
     private static @Nullable List<Identifier> heldPartners(Profile profile, int member) {

@@ -6,7 +6,6 @@ import io.idgraph.graph.rules.Blocklist;
 import io.idgraph.graph.rules.HeldPair;
 import io.idgraph.graph.rules.Home;
 import io.idgraph.graph.rules.PairRecord;
-import io.idgraph.graph.slice.Owner;
 import io.idgraph.graph.slice.Slice;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
@@ -24,7 +23,10 @@ public final class ReadQuestions {
         for (ByteReader in = new ByteReader(questions); in.hasMore(); ) {
             switch (in.constant(Question.values())) {
                 case CANDIDATES -> writeCandidates(slice, in.i64(), out);
-                case OWNER -> writeOwner(slice, in.varint(), out);
+                case OWNER ->
+                    out.optional(
+                            slice.owner(in.varint()),
+                            (owner, to) -> to.i64(owner.key()).varint(owner.age()));
                 case PROFILE -> profiles.answer(in, out);
                 case PAIR -> writePair(slice, in.i64(), in.blob(), out);
                 case HELD_PAIRS -> HeldWalk.answer(slice, in, out);
@@ -60,21 +62,9 @@ public final class ReadQuestions {
         }
     }
 
-    private static void writeOwner(Slice slice, long counter, ByteWriter out) {
-        Owner owner = slice.owner(counter);
-        out.bool(owner != null);
-        if (owner != null) {
-            out.i64(owner.key()).varint(owner.age());
-        }
-    }
-
     private static void writePair(Slice slice, long key, byte[] name, ByteWriter out) {
         byte[] value = slice.pair(key, name);
-        HeldPair pair = value == null ? null : PairRecord.heldPair(name, value);
-        out.bool(pair != null);
-        if (pair != null) {
-            pair.writeTo(out);
-        }
+        out.optional(value == null ? null : PairRecord.heldPair(name, value), HeldPair::writeTo);
     }
 
     private static BlockedPage blockedPage(Blocklist blocklist, int from, int limit) {

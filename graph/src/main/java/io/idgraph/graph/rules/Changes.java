@@ -97,7 +97,7 @@ public final class Changes {
 
     /** Collects the changes of a row of events. */
     static final class Writer {
-        private final ByteWriter out = new ByteWriter(0);
+        private final ByteWriter out = new ByteWriter(1024);
 
         void created(long position, Profile profile) {
             out.varint(position).varint(0);

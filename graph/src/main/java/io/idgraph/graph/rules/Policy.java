@@ -31,7 +31,7 @@ public record Policy(
                 readLimits(in),
                 in.list(ByteReader::string),
                 in.bool(),
-                in.bool() ? in.string() : null,
+                in.optional(ByteReader::string),
                 in.smallVarint());
     }
 
@@ -39,11 +39,9 @@ public record Policy(
         out.varint(maxProfileSize).varint(limits.size());
         limits.forEach((type, limit) -> out.string(type).varint(limit));
         out.list(weakTypes, (type, writer) -> writer.string(type));
-        out.bool(autoRepair).bool(phoneRegion != null);
-        if (phoneRegion != null) {
-            out.string(phoneRegion);
-        }
-        out.varint(partitions);
+        out.bool(autoRepair)
+                .optional(phoneRegion, (text, to) -> to.string(text))
+                .varint(partitions);
     }
 
     private static Map<String, Integer> readLimits(ByteReader in) {

@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.BiConsumer;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -69,31 +68,24 @@ public record PolicyChange(
 
     public static PolicyChange read(ByteReader in) {
         return new PolicyChange(
-                in.bool() ? in.smallVarint() : null,
-                in.bool() ? readLimits(in) : null,
-                in.bool() ? in.list(ByteReader::string) : null,
-                in.bool() ? in.bool() : null,
-                in.bool() ? in.string() : null,
-                in.bool() ? in.smallVarint() : null);
+                in.optional(ByteReader::smallVarint),
+                in.optional(PolicyChange::readLimits),
+                in.optional(from -> from.list(ByteReader::string)),
+                in.optional(ByteReader::bool),
+                in.optional(ByteReader::string),
+                in.optional(ByteReader::smallVarint));
     }
 
     public void writeTo(ByteWriter out) {
-        writeField(out, maxProfileSize, (writer, size) -> writer.varint(size));
-        writeField(out, limits, PolicyChange::writeLimits);
-        writeField(out, weakTypes, (writer, types) -> writer.list(types, (type, _) -> writer.string(type)));
-        writeField(out, autoRepair, ByteWriter::bool);
-        writeField(out, phoneRegion, ByteWriter::string);
-        writeField(out, partitions, (writer, count) -> writer.varint(count));
+        out.optional(maxProfileSize, (size, to) -> to.varint(size))
+                .optional(limits, PolicyChange::writeLimits)
+                .optional(weakTypes, (types, to) -> to.list(types, (type, _) -> to.string(type)))
+                .optional(autoRepair, (on, to) -> to.bool(on))
+                .optional(phoneRegion, (region, to) -> to.string(region))
+                .optional(partitions, (count, to) -> to.varint(count));
     }
 
-    private static <T> void writeField(ByteWriter out, @Nullable T value, BiConsumer<ByteWriter, T> write) {
-        out.bool(value != null);
-        if (value != null) {
-            write.accept(out, value);
-        }
-    }
-
-    private static void writeLimits(ByteWriter out, Map<String, @Nullable Integer> limits) {
+    private static void writeLimits(Map<String, @Nullable Integer> limits, ByteWriter out) {
         out.varint(limits.size());
         limits.forEach((type, limit) -> out.string(type).varint(limit == null ? REMOVED : limit));
     }

@@ -89,16 +89,27 @@ final class RulesBenchmark {
         flap("two stars", List.of(stars), List.<String[]>of(new String[] {member(0), member(1)}));
         flap("leaf of a star", List.of(stars), List.<String[]>of(new String[] {member(0), member(HALF)}));
         flap("dense halves", List.of(chain, dense), List.<String[]>of(middle));
+        for (int run = 0; run < 5; run++) {
+            LocalTenant tenant = build(List.of(batchOf(GIANT - 1, i -> link(1, member(0), member(i + 1)))));
+            long nanos = cpuNanos(() -> tenant.apply(event(Op.BLOCK, "b", 0, member(0))));
+            System.out.printf("block of a star's centre: %d ms%n", nanos / 1_000_000);
+            tenant.close();
+        }
     }
 
-    private static void flap(String shape, List<EventBatch> build, List<String[]> bridges) {
+    private static LocalTenant build(List<EventBatch> batches) {
         LocalTenant tenant = new LocalTenant();
         tenant.home.changePolicy(new PolicyChange(GIANT, Map.of(), List.of(), false, null, null));
-        build.forEach(tenant::apply);
+        batches.forEach(tenant::apply);
+        return tenant;
+    }
+
+    private static void flap(String shape, List<EventBatch> links, List<String[]> bridges) {
+        LocalTenant tenant = build(links);
         double[] joins = new double[200];
         double[] cuts = new double[joins.length];
         for (int i = -20; i < cuts.length; i++) {
-            long ts = 100 + i;
+            long ts = 100L + i;
             EventBatch join = batchOf(bridges.size(), b -> link(ts, bridges.get(b)));
             EventBatch cut = batchOf(bridges.size(), b -> event(Op.UNLINK, "u" + ts, 0, bridges.get(b)));
             joins[Math.max(0, i)] = cpuNanos(() -> tenant.apply(join)) / 1e6;

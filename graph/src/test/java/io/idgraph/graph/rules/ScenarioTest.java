@@ -101,7 +101,7 @@ class ScenarioTest {
     private static String names(List<Identifier> identifiers, String separator) {
         return identifiers.stream()
                 .sorted()
-                .map(identifier -> identifier.toString().split(":")[1].toUpperCase(Locale.ROOT))
+                .map(identifier -> identifier.toString().replaceFirst(".*:", "").toUpperCase(Locale.ROOT))
                 .collect(joining(separator));
     }
 }
