@@ -7,6 +7,7 @@ import io.idgraph.platform.system.ClusterCredentials;
 import io.idgraph.platform.system.FileDisk;
 import io.idgraph.platform.system.SystemLoop;
 import io.idgraph.platform.system.TcpNetwork;
+import io.idgraph.replication.ReplicaHost;
 import io.idgraph.server.api.Api;
 import io.idgraph.server.api.Metrics;
 import io.idgraph.server.http.HttpLimits;
@@ -14,9 +15,11 @@ import io.idgraph.server.http.HttpListener;
 import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CountDownLatch;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,6 +37,19 @@ public final class NodeProcess implements AutoCloseable {
     private NodeProcess(NodeOptions options) {
         this.options = options;
         this.listener = new HttpListener(loop, HttpLimits.forMemory(options.memoryBytes()));
+    }
+
+    /** Prepares an empty directory for one of a new cluster's three founders. Any other node starts without this. */
+    public static void format(Path dataDirectory) throws IOException {
+        try (SystemLoop loop = new SystemLoop();
+                FileDisk disk = new FileDisk(dataDirectory, loop)) {
+            CompletableFuture.supplyAsync(() -> ReplicaHost.format(disk), loop)
+                    .thenCompose(Function.identity())
+                    .join();
+        } catch (CompletionException e) {
+            Throwable cause = e.getCause() == null ? e : e.getCause();
+            throw new IOException("cannot format " + dataDirectory + ": " + cause.getMessage(), cause);
+        }
     }
 
     /** Returns once the node listens. It is ready later, when it has joined its cluster. */

@@ -38,9 +38,11 @@ public final class TestCluster implements AutoCloseable {
         for (int i = 0; i < NODES; i++) {
             seeds.put(
                     "node-" + i,
-                    addresses.get(i).getHostString() + ":" + addresses.get(i).getPort());
+                    addresses.get(i).getAddress().getHostAddress() + ":"
+                            + addresses.get(i).getPort());
         }
         for (int i = 0; i < NODES; i++) {
+            NodeProcess.format(directory.resolve("node-" + i));
             nodes.add(NodeProcess.start(NodeOptions.builder("node-" + i, directory.resolve("node-" + i), directory)
                     .peer(addresses.get(i))
                     .http(addresses.get(NODES + i))

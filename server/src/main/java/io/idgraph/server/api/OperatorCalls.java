@@ -41,7 +41,10 @@ record OperatorCalls(Api.Backend backend, Metrics metrics) {
                         Views.texts(json, "replicas", shard.replicas());
                         json.writeNumberField("bytes", shard.bytes());
                     });
-                    json.writeStringField("control_leader", view.controlLeader());
+                    json.writeObjectFieldStart("control");
+                    json.writeStringField("leader", view.controlLeader());
+                    Views.texts(json, "replicas", view.controlReplicas());
+                    json.writeEndObject();
                 }));
     }
 

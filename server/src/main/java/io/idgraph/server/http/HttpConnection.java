@@ -5,6 +5,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpObject;
@@ -38,7 +39,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Respo
         BUSY,
         /** Answered early. Closing on unread input would reset the connection, and the answer might be lost. */
         DISCARDING,
-        /** The same, but no later request can be told from the rest of this one. */
+        /** The same, but no request will follow: the client is given time to hang up. */
         CLOSING
     }
 
@@ -162,8 +163,11 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Respo
         } else if (ended.received) {
             awaitNextRequest();
         } else {
-            state = ended.awaitsContinue ? State.CLOSING : State.DISCARDING;
+            state = ended.keepAlive ? State.DISCARDING : State.CLOSING;
             allow(limits.stallMillis());
+            if (!ended.keepAlive) {
+                ((DuplexChannel) channel).shutdownOutput();
+            }
         }
         drain();
     }

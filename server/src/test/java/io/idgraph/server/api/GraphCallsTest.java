@@ -1,0 +1,240 @@
+package io.idgraph.server.api;
+
+import static io.idgraph.server.TestClient.json;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.idgraph.server.TestClient;
+import io.idgraph.server.TestCluster;
+import java.net.URLEncoder;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** What the calls on a tenant's graph answer, on a real cluster. */
+@ExtendWith(TestCluster.Shared.class)
+class GraphCallsTest {
+    private final TestCluster cluster;
+    private final TestClient admin;
+    private final String tenant;
+
+    GraphCallsTest(TestCluster cluster) {
+        this.cluster = cluster;
+        this.admin = cluster.admin();
+        this.tenant = cluster.newTenant("{auto_repair:false, phone_region:'US'}");
+    }
+
+    @Test
+    void givesEachEventItsOwnResultInOrder() {
+        JsonNode results = send("""
+                {ts:1, identifiers:['login:a','device:k','cookie:c']},
+                {identifiers:['login:a']},
+                {ts:2, identifiers:['login:b','device:k','email:nobody']},
+                {op:'unlink', id:'u', ts:3, identifiers:['login:a','cookie:c']},
+                {op:'unlink', id:'u', ts:3, identifiers:['login:a','cookie:c']},
+                {ts:1, identifiers:['login:a','cookie:c']}""");
+
+        assertThat(results.findValues("position").stream().map(JsonNode::longValue))
+                .hasSize(5)
+                .isSorted()
+                .doesNotHaveDuplicates();
+        results.forEach(result -> ((ObjectNode) result).remove("position"));
+        assertThat(results).isEqualTo(json("""
+                [{status:'applied'},
+                 {status:'refused', reason:'missing_ts', message:'a link needs a ts'},
+                 {status:'held', held:[{pair:['login:b','device:k'], reason:'type_limit'}],
+                  ignored:[{identifier:'email:nobody', reason:'invalid_email'}]},
+                 {status:'applied', still_connected:true},
+                 {status:'duplicate'},
+                 {status:'stale'}]"""));
+        assertThat(get("/held?identifier=login:b").get("held"))
+                .isEqualTo(json("[{pair:['login:b','device:k'], reason:'type_limit'}]"));
+        assertThat(get("/refusals").findValuesAsText("reason")).containsExactly("missing_ts");
+    }
+
+    @Test
+    void everyNodeResolvesAnySpellingOfAnIdentifier() {
+        String awkward = "login:a+b&c=d;e%f \"<\ud83d\ude00>\\";
+        admin.post(
+                        tenant + "/events",
+                        "{ts:1, identifiers:['phone:+14155552671','" + awkward.replace("\\", "\\\\") + "']}")
+                .ok();
+
+        for (TestClient node : cluster.adminOfEachNode()) {
+            for (String spelling : List.of(awkward, "Phone:(415) 555-2671")) {
+                JsonNode profile = node.get(
+                                tenant + "/resolve?members=true&identifier=" + URLEncoder.encode(spelling, UTF_8))
+                        .ok();
+                assertThat(profile.get("identifiers").valueStream().map(JsonNode::textValue))
+                        .containsExactlyInAnyOrder(awkward, "phone:+14155552671");
+            }
+        }
+    }
+
+    @Test
+    void resolvesManyAtOnePrefixWithNullForTheRest() {
+        long position = send("{ts:1, identifiers:['login:a','cookie:c']}")
+                .at("/0/position")
+                .longValue();
+
+        JsonNode answer = admin.post(
+                        tenant + "/resolve",
+                        "{at_least:" + position + ", identifiers:['junk','login:a','login:z','login:null','cookie:c']}")
+                .ok();
+
+        JsonNode profile = get("/resolve?identifier=login:a");
+        assertThat(profile.has("identifiers")).isFalse();
+        assertThat(answer)
+                .isEqualTo(json("{as_of:%d, profiles:[null,%s,null,null,%2$s]}".formatted(position, profile)));
+    }
+
+    @Test
+    void anOldIdRedirectsWithoutA3xx() {
+        send("{ts:1, identifiers:['cookie:c']}, {ts:2, identifiers:['login:a']}");
+        String old = get("/resolve?identifier=cookie:c").get("profile_id").textValue();
+        send("{ts:3, identifiers:['login:a','cookie:c']}");
+
+        JsonNode profile = get("/profiles/" + old);
+
+        assertThat(profile.get("redirected_from").textValue()).isEqualTo(old);
+        assertThat(profile.get("profile_id"))
+                .isEqualTo(get("/resolve?identifier=login:a").get("profile_id"));
+    }
+
+    @Test
+    void whatIsUnknownSaysAsOfWhen() {
+        JsonNode position = send("{ts:1, identifiers:['login:a']}").at("/0/position");
+        for (String path :
+                List.of("/resolve?identifier=login:z", "/resolve?identifier=login:null", "/links?identifier=login:z")) {
+            assertThat(admin.get(tenant + path).fails(404, "unknown_identifier").get("as_of"))
+                    .isEqualTo(position);
+        }
+        assertThat(admin.get(tenant + "/profiles/nope")
+                        .fails(404, "unknown_profile")
+                        .get("as_of"))
+                .isEqualTo(position);
+        admin.get("/v1/tenants/never-made/resolve?identifier=login:a").fails(404, "unknown_tenant");
+    }
+
+    @Test
+    void explainsWithTimesAndListsBlocksAndHotspots() {
+        send(
+                "{ts:7, identifiers:['login:a','device:k']}, {ts:8, identifiers:['device:k','cookie:c']}, {op:'block', id:'b', identifiers:['cookie:hub']}");
+        send(IntStream.range(0, 200)
+                .mapToObj(i -> "{ts:9, identifiers:['login:big','cookie:n" + i + "']}")
+                .collect(joining(",")));
+
+        JsonNode explained = get("/explain?from=login:a&to=cookie:c");
+        JsonNode links = json("[{pair:['login:a','device:k'], ts:7}, {pair:['device:k','cookie:c'], ts:8}]");
+        assertThat(explained.get("path")).isEqualTo(json("['login:a','device:k','cookie:c']"));
+        assertThat(explained.get("links")).isEqualTo(links);
+        assertThat(get("/links?identifier=login:a").get("links")).isEqualTo(links);
+        assertThat(get("/explain?from=login:a&to=login:big").get("path").isNull())
+                .isTrue();
+        assertThat(get("/blocked")).isEqualTo(json("{blocked:['cookie:hub'], cursor:null}"));
+        assertThat(get("/hotspots").at("/largest_profiles/0/size").intValue()).isEqualTo(201);
+    }
+
+    @Test
+    void theLogHoldsPoliciesAndNormalisedEvents() {
+        send("{id:'e', ts:'1970-01-01T00:00:01Z', identifiers:['cookie:c','EMAIL:A@b.c']}");
+
+        JsonNode log = get("/log").get("events");
+
+        assertThat(log.findValuesAsText("op")).containsExactly("policy", "link");
+        assertThat(log.at("/0/phone_region").textValue()).isEqualTo("US");
+        assertThat(log.get(1))
+                .isEqualTo(json("{position:%s, op:'link', id:'e', ts:1000, identifiers:['email:a@b.c','cookie:c']}"
+                        .formatted(get("").get("position"))));
+        assertThat(get("/log?after=" + log.at("/1/position")).get("events")).isEmpty();
+    }
+
+    @Test
+    void changesCarryOnFromAnExport() {
+        send(IntStream.range(0, 10_000)
+                .mapToObj(i -> "{ts:1, identifiers:['login:u" + i + "']}")
+                .collect(joining(",")));
+        List<JsonNode> lines = admin.get(tenant + "/export")
+                .body()
+                .lines()
+                .map(TestClient::json)
+                .toList();
+        assertThat(lines.stream().skip(1).map(line -> line.at("/identifiers/0").textValue()))
+                .hasSize(10_000)
+                .doesNotHaveDuplicates();
+
+        String later = "/changes?after=" + lines.getFirst().get("as_of");
+        assertThat(get(later).get("changes")).isEmpty();
+        var waiting = CompletableFuture.supplyAsync(() -> get(later + "&wait=30"), Thread::startVirtualThread);
+        JsonNode position = send("{ts:2, identifiers:['login:u1','cookie:c']}").at("/0/position");
+
+        JsonNode id = get("/resolve?identifier=login:u1").get("profile_id");
+        assertThat(waiting.join().get("changes"))
+                .isEqualTo(json("[{position:%s, kind:'grown', from:[%s], to:[%2$s], moved:{'cookie:c':%2$s}}]"
+                        .formatted(position, id)));
+    }
+
+    @Test
+    void aPutChangesOnlyWhatItNames() {
+        JsonNode changed = admin.send("PUT", tenant, "{limits:{email:null, crm:2}, max_profile_size:50}")
+                .ok();
+        assertThat(changed.get("limits")).isEqualTo(json("{crm:2, login:1, phone:5}"));
+        assertThat(changed.get("auto_repair").booleanValue()).isFalse();
+        assertThat(changed).isEqualTo(get(""));
+
+        send("{ts:1, identifiers:['login:a']}");
+        admin.send("PUT", tenant, "{phone_region:'GB'}").fails(409, "conflict");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            PUT  | ''                                | {"max_profile_size":0}       | max_profile_size
+            PUT  | ''                                | {"max_profile_sise":5}       | max_profile_sise
+            PUT  | ''                                | {"limits":{"email":"5"}}     | limits.email
+            PUT  | ''                                | {"partitions":1.5}           | partitions
+            PUT  | ''                                | {"auto_repair":              | line 1
+            POST | /keys                             | {"scope":"root"}             | scope
+            POST | /events                           | [{"ts":1}                    | byte 10
+            POST | /events?format=csv                | []                           | format
+            POST | /resolve                          | {"identifiers":[1]}          | identifiers
+            POST | /resolve                          | [[[[[[[[[[[[[[[[[[[[[[[[[[[[ | nested
+            GET  | /resolve                          | ''                           | identifier
+            GET  | /resolve?identifier=x:%ff         | ''                           | Unicode
+            GET  | /resolve?identifier=x:a&members=y | ''                           | members
+            GET  | /log?after=-1                     | ''                           | after
+            GET  | /changes?limit=0                  | ''                           | limit
+            GET  | /held?cursor=nonsense             | ''                           | cursor
+            """)
+    void aBadRequestIsToldWhatIsWrong(String method, String path, String body, String named) {
+        JsonNode error =
+                admin.send(method, tenant + path, BodyPublishers.ofString(body)).fails(400, "malformed");
+        assertThat(error.get("message").textValue()).contains(named);
+    }
+
+    @Test
+    void savesNothingOfARequestPastItsLimits() {
+        admin.post(tenant + "/events", "[" + "{ts:1, identifiers:['x:a']},".repeat(10_000) + "{}]")
+                .fails(413, "too_large");
+        admin.post(tenant + "/events", "{ts:1, identifiers:['x:a'], pad:'" + "x".repeat(8 << 20) + "'}")
+                .fails(413, "too_large");
+        admin.post(tenant + "/resolve", "{identifiers:[" + "'x:a',".repeat(1000) + "'x:a']}")
+                .fails(413, "too_large");
+        assertThat(get("").get("identifiers").intValue()).isZero();
+    }
+
+    private JsonNode send(String events) {
+        return admin.post(tenant + "/events", "[" + events + "]").ok().get("results");
+    }
+
+    private JsonNode get(String path) {
+        return admin.get(tenant + path).ok();
+    }
+}

@@ -1,0 +1,101 @@
+package io.idgraph.server.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.idgraph.server.TestClient;
+import io.idgraph.server.TestCluster;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
+
+@ExtendWith(TestCluster.Shared.class)
+class OperatorCallsTest {
+    private final TestCluster cluster;
+    private final TestClient admin;
+
+    OperatorCallsTest(TestCluster cluster) {
+        this.cluster = cluster;
+        this.admin = cluster.admin();
+    }
+
+    @Test
+    void theDescriptionHasExactlyTheRoutes() {
+        JsonNode description = admin.get("/v1/openapi.json").ok();
+        List<String> described = new ArrayList<>();
+        description
+                .get("paths")
+                .forEachEntry((path, methods) -> methods.forEachEntry(
+                        (method, _) -> described.add(method.toUpperCase(Locale.ROOT) + " " + path)));
+
+        Api api = new Api(new Api.Backend(null, null, () -> true, "key", false), new Metrics());
+
+        assertThat(api.routes().stream().map(route -> route.method() + " " + route.path()))
+                .containsExactlyInAnyOrderElementsOf(described);
+        assertThat(description.findValuesAsText("$ref"))
+                .isNotEmpty()
+                .noneMatch(reference -> description.at(reference.substring(1)).isMissingNode());
+    }
+
+    @Test
+    void showsNodesShardsAndTenants() {
+        String tenant = cluster.newTenant("{}");
+        TestCluster.await(
+                () -> admin.get("/v1/cluster").ok().findValuesAsText("state").equals(List.of("up", "up", "up")));
+
+        JsonNode view = admin.get("/v1/cluster").ok();
+
+        assertThat(view.findValuesAsText("url"))
+                .isEqualTo(
+                        cluster.adminOfEachNode().stream().map(TestClient::url).toList());
+        assertThat(view.get("shards").findValues("id"))
+                .hasSizeGreaterThanOrEqualTo(4)
+                .contains(admin.get(tenant).ok().get("home"));
+        assertThat(admin.get("/v1/tenants").ok().get("tenants"))
+                .contains(admin.get(tenant).ok().get("tenant"));
+    }
+
+    @Test
+    void keepsTheLastThreeNodes() {
+        admin.post("/v1/nodes/node-1/decommission", "").fails(409, "conflict");
+        admin.post("/v1/nodes/node-9/decommission", "").fails(404, "not_found");
+    }
+
+    @Test
+    void metricsCountEventsAndNameNoTenant() {
+        String tenant = cluster.newTenant("{}");
+        admin.post(tenant + "/events", "[{ts:1, identifiers:['login:a']}, {op:'merge'}]")
+                .ok();
+
+        assertThat(admin.get("/metrics").body())
+                .containsPattern("idgraph_events_saved_total\\{status=\"applied\"} [1-9]")
+                .containsPattern("idgraph_events_refused_total\\{reason=\"unknown_op\"} [1-9]")
+                .contains(
+                        "idgraph_ready 1.0",
+                        "idgraph_http_requests_seconds_bucket{route=\"/v1/tenants/{tenant}/events\"")
+                .doesNotContain(tenant);
+    }
+
+    @Test
+    void staticFilesComeWithAStrictPolicyAndFromOneDirectoryOnly() {
+        assertThat(admin.get("/v1/openapi.json")
+                        .headers()
+                        .firstValue("content-security-policy")
+                        .orElseThrow())
+                .startsWith("default-src 'none'")
+                .doesNotContain("unsafe");
+        admin.get("/console/..%2fio%2fidgraph%2fserver%2fopenapi.json").fails(404, "not_found");
+        admin.get("/console/../io/idgraph/server/openapi.json").fails(404, "not_found");
+    }
+
+    @Test
+    void wrongPathsAndMethodsAreNamed() {
+        admin.get("/v2/cluster").fails(404, "not_found");
+        admin.get("/v1/tenants/Not-Valid").fails(400, "malformed");
+        TestClient.Reply reply = admin.send("DELETE", "/v1/tenants/t", "");
+        reply.fails(405, "method_not_allowed");
+        assertThat(reply.headers().firstValue("allow")).contains("GET, PUT");
+    }
+}

@@ -1,0 +1,136 @@
+package io.idgraph.server.api;
+
+import static io.idgraph.server.TestClient.json;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.idgraph.server.TestClient;
+import io.idgraph.server.TestCluster;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.util.Base64;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Requests as the SDKs shape them. */
+@ExtendWith(TestCluster.Shared.class)
+class SegmentCallsTest {
+    private static final String EVENT = "{type:'track', userId:'a', anonymousId:'c', timestamp:'2026-01-01T00:00:00Z'}";
+
+    private final TestCluster cluster;
+    private final TestClient keyless;
+    private final String tenant;
+    private final String key;
+
+    SegmentCallsTest(TestCluster cluster) {
+        this.cluster = cluster;
+        this.keyless = cluster.client(null);
+        this.tenant = cluster.newTenant("{}");
+        this.key = cluster.newKey(tenant, "write");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"/v1/batch", "/v1/import/"})
+    void takesTheKeyFromTheEndOfTheBody(String path) {
+        assertThat(keyless.post(path, "{batch:[" + EVENT + "], writeKey:'" + key + "'}")
+                        .ok())
+                .isEqualTo(json("{success:true, saved:1, refused:0}"));
+        assertThat(sizeOfProfile()).isEqualTo(2);
+    }
+
+    @Test
+    void takesChunkedGzipWithBasicCredentialsWhateverItsContentType() throws IOException {
+        byte[] body = TestClient.gzip(json("{batch:[" + EVENT + "]}").toString().getBytes(UTF_8));
+        String basic = "Basic " + Base64.getEncoder().encodeToString((key + ":").getBytes(UTF_8));
+
+        keyless.send(
+                        "POST",
+                        "/v1/batch",
+                        BodyPublishers.ofInputStream(() -> new ByteArrayInputStream(body)),
+                        "Authorization",
+                        basic,
+                        "Content-Encoding",
+                        "gzip",
+                        "Content-Type",
+                        "application/x-www-form-urlencoded")
+                .ok();
+
+        assertThat(sizeOfProfile()).isEqualTo(2);
+    }
+
+    @Test
+    void aSingleCallsTypeComesFromItsPath() {
+        String event = "{userId:'a', traits:{email:'info@acme.com'}, writeKey:'" + key + "'}";
+        keyless.post("/v1/group", event).ok();
+        assertThat(sizeOfProfile()).isEqualTo(1);
+        keyless.post("/v1/identify", event).ok();
+        assertThat(sizeOfProfile()).isEqualTo(2);
+    }
+
+    @Test
+    void aRedeliveryDoesNotUndoARetraction() {
+        String batch = "{batch:[" + EVENT + ", {userId:'a', anonymousId:'untimed'}], sentAt:'%s'}";
+        cluster.client(key)
+                .post("/v1/batch", batch.formatted("2026-01-01T00:00:01Z"))
+                .ok();
+        cluster.admin()
+                .post(
+                        tenant + "/events",
+                        "{op:'unlink', id:'u', ts:0, identifiers:['login:a','cookie:c','cookie:untimed']}")
+                .ok();
+
+        cluster.client(key)
+                .post("/v1/batch", batch.formatted("2026-01-02T00:00:00Z"))
+                .ok();
+
+        assertThat(sizeOfProfile()).isEqualTo(1);
+    }
+
+    @Test
+    void whatTheSdkIsNotToldTheOperatorSeesThroughAnyNode() {
+        String batch =
+                "{batch:[{messageId:'m1'}, " + EVENT + ", {messageId:'m3', userId:'b', traits:{email:'none@none'}}]}";
+        assertThat(cluster.client(key).post("/v1/batch", batch).ok())
+                .isEqualTo(json("{success:true, saved:2, refused:1}"));
+
+        for (TestClient node : cluster.adminOfEachNode()) {
+            TestCluster.await(
+                    () -> node.get(tenant + "/refusals").ok().get("refusals").size() == 2);
+            JsonNode refusals = node.get(tenant + "/refusals").ok();
+            assertThat(refusals.findValuesAsText("id")).containsExactlyInAnyOrder("m1", "m3");
+            assertThat(refusals.findValuesAsText("reason")).containsExactlyInAnyOrder("no_identifiers", "placeholder");
+            assertThat(refusals.findValuesAsText("identifier")).containsExactly("email:none@none");
+        }
+    }
+
+    @Test
+    void aKeyInTheBodyIsCheckedLikeAnyOther() {
+        String batch = "{batch:[" + EVENT + "], writeKey:'%s'}";
+        keyless.post("/v1/batch", batch.formatted("idg_" + "0".repeat(48))).fails(401, "unauthorized");
+        keyless.post("/v1/batch", batch.formatted(cluster.newKey(tenant, "read")))
+                .fails(403, "forbidden");
+        keyless.post("/v1/batch", batch.formatted(cluster.admin().key())).fails(403, "forbidden");
+        keyless.post("/v1/batch", "{pad:'" + "x".repeat(1 << 20) + "', writeKey:'" + key + "'}")
+                .fails(413, "too_large");
+    }
+
+    @Test
+    void theNativeCallGivesResultsForSegmentEvents() {
+        JsonNode answer = cluster.admin()
+                .post(tenant + "/events?format=segment", "[" + EVENT + ", {}]")
+                .ok();
+        assertThat(answer.findValuesAsText("status")).containsExactly("applied", "refused");
+    }
+
+    private int sizeOfProfile() {
+        return cluster.admin()
+                .get(tenant + "/resolve?identifier=login:a")
+                .ok()
+                .get("size")
+                .intValue();
+    }
+}

@@ -1,0 +1,268 @@
+package io.idgraph.server.http;
+
+import static io.idgraph.server.TestCluster.await;
+import static io.idgraph.server.http.RawClient.head;
+import static io.idgraph.server.http.RawClient.post;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.idgraph.platform.system.SystemLoop;
+import io.idgraph.server.TestClient;
+import io.idgraph.wire.ByteWriter;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** The listener's handling of connections, under an application whose paths each do one simple thing. */
+class HttpListenerTest implements Application {
+    private static final int MAX_BODY = 1 << 20;
+    private static final long LONG = 60_000;
+    private static final HttpLimits PATIENT = new HttpLimits(5 * MAX_BODY, 100, LONG, LONG, LONG, 1024);
+    private static final HttpLimits IMPATIENT = new HttpLimits(5 * MAX_BODY, 100, LONG, 200, 200, 100 << 20);
+
+    private final SystemLoop loop = new SystemLoop();
+    private final List<RawClient> clients = new ArrayList<>();
+    private final CompletableFuture<Boolean> released = new CompletableFuture<>();
+    private final AtomicInteger served = new AtomicInteger();
+    private final AtomicInteger partsMade = new AtomicInteger();
+    private final AtomicInteger streamsClosed = new AtomicInteger();
+    private HttpListener listener;
+    private InetSocketAddress address;
+
+    @AfterEach
+    void leavesNoMemoryLeased() throws IOException {
+        loop.execute(() -> released.complete(true));
+        for (RawClient client : clients) {
+            client.close();
+        }
+        await(() -> listener.inFlightBytes() == 0 && listener.connectionCount() == 0);
+        listener.close();
+        loop.close();
+    }
+
+    @Test
+    void servesPipelinedRequestsOneAfterAnother() throws IOException {
+        RawClient client = connect(PATIENT)
+                .send(post("/wait", "a")
+                        + post("/denied", "b")
+                        + post("/echo", "c").repeat(50));
+        await(() -> served.get() > 0);
+        assertThat(connect(PATIENT).send(post("/echo", "other")).read().body()).isEqualTo("other");
+        assertThat(served).hasValue(2);
+
+        loop.execute(() -> released.complete(true));
+
+        assertThat(client.read().body()).isEqualTo("a");
+        assertThat(client.read().status()).isEqualTo(401);
+        for (int i = 0; i < 50; i++) {
+            assertThat(client.read().body()).isEqualTo("c");
+        }
+    }
+
+    @Test
+    void refusesByTheHeadAloneAndCanCarryOn() throws IOException {
+        RawClient client = connect(PATIENT);
+        assertThat(client.send(head("/denied", "Content-Length: 3")).read().status())
+                .isEqualTo(401);
+        assertThat(client.send("abc" + head("/echo", "Content-Length: 2000000"))
+                        .read()
+                        .status())
+                .isEqualTo(413);
+        assertThat(client.send("x".repeat(2_000_000) + post("/echo", "ok"))
+                        .read()
+                        .body())
+                .isEqualTo("ok");
+    }
+
+    @Test
+    void asksForABodyOnlyIfItWantsIt() throws IOException {
+        RawClient client = connect(PATIENT);
+        assertThat(client.send(head("/echo", "Content-Length: 2", "Expect: 100-continue"))
+                        .read()
+                        .status())
+                .isEqualTo(100);
+        assertThat(client.send("ok").read().body()).isEqualTo("ok");
+        assertThat(client.send(head("/denied", "Content-Length: 2", "Expect: 100-continue"))
+                        .read()
+                        .head())
+                .contains("401", "connection: close");
+    }
+
+    @Test
+    void limitsChunkedAndGzippedBodiesByTheirRealSize() throws IOException {
+        RawClient client = connect(PATIENT);
+        String chunk = "10000\r\n" + "x".repeat(0x10000) + "\r\n";
+        assertThat(client.send(head("/echo", "Transfer-Encoding: chunked") + chunk.repeat(17) + "0\r\n\r\n")
+                        .read()
+                        .status())
+                .isEqualTo(413);
+        assertThat(client.send(gzipped(MAX_BODY, 0)).read().body()).hasSize(MAX_BODY);
+        assertThat(client.send(gzipped(MAX_BODY + 1, 0)).read().status()).isEqualTo(413);
+        assertThat(client.send(gzipped(100, 4)).read().status()).isEqualTo(400);
+        assertThat(client.send(head("/echo", "Content-Encoding: br")).read().status())
+                .isEqualTo(415);
+    }
+
+    @Test
+    void oneAccountCannotTakeAllTheMemoryEvenByHangingUp() throws IOException {
+        String large = "x".repeat(MAX_BODY);
+        connect(PATIENT).send(post("/wait?account=greedy", large));
+        RawClient gone = connect(PATIENT).send(post("/wait?account=greedy", large));
+        await(() -> served.get() == 2);
+        gone.close();
+        await(() -> listener.connectionCount() == 1);
+
+        assertThat(connect(PATIENT)
+                        .send(post("/echo?account=greedy", large))
+                        .read()
+                        .head())
+                .contains("429", "retry-after: 1");
+        assertThat(connect(PATIENT)
+                        .send(post("/echo?account=quiet", large))
+                        .read()
+                        .status())
+                .isEqualTo(200);
+    }
+
+    @Test
+    void answersWhatIsNotHttpAndHangsUp() throws IOException {
+        assertThat(connect(PATIENT).send("nonsense\r\n\r\n").read().head()).contains("400", "connection: close");
+        assertThat(connect(PATIENT)
+                        .send(head("/" + "x".repeat(9000), "A: b"))
+                        .read()
+                        .status())
+                .isEqualTo(414);
+        assertThat(connect(PATIENT)
+                        .send(head("/echo", "A: " + "b".repeat(17_000)))
+                        .read()
+                        .status())
+                .isEqualTo(431);
+        assertThat(connect(PATIENT)
+                        .send(head("/echo", "Transfer-Encoding: chunked") + "zz\r\n")
+                        .readToEnd())
+                .contains("400");
+        assertThat(served).hasValue(0);
+    }
+
+    @Test
+    void dropsClientsThatStall() throws IOException {
+        RawClient inHead = connect(IMPATIENT).send("POST /echo HTTP/1.1\r\nHo");
+        RawClient inBody = connect(IMPATIENT).send(head("/echo", "Content-Length: 10") + "abc");
+        assertThat(inHead.readToEnd()).isEmpty();
+        assertThat(inBody.readToEnd()).startsWith("HTTP/1.1 408");
+    }
+
+    @Test
+    void streamsNoFasterThanTheClientReads() throws IOException {
+        connect(IMPATIENT).send(post("/stream?parts=100000", ""));
+        await(() -> streamsClosed.get() == 1);
+        assertThat(partsMade.get()).isLessThan(1000);
+    }
+
+    @Test
+    void aFailedStreamNeverLooksComplete() throws IOException {
+        String ending = "\r\n0\r\n\r\n";
+        assertThat(connect(PATIENT)
+                        .send(head("/stream?parts=2", "Connection: close"))
+                        .readToEnd())
+                .endsWith(ending);
+        assertThat(connect(PATIENT).send(post("/stream?parts=2&fail", "")).readToEnd())
+                .contains("{\"error\":\"unavailable\"")
+                .doesNotContain(ending);
+        assertThat(streamsClosed).hasValue(2);
+    }
+
+    @Test
+    void keepsAnOldClientsConnectionOnlyIfAsked() throws IOException {
+        RawClient client = connect(PATIENT);
+        assertThat(client.send("GET /echo HTTP/1.0\r\nConnection: keep-alive\r\n\r\n")
+                        .read()
+                        .head())
+                .contains("connection: keep-alive");
+        assertThat(client.send("GET /echo HTTP/1.0\r\n\r\n").readToEnd()).contains("200", "connection: close");
+    }
+
+    @Override
+    public CompletableFuture<Admission> admit(Request request) {
+        // The trip to the loop stands for looking up a key, during which input piles up.
+        return request.onLoop(() -> completedFuture(true)).thenApply(_ -> {
+            if (request.path().equals("/denied")) {
+                throw new HttpError(401, "unauthorized", "no key");
+            }
+            String account =
+                    request.query().getOrDefault("account", List.of("")).getFirst();
+            return new Admission(account, true, MAX_BODY, () -> serve(request));
+        });
+    }
+
+    @Override
+    public Response failure(Throwable thrown) {
+        return ((HttpError) (thrown instanceof CompletionException ? thrown.getCause() : thrown)).toResponse();
+    }
+
+    @Override
+    public void answered(Request request, int status, long nanos) {}
+
+    private CompletableFuture<Response> serve(Request request) {
+        served.incrementAndGet();
+        Response echo = Response.of(
+                "text/plain",
+                new ByteWriter().raw(request.body().array(), 0, request.body().length()));
+        return switch (request.path()) {
+            case "/wait" -> request.onLoop(() -> released).thenApply(_ -> echo);
+            case "/stream" -> completedFuture(echo.followedBy(new Parts(request)));
+            default -> completedFuture(echo);
+        };
+    }
+
+    private final class Parts implements BodyStream {
+        private final Request request;
+        private int left;
+
+        Parts(Request request) {
+            this.request = request;
+            this.left = Integer.parseInt(request.query().get("parts").getFirst());
+        }
+
+        @Override
+        public CompletableFuture<Optional<ByteWriter>> next() {
+            if (left == 0 && request.query().containsKey("fail")) {
+                throw HttpError.unavailable("a node is gone");
+            }
+            partsMade.incrementAndGet();
+            Optional<ByteWriter> part =
+                    left-- == 0 ? Optional.empty() : Optional.of(new ByteWriter().raw(new byte[65_536]));
+            return request.onLoop(() -> completedFuture(part));
+        }
+
+        @Override
+        public void close() {
+            streamsClosed.incrementAndGet();
+        }
+    }
+
+    private RawClient connect(HttpLimits limits) throws IOException {
+        if (listener == null) {
+            listener = new HttpListener(loop, limits);
+            address = listener.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), null, this);
+        }
+        clients.add(new RawClient(address));
+        return clients.getLast();
+    }
+
+    private static String gzipped(int zeros, int bytesCutOff) throws IOException {
+        byte[] packed = TestClient.gzip(new byte[zeros]);
+        int length = packed.length - bytesCutOff;
+        return head("/echo", "Content-Encoding: gzip", "Content-Length: " + length)
+                + new String(packed, 0, length, ISO_8859_1);
+    }
+}
