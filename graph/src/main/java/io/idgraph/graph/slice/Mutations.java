@@ -28,7 +28,8 @@ public final class Mutations {
         PUT_ENTRY,
         DELETE_ENTRY,
         DROP_RANGE,
-        RAISE_MARKS
+        RAISE_MARKS,
+        EXPECT
     }
 
     private Mutations() {}
@@ -71,6 +72,11 @@ public final class Mutations {
     /** Removes from every table the keys from {@code from} up to but not including {@code to}. */
     public static void dropRange(ByteWriter out, long from, long to) {
         start(out, Kind.DROP_RANGE, Table.INDEX, from).varint(to);
+    }
+
+    /** Changes no record. Says how many are about to be added in a range, so that the table can grow in one step. */
+    static void expect(ByteWriter out, Table table, long from, long to, int count) {
+        start(out, Kind.EXPECT, table, from).varint(to).varint(count);
     }
 
     /** Raises marks in a profile, as {@code Marks.write} put them. */
@@ -138,6 +144,7 @@ public final class Mutations {
             case DELETE_ENTRY -> store.setEntry(table, key, in.blob(), null);
             case DROP_RANGE -> store.dropRange(key, in.varint());
             case RAISE_MARKS -> store.raiseMarks(key, in.nested());
+            case EXPECT -> store.expect(table, key, in.varint(), in.smallVarint());
         }
     }
 
@@ -148,6 +155,10 @@ public final class Mutations {
             case PUT_ENTRY -> {
                 in.skip(in.count());
                 in.skip(in.count());
+            }
+            case EXPECT -> {
+                in.varint();
+                in.varint();
             }
             case DELETE -> {}
         }

@@ -16,25 +16,22 @@ import org.jspecify.annotations.Nullable;
  * key with others that may not have been read, so their writes are kept as changes.
  */
 public final class ScratchSlice extends Slice {
-    private static final int REMOVED = 1;
-
-    private final LongLinkedOpenHashSet writtenProfiles = new LongLinkedOpenHashSet();
-    private final LongLinkedOpenHashSet writtenIds = new LongLinkedOpenHashSet();
-    /** Each value is a handle, shifted to make room for {@link #REMOVED}. */
-    private final Entries indexChanges = new Entries();
+    private final LongLinkedOpenHashSet writtenProfiles;
+    private final LongLinkedOpenHashSet writtenIds;
+    private final IndexChanges indexChanges = new IndexChanges();
     /** Each is a key and a nested mutation. */
     private final ByteWriter entryChanges = new ByteWriter();
 
-    private final WriteWatcher recorder = (table, key) -> {
-        if (table == Table.PROFILES) {
-            writtenProfiles.add(key);
-        } else if (table == Table.IDS) {
-            writtenIds.add(key);
-        }
-    };
+    private final WriteWatcher recorder = this::record;
 
-    public ScratchSlice(Keys keys, Memory memory) {
+    /** The number of events that will go through the rules only sets the first size of the tables. */
+    public ScratchSlice(Keys keys, Memory memory, int events) {
         super(keys, memory);
+        writtenProfiles = new LongLinkedOpenHashSet(events);
+        writtenIds = new LongLinkedOpenHashSet(events / 2);
+        store.expect(Table.INDEX, 0, Keys.END, 2 * events);
+        store.expect(Table.PROFILES, 0, Keys.END, events);
+        store.expect(Table.IDS, 0, Keys.END, events / 2);
         watch(recorder);
     }
 
@@ -48,13 +45,13 @@ public final class ScratchSlice extends Slice {
     @Override
     public void addToIndex(long key, long handle) {
         super.addToIndex(key, handle);
-        indexChanges.add(key, handle << 1);
+        indexChanges.add(key, handle);
     }
 
     @Override
     public void removeFromIndex(long key, long handle) {
         super.removeFromIndex(key, handle);
-        indexChanges.add(key, handle << 1 | REMOVED);
+        indexChanges.remove(key, handle);
     }
 
     @Override
@@ -71,11 +68,11 @@ public final class ScratchSlice extends Slice {
         entryChanges.i64(key).blob(mutation.toBytes());
     }
 
-    /** Writes the net effect of all writes, each mutation to the stream that its key belongs in. */
+    /** Writes the effect of all writes, each mutation to the stream that its key belongs in. */
     public void writeEffects(LongFunction<ByteWriter> streamOfKey) {
-        writeIndexEffects(streamOfKey);
-        writtenProfiles.forEach((long key) -> writeLastState(streamOfKey.apply(key), Table.PROFILES, key));
-        writtenIds.forEach((long key) -> writeLastState(streamOfKey.apply(key), Table.IDS, key));
+        indexChanges.writeMutations(streamOfKey);
+        writeLastStates(Table.PROFILES, writtenProfiles, streamOfKey);
+        writeLastStates(Table.IDS, writtenIds, streamOfKey);
         ByteReader changes = new ByteReader(entryChanges.array(), 0, entryChanges.size());
         while (changes.hasMore()) {
             streamOfKey.apply(changes.i64()).raw(changes.blob());
@@ -92,54 +89,41 @@ public final class ScratchSlice extends Slice {
         out.bool(false);
         out.list(writtenProfiles, (key, to) -> to.i64(key));
         out.list(writtenIds, (key, to) -> to.i64(key));
-        out.varint(indexChanges.size());
-        for (int i = 0; i < indexChanges.size(); i++) {
-            out.i64(indexChanges.key(i)).varint(indexChanges.value(i));
-        }
+        indexChanges.writeTo(out);
         out.blob(entryChanges.toBytes());
     }
 
     public static ScratchSlice read(ByteReader in, Keys keys, Memory memory) {
-        ScratchSlice slice = new ScratchSlice(keys, memory);
+        ScratchSlice slice = new ScratchSlice(keys, memory, 0);
         while (in.bool()) {
             slice.load(in.nested());
         }
         slice.writtenProfiles.addAll(in.list(ByteReader::i64));
         slice.writtenIds.addAll(in.list(ByteReader::i64));
-        for (int left = in.count(); left > 0; left--) {
-            slice.indexChanges.add(in.i64(), in.varint());
-        }
+        slice.indexChanges.read(in);
         slice.entryChanges.raw(in.blob());
         return slice;
     }
 
-    /** Sorting brings the changes to one entry together, and an addition cancels a removal. */
-    private void writeIndexEffects(LongFunction<ByteWriter> streamOfKey) {
-        indexChanges.sort();
-        int i = 0;
-        while (i < indexChanges.size()) {
-            long key = indexChanges.key(i);
-            long handle = indexChanges.value(i) >>> 1;
-            int net = 0;
-            for (;
-                    i < indexChanges.size() && indexChanges.key(i) == key && indexChanges.value(i) >>> 1 == handle;
-                    i++) {
-                net += (indexChanges.value(i) & REMOVED) == 0 ? 1 : -1;
-            }
-            for (; net > 0; net--) {
-                Mutations.addToIndex(streamOfKey.apply(key), key, handle);
-            }
-            for (; net < 0; net++) {
-                Mutations.removeFromIndex(streamOfKey.apply(key), key, handle);
-            }
+    private void record(Table table, long key) {
+        if (table == Table.PROFILES) {
+            writtenProfiles.add(key);
+        } else if (table == Table.IDS) {
+            writtenIds.add(key);
         }
     }
 
-    private void writeLastState(ByteWriter out, Table table, long key) {
-        if (store.records(table).contains(key)) {
-            copyTo(out, table, key);
-        } else {
-            Mutations.delete(out, table, key);
+    private void writeLastStates(Table table, LongLinkedOpenHashSet keys, LongFunction<ByteWriter> streamOfKey) {
+        Entries written = new Entries();
+        keys.forEach((long key) -> written.add(key, 0));
+        for (int i = 0; i < written.size(); i++) {
+            store.touchNext(table, written, i);
+            long key = written.key(i);
+            if (contains(table, key)) {
+                copyTo(streamOfKey.apply(key), table, key);
+            } else {
+                Mutations.delete(streamOfKey.apply(key), table, key);
+            }
         }
     }
 }

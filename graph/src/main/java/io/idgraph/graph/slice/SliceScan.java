@@ -16,6 +16,7 @@ final class SliceScan implements Scan, WriteWatcher {
     private static final int CHUNK_BYTES = 256 << 10;
     private static final int INDEX_KEYS_PER_STEP = 1 << 14;
     private static final int RECORDS_PER_STEP = 1 << 12;
+    private static final int WORTH_ANNOUNCING = 1 << 10;
     private static final Table[] TABLES = Table.values();
 
     private final Store store;
@@ -72,7 +73,11 @@ final class SliceScan implements Scan, WriteWatcher {
         LongOpenHashSet done = doneAhead[tableNumber];
         entries.clear();
         int count = table == Table.INDEX ? INDEX_KEYS_PER_STEP : RECORDS_PER_STEP;
-        cursor = store.collect(table, cursor, Keys.END, count, entries);
+        long from = cursor;
+        cursor = store.collect(table, from, Keys.END, count, entries);
+        if (entries.size() >= WORTH_ANNOUNCING) {
+            Mutations.expect(chunk, table, from, cursor, entries.size());
+        }
         if (!done.isEmpty()) {
             entries.removeKeys(done);
         }

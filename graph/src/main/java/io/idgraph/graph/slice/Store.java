@@ -78,6 +78,14 @@ final class Store {
                 : records(table).collect(from, to, count, out);
     }
 
+    void expect(Table table, long from, long to, int count) {
+        if (table == Table.INDEX) {
+            index.expect(from, to, count);
+        } else {
+            records(table).expect(from, to, count);
+        }
+    }
+
     void addToIndex(long key, long handle) {
         beforeWrite(Table.INDEX, key);
         index.add(key, handle);
@@ -203,7 +211,8 @@ final class Store {
         return record;
     }
 
-    private void touchNext(Table table, Entries entries, int next) {
+    /** Call before using each entry, in order. */
+    void touchNext(Table table, Entries entries, int next) {
         if (next % keysToTouch.length == 0) {
             int count = Math.min(keysToTouch.length, entries.size() - next);
             for (int i = 0; i < count; i++) {

@@ -85,6 +85,10 @@ public final class EpochPlan {
                 in.bool() ? RangeMove.read(in) : null);
     }
 
+    int unsettledEvents() {
+        return batches.stream().mapToInt(EventBatch::count).sum() - settledRepeats();
+    }
+
     void requireUsable() {
         if (tooLarge()) {
             throw new IllegalStateException("the epoch is too large; plan it again with fewer events");

@@ -39,7 +39,7 @@ public final class EpochRun implements AutoCloseable {
     private int nextEvent;
 
     public EpochRun(Home home, Placement placement, Memory memory, EpochPlan plan) {
-        this(home, placement, plan, new ScratchSlice(home.keys(), memory));
+        this(home, placement, plan, new ScratchSlice(home.keys(), memory, plan.unsettledEvents()));
     }
 
     private EpochRun(Home home, Placement before, EpochPlan plan, ScratchSlice scratch) {

@@ -20,15 +20,27 @@ public final class Prefetch {
         addresses[count++] = address;
     }
 
-    void load(int cacheLines) {
+    /** Two cache lines from each address: a group, and the next one, where its overflow goes. */
+    void loadGroups() {
         int loaded = 0;
-        for (int line = 0; line < cacheLines; line++) {
-            long offset = (long) line * Native.CACHE_LINE_BYTES;
-            for (int i = 0; i < count; i++) {
-                loaded += Native.getInt(addresses[i] + offset);
-            }
+        for (int i = 0; i < count; i++) {
+            loaded += twoLines(addresses[i]);
         }
         sum = loaded;
         count = 0;
+    }
+
+    /** Four cache lines from each address, which hold a typical profile. */
+    void loadRecords() {
+        int loaded = 0;
+        for (int i = 0; i < count; i++) {
+            loaded += twoLines(addresses[i]) + twoLines(addresses[i] + REACH_BYTES / 2);
+        }
+        sum = loaded;
+        count = 0;
+    }
+
+    private static int twoLines(long address) {
+        return Native.getInt(address) + Native.getInt(address + Native.CACHE_LINE_BYTES);
     }
 }

@@ -128,6 +128,11 @@ public final class RecordTable {
         }
     }
 
+    /** See {@link SlotTable#expect}. */
+    public void expect(long from, long to, int count) {
+        slots.expect(from, to, count);
+    }
+
     public void delete(long key) {
         long old = valueOf(key);
         if (old != SlotTable.ABSENT) {
@@ -152,7 +157,7 @@ public final class RecordTable {
                 memory.prefetch.add(value << ALIGNMENT_BITS);
             }
         }
-        memory.prefetch.load(Prefetch.REACH_BYTES / Native.CACHE_LINE_BYTES);
+        memory.prefetch.loadRecords();
     }
 
     public void clear() {

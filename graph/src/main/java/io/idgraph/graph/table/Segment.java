@@ -49,8 +49,8 @@ final class Segment {
         return groups * Group.BYTES;
     }
 
-    boolean isFull() {
-        return size >= mostEntries;
+    boolean hasRoomFor(int more) {
+        return size + more <= mostEntries;
     }
 
     boolean isSparse() {

@@ -6,15 +6,15 @@ import java.util.Arrays;
 /**
  * A multimap from hashed 48-bit keys to 46-bit values, in which an entry may occur more than once.
  *
- * <p>The top bits of a key choose its {@link Segment}. A segment grows by a quarter at a time and splits in half at 16
- * pages, so no step copies more than some 300 KB, and the table is equally full at every size. Segments cover ranges
+ * <p>The top bits of a key choose its {@link Segment}. A segment grows by a quarter at a time and splits in half at
+ * about 16 pages, so no step copies more than some 300 KB, and the table is equally full at every size. Segments cover ranges
  * of keys, which is what lets a cursor walk the table while it changes.
  */
 public final class SlotTable {
     public static final long ABSENT = -1;
     public static final long VALUE_END = 1L << 46;
 
-    private static final int SPLIT_BYTES = 16 * Memory.PAGE_BYTES;
+    private static final int SPLIT_ENTRIES = 14_000;
     private static final int DEEPEST = 20;
     private static final Segment[] NO_SEGMENTS = {};
 
@@ -52,15 +52,32 @@ public final class SlotTable {
 
     public void add(long key, long value) {
         checkValue(value);
-        if (directory.length == 0) {
-            directory = new Segment[] {new Segment(memory, 0, 0)};
-            bytes = directory[0].bytes();
-        }
-        if (segmentOf(key).isFull()) {
+        open();
+        if (!segmentOf(key).hasRoomFor(1)) {
             grow(key);
         }
         segmentOf(key).add(key, value);
         size++;
+    }
+
+    /** Makes room at once for this many more entries, spread evenly from {@code from} up to {@code to}. */
+    public void expect(long from, long to, int count) {
+        open();
+        double density = (double) count / (to - from);
+        for (long key = from; key < to; ) {
+            Segment segment = segmentOf(key);
+            long end = Math.min(to, (key & -width(segment)) + width(segment));
+            int more = (int) (density * (end - key));
+            boolean tooWide = Math.max(density * width(segment), segment.size() + more) > SPLIT_ENTRIES * 1.25;
+            if (tooWide && segment.depth < DEEPEST) {
+                rebuild(segment, key, segment.depth + 1, 0);
+            } else {
+                if (!segment.hasRoomFor(more)) {
+                    rebuild(segment, key, segment.depth, more);
+                }
+                key = end;
+            }
+        }
     }
 
     /** Changes one occurrence of an entry. Returns false if there is none. */
@@ -81,7 +98,7 @@ public final class SlotTable {
             segment.remove(place);
             size--;
             if (segment.isSparse()) {
-                rebuild(segment, key, segment.depth);
+                rebuild(segment, key, segment.depth, 0);
             }
         }
     }
@@ -119,7 +136,7 @@ public final class SlotTable {
             for (int i = 0; i < count; i++) {
                 memory.prefetch.add(segmentOf(keys[i]).homeAddress(keys[i]));
             }
-            memory.prefetch.load(1);
+            memory.prefetch.loadGroups();
         }
     }
 
@@ -141,27 +158,34 @@ public final class SlotTable {
         return directory[(int) (key >>> shift)];
     }
 
-    private void grow(long key) {
-        Segment segment = segmentOf(key);
-        boolean splits = segment.bytes() >= SPLIT_BYTES && segment.depth < DEEPEST;
-        if (splits && segment.depth == Keys.BITS - shift) {
-            Segment[] old = directory;
-            directory = new Segment[old.length * 2];
-            Arrays.setAll(directory, i -> old[i / 2]);
-            shift--;
+    private void open() {
+        if (directory.length == 0) {
+            directory = new Segment[] {new Segment(memory, 0, 0)};
+            bytes = directory[0].bytes();
         }
-        rebuild(segment, key, splits ? segment.depth + 1 : segment.depth);
     }
 
-    /** Replaces a segment by one or two, of this depth, that fit its entries. */
-    private void rebuild(Segment old, long anyKey, int depth) {
+    private void grow(long key) {
+        Segment segment = segmentOf(key);
+        boolean splits = segment.size() >= SPLIT_ENTRIES && segment.depth < DEEPEST;
+        rebuild(segment, key, splits ? segment.depth + 1 : segment.depth, 0);
+    }
+
+    /** Replaces a segment by one or two of this depth, with room for its entries and some more. */
+    private void rebuild(Segment old, long anyKey, int depth, int more) {
+        if (depth > Keys.BITS - shift) {
+            Segment[] shallower = directory;
+            directory = new Segment[shallower.length * 2];
+            Arrays.setAll(directory, i -> shallower[i / 2]);
+            shift--;
+        }
         Entries entries = memory.entriesInTransit;
         long width = Keys.END >>> depth;
         long start = anyKey & -width(old);
         for (long first = start; first < start + width(old); first += width) {
             entries.clear();
             old.collect(first, first + width, entries);
-            Segment segment = new Segment(memory, depth, entries.size());
+            Segment segment = new Segment(memory, depth, entries.size() + more);
             for (int i = 0; i < entries.size(); i++) {
                 segment.add(entries.key(i), entries.value(i));
             }

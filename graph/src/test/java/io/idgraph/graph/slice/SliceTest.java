@@ -84,7 +84,7 @@ class SliceTest {
     @Test
     void blindWritesToAScratchSliceHaveTheSameEffectAsDirectOnes() {
         Slice direct = new Slice(keys, memory);
-        ScratchSlice scratch = new ScratchSlice(keys, memory);
+        ScratchSlice scratch = new ScratchSlice(keys, memory, 0);
         for (Slice target : List.of(slice, direct)) {
             target.addToIndex(1, 2);
             target.addToIndex(1, 2);
@@ -106,6 +106,23 @@ class SliceTest {
 
         assertThat(SliceContent.of(slice)).isEqualTo(SliceContent.of(direct));
         assertThat(effects.size()).as("only the last of 100 writes").isLessThan(200);
+    }
+
+    @Test
+    void aStormOfIndexMovesLeavesASmallWriteSet() {
+        ScratchSlice scratch = new ScratchSlice(keys, memory, 0);
+        slice.addToIndex(1, 0);
+        for (int handle = 0; handle < 100_000; handle++) {
+            scratch.moveInIndex(1, handle, handle + 1);
+        }
+        ByteWriter effects = new ByteWriter();
+        scratch.writeEffects(key -> effects);
+        slice.apply(effects.toBytes());
+
+        assertThat(slice.size(Table.INDEX)).isOne();
+        assertThat(slice.candidates(1)).isOne();
+        assertThat(slice.candidate(0)).isEqualTo(100_000);
+        assertThat(effects.size()).isLessThan(25_000);
     }
 
     @Test

@@ -62,6 +62,18 @@ class SlotTableTest {
     }
 
     @Test
+    void doesNotGrowAgainForEntriesThatItWasToldToExpect() {
+        long from = Keys.END / 5;
+        long to = from + Keys.END / 40;
+        table.add(from, 7);
+        table.expect(from, to, 100_000);
+        long bytes = table.bytes();
+        random.longs(100_000, from + 1, to).forEach(key -> table.add(key, 1));
+        assertThat(table.bytes()).isEqualTo(bytes).isLessThan(25 * table.size());
+        assertThat(table.get(from)).isEqualTo(7);
+    }
+
+    @Test
     void refusesAValueThatDoesNotFit() {
         assertThatIllegalArgumentException().isThrownBy(() -> table.add(1, SlotTable.VALUE_END));
     }

@@ -1,0 +1,83 @@
+package io.idgraph.graph.slice;
+
+import io.idgraph.graph.table.Entries;
+import io.idgraph.wire.ByteReader;
+import io.idgraph.wire.ByteWriter;
+import java.util.function.LongFunction;
+
+/**
+ * An epoch's additions to and removals from the index, in order. When the same members keep changing profiles, the
+ * changes that undo one another are dropped, so a storm of merges and splits does not swell the write set.
+ */
+final class IndexChanges {
+    private static final int REMOVED = 1;
+    private static final int FEW_REMOVALS = 1024;
+
+    /** Each value is a handle, shifted to make room for {@link #REMOVED}. */
+    private Entries changes = new Entries();
+
+    private int recentRemovals;
+
+    void add(long key, long handle) {
+        changes.add(key, handle << 1);
+    }
+
+    void remove(long key, long handle) {
+        changes.add(key, handle << 1 | REMOVED);
+        if (++recentRemovals > Math.max(FEW_REMOVALS, changes.size() / 3)) {
+            cancelOut();
+        }
+    }
+
+    void writeMutations(LongFunction<ByteWriter> streamOfKey) {
+        for (int i = 0; i < changes.size(); i++) {
+            long key = changes.key(i);
+            if (isRemoval(i)) {
+                Mutations.removeFromIndex(streamOfKey.apply(key), key, handle(i));
+            } else {
+                Mutations.addToIndex(streamOfKey.apply(key), key, handle(i));
+            }
+        }
+    }
+
+    void writeTo(ByteWriter out) {
+        out.varint(recentRemovals).varint(changes.size());
+        for (int i = 0; i < changes.size(); i++) {
+            out.i64(changes.key(i)).varint(changes.value(i));
+        }
+    }
+
+    void read(ByteReader in) {
+        recentRemovals = in.smallVarint();
+        for (int left = in.count(); left > 0; left--) {
+            changes.add(in.i64(), in.varint());
+        }
+    }
+
+    /** Sorting brings the changes to one entry together. */
+    private void cancelOut() {
+        changes.sort();
+        Entries kept = new Entries();
+        for (int i = 0; i < changes.size(); ) {
+            long key = changes.key(i);
+            long handle = handle(i);
+            int net = 0;
+            for (; i < changes.size() && changes.key(i) == key && handle(i) == handle; i++) {
+                net += isRemoval(i) ? -1 : 1;
+            }
+            for (int left = Math.abs(net); left > 0; left--) {
+                kept.add(key, handle << 1 | (net < 0 ? REMOVED : 0));
+            }
+        }
+        changes = kept;
+        recentRemovals = 0;
+    }
+
+    private long handle(int i) {
+        return changes.value(i) >>> 1;
+    }
+
+    private boolean isRemoval(int i) {
+        return (changes.value(i) & REMOVED) != 0;
+    }
+}
