@@ -97,6 +97,13 @@ final class TrafficOptions {
     @Option(names = "--cap", paramLabel = "N", description = "The file's max_profile_size. Default: ${DEFAULT-VALUE}.")
     private int cap = 1000;
 
+    @Option(
+            names = "--rehearsals",
+            paramLabel = "N",
+            description =
+                    "First send the file this many times to other tenants, so that the JIT compiler's work is not timed.")
+    private int rehearsals;
+
     boolean isFile() {
         return file != null;
     }
@@ -110,11 +117,12 @@ final class TrafficOptions {
     Plan plan() throws IOException {
         require(batchSize >= 1 && batchSize <= BATCH_SIZE_MAX, "--batch must be from 1 to " + BATCH_SIZE_MAX);
         require(driver >= 0 && driver < drivers, "--driver must be below --drivers");
-        require(rate >= 0 && probes >= 0 && warmLines >= 0, "--rate, --probes and --warm cannot be negative");
+        require(rate >= 0 && probes >= 0 && warmLines >= 0 && rehearsals >= 0, "a rate or a count cannot be negative");
         require(events > 0 && (seconds == null || seconds > 0), "--events and --seconds must be positive");
         require(kind == Kind.STEADY || round == 0, "--round is for steady traffic");
         var rates = new Plan.Rates(rate, probes);
-        if (file != null) return Plan.recorded(file, warmLines, prefix, batchSize, rates, cap);
+        if (file != null)
+            return Plan.recorded(new Plan.Recording(file, warmLines, cap, rehearsals), prefix, batchSize, rates);
         Duration time = seconds == null ? null : Duration.ofSeconds(seconds);
         Plan.Live live = kind == Kind.STEADY ? new Plan.Live(events, time, round, hotKeyShare) : null;
         var population = new Population(seed, prefix, tenants, people);

@@ -15,9 +15,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,6 +45,9 @@ public record Plan(List<String> tenants, Policy policy, Map<String, Tenant> trut
     /** The live traffic: a warm-up half as long, then this many events, or this long if a time is given. */
     public record Live(long events, @Nullable Duration time, int round, double hotKeyShare) {}
 
+    /** A file of traffic. Each rehearsal first sends it to other tenants, so that the nodes' code is compiled by then. */
+    public record Recording(Path file, int warmLines, int cap, int rehearsals) {}
+
     /** Generated traffic: a backfill, live traffic, or one after the other. */
     public static Plan generated(
             Population population, int batchSize, Share share, Rates rates, boolean backfill, @Nullable Live live) {
@@ -62,21 +65,25 @@ public record Plan(List<String> tenants, Policy policy, Map<String, Tenant> trut
     }
 
     /** A file's traffic, as plain connected components, in the file's order within each tenant. */
-    public static Plan recorded(Path file, int warmLines, String tenantPrefix, int batchSize, Rates rates, int cap)
+    public static Plan recorded(Recording recording, String tenantPrefix, int batchSize, Rates rates)
             throws IOException {
-        List<String> lines = Files.readAllLines(file);
-        if (warmLines >= lines.size()) throw new IOException(file + " has no lines after the warm-up");
-        var warm = new RecordedTraffic(lines.subList(0, warmLines), tenantPrefix, batchSize);
-        var timed = new RecordedTraffic(lines.subList(warmLines, lines.size()), tenantPrefix, batchSize);
-        return new Plan(
-                Stream.concat(warm.tenants().stream(), timed.tenants().stream())
-                        .distinct()
-                        .toList(),
-                Policy.cappedAt(cap),
-                Map.of(),
-                List.of(
-                        recordedPhase("warm-up", warm, new Rates(0, rates.probesPerSecond())),
-                        recordedPhase("file", timed, rates)));
+        List<String> lines = Files.readAllLines(recording.file());
+        int warmLines = recording.warmLines();
+        if (warmLines >= lines.size()) throw new IOException(recording.file() + " has no lines after the warm-up");
+        var warm = RecordedTraffic.parse(lines.subList(0, warmLines), batchSize);
+        var timed = RecordedTraffic.parse(lines.subList(warmLines, lines.size()), batchSize);
+        var tenants = new LinkedHashSet<String>();
+        var phases = new ArrayList<Phase>();
+        for (int left = recording.rehearsals(); left >= 0; left--) {
+            String prefix = left == 0 ? tenantPrefix : tenantPrefix + "rehearsal-" + left + "-";
+            RecordedTraffic first = warm.withTenantPrefix(prefix);
+            RecordedTraffic second = timed.withTenantPrefix(prefix);
+            tenants.addAll(first.tenants());
+            tenants.addAll(second.tenants());
+            phases.add(recordedPhase("warm-up", first, new Rates(0, rates.probesPerSecond())));
+            phases.add(recordedPhase(left == 0 ? "file" : "rehearsal", second, rates));
+        }
+        return new Plan(List.copyOf(tenants), Policy.cappedAt(recording.cap()), Map.of(), phases);
     }
 
     private static List<Phase> backfillPhases(Backfill traffic, Share share, Rates rates) {

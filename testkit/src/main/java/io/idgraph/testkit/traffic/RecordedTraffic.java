@@ -18,8 +18,8 @@ import java.util.List;
 public final class RecordedTraffic implements Traffic {
     private static final ObjectMapper JSON = new ObjectMapper();
 
-    private final List<Batch> batches = new ArrayList<>();
-    private final List<Probe> probes = new ArrayList<>();
+    private final List<Batch> batches;
+    private final List<Probe> probes;
 
     private static final class OpenBatch {
         final ByteArrayOutputStream events = new ByteArrayOutputStream();
@@ -31,14 +31,21 @@ public final class RecordedTraffic implements Traffic {
         }
     }
 
-    public RecordedTraffic(List<String> lines, String tenantPrefix, int batchSize) throws IOException {
+    private RecordedTraffic(List<Batch> batches, List<Probe> probes) {
+        this.batches = batches;
+        this.probes = probes;
+    }
+
+    public static RecordedTraffic parse(List<String> lines, int batchSize) throws IOException {
+        var batches = new ArrayList<Batch>();
+        var probes = new ArrayList<Probe>();
         var open = new LinkedHashMap<String, OpenBatch>();
         for (String text : lines) {
             JsonNode parsed = JSON.readTree(text);
             if (!(parsed instanceof ObjectNode line) || !line.has("tenant")) {
                 throw new IOException("every line must be a JSON object with a tenant");
             }
-            String tenant = tenantPrefix + line.remove("tenant").asText();
+            String tenant = line.remove("tenant").asText();
             OpenBatch batch = open.computeIfAbsent(tenant, _ -> new OpenBatch());
             if (line.path("op").asText().equals("lookup")) {
                 batch.lookups.add(line.path("identifier").asText());
@@ -49,6 +56,18 @@ public final class RecordedTraffic implements Traffic {
             if (++batch.eventCount == batchSize) batches.add(open.remove(tenant).close(tenant));
         }
         open.forEach((tenant, batch) -> batches.add(batch.close(tenant)));
+        return new RecordedTraffic(batches, probes);
+    }
+
+    public RecordedTraffic withTenantPrefix(String prefix) {
+        return new RecordedTraffic(
+                batches.stream()
+                        .map(batch ->
+                                new Batch(prefix + batch.tenant(), batch.events(), batch.eventCount(), batch.lookups()))
+                        .toList(),
+                probes.stream()
+                        .map(probe -> new Probe(prefix + probe.tenant(), probe.identifier()))
+                        .toList());
     }
 
     /** The tenant of each batch, in order. */

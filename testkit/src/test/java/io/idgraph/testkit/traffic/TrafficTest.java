@@ -112,8 +112,9 @@ class TrafficTest {
     void recordedLinesAreGatheredByTenant() throws IOException {
         String link = "{\"tenant\":\"%s\",\"op\":\"link\",\"ts\":1,\"identifiers\":[\"cookie:c\"]}";
         String lookup = "{\"tenant\":\"b\",\"op\":\"lookup\",\"identifier\":\"cookie:c\"}";
-        var traffic = new RecordedTraffic(
-                List.of(link.formatted("a"), link.formatted("b"), lookup, link.formatted("b")), "x", 2);
+        var traffic = RecordedTraffic.parse(
+                        List.of(link.formatted("a"), link.formatted("b"), lookup, link.formatted("b")), 2)
+                .withTenantPrefix("x");
         assertThat(traffic.tenants()).containsExactly("xb", "xa");
         assertThat(Answers.events(traffic.batch(0).events()))
                 .containsExactly(Event.link(1, "cookie:c"), Event.link(1, "cookie:c"));
