@@ -5,6 +5,7 @@ import io.idgraph.graph.profile.PackedProfile;
 import io.idgraph.graph.profile.Profile;
 import io.idgraph.graph.profile.ProfileIds;
 import io.idgraph.graph.slice.Slice;
+import io.idgraph.graph.slice.Table;
 import io.idgraph.wire.ByteWriter;
 
 /** Writes drafts back, and keeps the index, the ID table and the tenant's totals in step with them. */
@@ -13,6 +14,7 @@ final class ProfileStore {
     private final Slice slice;
     private final Work work;
     private final ByteWriter record = new ByteWriter(256);
+    private final long[] indexKeys = new long[Slice.TOUCH_KEYS];
     /** Identifiers of this age and above are born in the current event, and are not in the index yet. */
     private long firstNewAge;
 
@@ -84,9 +86,18 @@ final class ProfileStore {
 
     void relabel(Profile profile, long from, long to) {
         IdentifierList members = profile.members();
-        for (int member = 0; member < members.slots(); member++) {
-            if (!members.isHole(member) && profile.age(member) < firstNewAge) {
-                slice.moveInIndex(members.hash(member), from, to);
+        for (int member = 0; member < members.slots(); ) {
+            int count = 0;
+            for (; member < members.slots() && count < indexKeys.length; member++) {
+                if (!members.isHole(member) && profile.age(member) < firstNewAge) {
+                    indexKeys[count++] = members.hash(member);
+                }
+            }
+            if (count > 1) {
+                slice.touch(Table.INDEX, indexKeys, count);
+            }
+            for (int i = 0; i < count; i++) {
+                slice.moveInIndex(indexKeys[i], from, to);
             }
         }
         work.addMembersMoved(profile.size());
