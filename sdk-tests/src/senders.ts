@@ -1,0 +1,36 @@
+import RudderAnalytics from "@rudderstack/rudder-sdk-node";
+import { Analytics as SegmentAnalytics } from "@segment/analytics-node";
+
+export interface Identity {
+  userId: string;
+  anonymousId: string;
+  traits?: { email: string };
+}
+
+export interface Sender {
+  /** Settles when the SDK has delivered the event, or has given up. */
+  identify(identity: Identity): Promise<void>;
+  flush(): Promise<unknown>;
+}
+
+function settled(send: (callback: (error?: unknown) => void) => void): Promise<void> {
+  return new Promise((resolve, reject) => send((error) => (error ? reject(error) : resolve())));
+}
+
+/** Each SDK is given an address and a key. Its batching and retries are left as they come. */
+export const SENDERS: Record<string, (url: string, writeKey: string) => Sender> = {
+  segment(url, writeKey) {
+    const sdk = new SegmentAnalytics({ host: url, writeKey });
+    return {
+      identify: (identity) => settled((callback) => sdk.identify(identity, callback)),
+      flush: () => sdk.flush(),
+    };
+  },
+  rudderstack(url, writeKey) {
+    const sdk = new RudderAnalytics(writeKey, { dataPlaneUrl: url, logLevel: "error" });
+    return {
+      identify: (identity) => settled((callback) => sdk.identify(identity, callback)),
+      flush: () => sdk.flush(),
+    };
+  },
+};
