@@ -64,6 +64,25 @@ class FailingDiskTest {
     }
 
     @Test
+    void aFrameLeftByAKilledProcessSurvivesAFailedSyncAtRestart() {
+        cluster.machine("c").kill();
+        cluster.drive("b").setSyncMicros(100_000, 100_000);
+        cluster.propose("a", 0, 5000);
+        cluster.world.runFor(50);
+        cluster.machine("b").kill();
+        cluster.drive("b").failSyncs(1);
+        cluster.start("b");
+        cluster.world.runFor(1000);
+        cluster.drive("b").failSyncs(0);
+        cluster.write(1);
+
+        cluster.machine("b").losePower();
+        cluster.start("b");
+
+        cluster.write(1); // A disk in doubt would wait for c.
+    }
+
+    @Test
     void tornWritesAreNotTakenForDamage() {
         cluster.machine("c").kill();
         for (int i = 0; i < 40; i++) {

@@ -3,8 +3,10 @@ package io.idgraph.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.idgraph.replication.model.EntryId;
 import io.idgraph.replication.model.Message;
 import io.idgraph.simulated.Drive;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -96,6 +98,40 @@ class ForgetfulDiskTest {
         cluster.start("c");
 
         assertWaitsForAAndLosesNothing();
+    }
+
+    @Test
+    void damageInTheMiddleOfTheLogIsCaughtWithoutAWitness() {
+        writeAndRest();
+        cluster.machine("c").kill();
+        cluster.write(0, 10, 50_000);
+        writeWhileOnlyAAndBHoldIt();
+
+        cluster.drive("b").corrupt(cluster.drive("b").fileNames().getLast(), 120_000);
+        cluster.start("b");
+        cluster.start("c");
+
+        assertWaitsForAAndLosesNothing();
+    }
+
+    @Test
+    void aWipedDiskObeysNoLeaderThatItMayHaveVotedOut() {
+        cluster.world.network().cut("a", "c");
+        cluster.machine("b").kill();
+        cluster.sendAs("b", "c", new Message.VoteRequest(40, Message.Ballot.HANDOVER, EntryId.NONE));
+        cluster.drive("b").wipe();
+        List<Integer> terms = new ArrayList<>();
+        cluster.drop((to, message) -> {
+            if (message instanceof Message.ProbeAck ack) {
+                terms.add(ack.term());
+            }
+            return false;
+        });
+
+        cluster.start("b");
+        cluster.world.runFor(5000);
+
+        assertThat(terms).isNotEmpty().allMatch(term -> term >= 40);
     }
 
     @Test

@@ -2,9 +2,9 @@ package io.idgraph.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.idgraph.platform.Network;
+import io.idgraph.replication.model.Entry;
 import io.idgraph.replication.model.EntryId;
-import io.idgraph.replication.model.Envelope;
+import io.idgraph.replication.model.Membership;
 import io.idgraph.replication.model.Message;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Test;
 /** Cases that MicroRaft gets wrong, or handles too slowly, when left to itself. */
 class LibraryWorkaroundsTest {
     private final TestCluster cluster = TestCluster.ofThree(ReplicationSettings.defaults());
+    private EntryId last;
 
     @Test
     void aNewLeaderFindsALaggardInOneStepAndFeedsItFromBeyondTheWindow() {
@@ -71,18 +72,37 @@ class LibraryWorkaroundsTest {
 
         cluster.machine("a").kill();
         cluster.machine("b").kill();
-        Message lostElection = new Message.VoteRequest(40, Message.Ballot.HANDOVER, EntryId.NONE);
-        cluster.machine("a")
-                .start()
-                .network()
-                .send("c", Network.Lane.REPLICATION, new Envelope(0, lostElection).encode());
-        cluster.world.runFor(100);
-        cluster.machine("a").kill();
+        cluster.sendAs("a", "c", new Message.VoteRequest(40, Message.Ballot.HANDOVER, EntryId.NONE));
         cluster.drop((to, message) -> false);
 
         cluster.start("b");
 
         assertThat(cluster.awaitLeader(0)).isEqualTo("b");
+    }
+
+    @Test
+    void aReplicaThatHasLostItsVoteDoesNotStand() {
+        cluster.machine("a").kill();
+        cluster.machine("b").kill();
+        Entry removal = Entry.of(40, new Membership(List.of("a", "b"), List.of("c")));
+        cluster.drop((to, message) -> {
+            if (message instanceof Message.Call call) {
+                last = call.caller().last();
+            }
+            return false;
+        });
+        cluster.world.runFor(3000);
+        cluster.sendAs("a", "c", new Message.Append(40, last, 0, 1, false, List.of(removal)));
+        assertThat(cluster.host("c").group(0).voters()).containsExactly("a", "b");
+
+        int[] requests = {0};
+        cluster.drop((to, message) -> {
+            requests[0] += message instanceof Message.VoteRequest ? 1 : 0;
+            return false;
+        });
+        cluster.world.runFor(5000);
+
+        assertThat(requests[0]).isZero();
     }
 
     @Test

@@ -2,6 +2,7 @@ package io.idgraph.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.idgraph.platform.Network;
 import io.idgraph.replication.model.Envelope;
 import io.idgraph.replication.model.Message;
 import io.idgraph.simulated.Drive;
@@ -176,6 +177,13 @@ final class TestCluster {
         world.network()
                 .setFilter(sent ->
                         !unwanted.test(sent.to(), Envelope.decode(sent.bytes()).message()));
+    }
+
+    /** Plays the part of a node that is down, for one message about group 0. */
+    void sendAs(String from, String to, Message message) {
+        machine(from).start().network().send(to, Network.Lane.REPLICATION, new Envelope(0, message).encode());
+        machine(from).kill();
+        world.runFor(100);
     }
 
     void await(String what, BooleanSupplier condition) {
