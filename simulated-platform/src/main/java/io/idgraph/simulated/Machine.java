@@ -5,6 +5,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A disk and clocks, and at most one process at a time. Faults may be injected from inside that process's tasks. */
 public final class Machine {
+    public static final int USUAL_TASK_MICROS = 5;
+
     private static final long WALL_START_MILLIS = 1_767_225_600_000L;
 
     private final World world;
@@ -12,6 +14,7 @@ public final class Machine {
     private final Drive drive;
     private long wallOffsetMillis;
     private double clockRate = 1;
+    private int taskMicros = USUAL_TASK_MICROS;
     private boolean powered = true;
     private @Nullable SimulatedLoop loop;
     private @Nullable Endpoint endpoint;
@@ -89,6 +92,15 @@ public final class Machine {
     /** How fast the monotonic clock of later processes runs; 1 is true time. */
     public void setClockRate(double rate) {
         clockRate = rate;
+    }
+
+    /** How long each task on the loop takes. */
+    public void setTaskMicros(int micros) {
+        taskMicros = micros;
+    }
+
+    public int taskMicros() {
+        return taskMicros;
     }
 
     public long wallMillis() {

@@ -9,7 +9,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The loop of one process. Every task takes a little time, so that a chain of tasks cannot stop the clock. */
 final class SimulatedLoop implements Loop {
-    private static final long TASK_NANOS = 5_000;
 
     private final World world;
     private final Machine machine;
@@ -89,7 +88,7 @@ final class SimulatedLoop implements Loop {
     private void scheduleTurn() {
         if (!turnScheduled && !paused && !ready.isEmpty()) {
             turnScheduled = true;
-            world.at(world.nanos() + TASK_NANOS, this::takeTurn);
+            world.at(world.nanos() + machine.taskMicros() * 1_000L, this::takeTurn);
         }
     }
 

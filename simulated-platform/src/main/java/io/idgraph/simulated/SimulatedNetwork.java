@@ -13,6 +13,7 @@ public final class SimulatedNetwork {
     private NetworkConditions conditions = NetworkConditions.HEALTHY;
     private Predicate<Message> filter = message -> true;
     private boolean requiresAddresses;
+    private int lossNoticeMillisMax;
     private long messagesSent;
     private long bytesSent;
 
@@ -32,6 +33,11 @@ public final class SimulatedNetwork {
     /** As on a real network, a process can then only reach nodes that it has learned of or heard from. */
     public void requireAddresses() {
         requiresAddresses = true;
+    }
+
+    /** As with TCP, both ends of a lost message then hear within this time that their connection broke. */
+    public void noticeLosses(int millisMax) {
+        lossNoticeMillisMax = millisMax;
     }
 
     /** Drops what one machine sends to another, including what is on its way. */
@@ -76,6 +82,7 @@ public final class SimulatedNetwork {
         world.trace(Arrays.hashCode(message.bytes()));
         Link link = link(message.from(), message.to());
         if (!filter.test(message) || link.cut || world.chance(conditions.loss())) {
+            lose(link, message);
             return;
         }
         if (world.chance(conditions.straggle())) {
@@ -96,6 +103,7 @@ public final class SimulatedNetwork {
     private void deliver(Link link, Message message) {
         Machine target = world.find(message.to());
         if (link.cut || target == null) {
+            lose(link, message);
             return;
         }
         Endpoint endpoint = target.endpoint();
@@ -103,6 +111,25 @@ public final class SimulatedNetwork {
             endpoint.receive(message.from(), message.lane(), message.bytes().clone());
         } else if (target.isPowered()) {
             reportUnreachable(message.to(), message.from());
+        }
+    }
+
+    private void lose(Link link, Message message) {
+        if (lossNoticeMillisMax > 0 && !link.breaking) {
+            link.breaking = true;
+            world.schedule(world.random().nextInt(lossNoticeMillisMax), () -> {
+                link.breaking = false;
+                breakConnection(message.from(), message.to());
+                breakConnection(message.to(), message.from());
+            });
+        }
+    }
+
+    private void breakConnection(String observer, String node) {
+        Machine machine = world.find(observer);
+        Endpoint endpoint = machine == null ? null : machine.endpoint();
+        if (endpoint != null) {
+            endpoint.reportUnreachable(node);
         }
     }
 
@@ -130,6 +157,7 @@ public final class SimulatedNetwork {
 
     private static final class Link {
         boolean cut;
+        boolean breaking;
         long lastArrival;
     }
 }

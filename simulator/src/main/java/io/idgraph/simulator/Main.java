@@ -65,7 +65,8 @@ public final class Main {
     @Command(description = "Runs one seed, and prints its faults, calls and log lines.")
     int replay(@Parameters(paramLabel = "SEED") long seed) {
         Report report = Simulation.run(seed, System.out::println);
-        if (report.failure() instanceof Throwable failure) {
+        Throwable failure = report.failure();
+        if (failure != null) {
             failure.printStackTrace(System.out);
         }
         System.out.printf(

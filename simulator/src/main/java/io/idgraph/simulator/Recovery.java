@@ -46,13 +46,14 @@ record Recovery(World world, Observer observer, Cluster cluster) {
     }
 
     private void finish(Tenant tenant) {
-        eventually(() -> succeeds(tenant.describe(anyNode()))
-                        && tenant.lastInfo() instanceof TenantInfo info
-                        && info.shards().size() >= info.policy().partitions()
-                ? null
-                : "a tenant did not spread: " + tenant.lastInfo());
+        eventually(() -> {
+            TenantInfo info = succeeds(tenant.describe(anyNode())) ? tenant.lastInfo() : null;
+            return info != null && info.shards().size() >= info.policy().partitions()
+                    ? null
+                    : "a tenant did not spread: " + info;
+        });
         answered("an export", () -> tenant.export(anyNode()));
-        answered("the changes", () -> tenant.changes(anyNode(), 0, PAGE));
+        readAllChanges(tenant);
 
         History pieced = tenant.history();
         History reread = new History();
@@ -62,6 +63,18 @@ record Recovery(World world, Observer observer, Cluster cluster) {
                 || !pieced.log().subList(0, reread.log().size()).equals(reread.log())) {
             throw new AssertionError("the log is not what it was when read during the faults: "
                     + tenant.plan().name());
+        }
+    }
+
+    private void readAllChanges(Tenant tenant) {
+        for (long after = 0; ; ) {
+            long from = after;
+            answered("the changes", () -> tenant.changes(anyNode(), from, PAGE));
+            var page = tenant.history().changePages().getLast().changes();
+            if (page.isEmpty()) {
+                return;
+            }
+            after = page.getLast().position();
         }
     }
 

@@ -17,6 +17,7 @@ record Scenario(
         int nodes,
         NodeSettings settings,
         NetworkConditions network,
+        int lossNoticeMillisMax,
         List<TenantPlan> tenants,
         int clientsPerTenant,
         int clientPauseMillisMax,
@@ -25,6 +26,10 @@ record Scenario(
         int stormMillis) {
 
     private static final NetworkConditions SLIGHTLY_FLAKY = new NetworkConditions(200, 3_000, 0.002, 0.01, 0.01, 100);
+
+    /** Checkpoints at nearly every heartbeat, so that restarts and catching up go through them. */
+    private static final ReplicationSettings RESTLESS =
+            new ReplicationSettings(250, 2 << 10, 1 << 10, 8 << 10, 50, 1 << 10, 4 << 20, 4 << 10);
 
     static Scenario draw(World world) {
         List<TenantPlan> tenants = IntStream.range(0, world.pick(List.of(1, 1, 2, 3)))
@@ -35,6 +40,7 @@ record Scenario(
                 world.pick(List.of(3, 3, 4, 5)),
                 drawSettings(world),
                 world.chance(0.7) ? NetworkConditions.HEALTHY : SLIGHTLY_FLAKY,
+                world.pick(List.of(0, 100, 100, 1_000, 4_000)),
                 tenants,
                 world.pick(List.of(2, 3, 5)),
                 stormMillis * tenants.size() / world.pick(List.of(50, 100, 200)),
@@ -58,7 +64,7 @@ record Scenario(
     private static NodeSettings drawSettings(World world) {
         ControlSettings usual = ControlSettings.defaults();
         return new NodeSettings(
-                world.chance(0.8) ? ReplicationSettings.tiny() : ReplicationSettings.defaults(),
+                world.pick(List.of(ReplicationSettings.defaults(), ReplicationSettings.tiny(), RESTLESS, RESTLESS)),
                 new ControlSettings(
                         usual.heartbeatMillis(),
                         world.pick(List.of(2_500, 8_000)),

@@ -49,6 +49,7 @@ public final class Simulation {
         observer.trace(scenario::toString);
         var cluster = new Cluster(world, observer, scenario.settings(), scenario.nodes());
         var nemesis = new Nemesis(world, observer, cluster, scenario.network());
+        world.network().noticeLosses(scenario.lossNoticeMillisMax());
         List<Tenant> tenants = new ArrayList<>();
         List<Client> clients = new ArrayList<>();
         for (TenantPlan plan : scenario.tenants()) {

@@ -58,7 +58,8 @@ final class Sweep {
 
     private synchronized void add(Report report) {
         report.counts().forEach((what, times) -> counts.merge(what, times, Long::sum));
-        if (report.failure() instanceof Throwable failure) {
+        Throwable failure = report.failure();
+        if (failure != null) {
             failed++;
             String line = (failure instanceof AssertionError
                             ? String.valueOf(failure.getMessage())

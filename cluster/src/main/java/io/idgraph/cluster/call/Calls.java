@@ -4,6 +4,7 @@ import io.idgraph.platform.Loop;
 import io.idgraph.platform.Network;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
+import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -13,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
 /** Requests and replies between nodes. A request may run more than once, so every handler must allow for that. */
 public final class Calls {
     private static final int HEADER_BYTES_MAX = 16;
+    private static final int RECENT_REQUESTS_MAX = 4_096;
     private static final Kind[] KINDS = Kind.values();
     private static final Method[] METHODS = Method.values();
     private static final Failure[] FAILURES = Failure.values();
@@ -21,6 +23,7 @@ public final class Calls {
     private final Network network;
     private final Map<Method, Handler> handlers = new EnumMap<>(Method.class);
     private final Map<Long, Pending> pending = new LinkedHashMap<>();
+    private final LongLinkedOpenHashSet recentRequests = new LongLinkedOpenHashSet();
     private long nextCallId;
 
     public Calls(Loop loop, Network network) {
@@ -84,6 +87,9 @@ public final class Calls {
         var in = new ByteReader(message);
         Kind kind = in.constant(KINDS);
         long callId = in.i64();
+        if (kind == Kind.REQUEST && isRepeat(callId)) {
+            return;
+        }
         switch (kind) {
             case REQUEST ->
                 run(in.constant(METHODS), from, in).whenComplete((body, thrown) -> {
@@ -108,6 +114,14 @@ public final class Calls {
                 take(callId).completeExceptionally(error);
             }
         }
+    }
+
+    /** If the network repeated a write, one copy could be answered "nothing was saved" while the other is saved. */
+    private boolean isRepeat(long callId) {
+        if (recentRequests.size() > RECENT_REQUESTS_MAX) {
+            recentRequests.removeFirstLong();
+        }
+        return !recentRequests.add(callId);
     }
 
     private CompletableFuture<ByteWriter> run(Method method, String from, ByteReader request) {

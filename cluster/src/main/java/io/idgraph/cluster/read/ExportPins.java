@@ -13,9 +13,11 @@ import io.idgraph.platform.Loop;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
@@ -23,6 +25,7 @@ import java.util.function.Supplier;
 public final class ExportPins {
     private static final int PINS_PER_TENANT_MAX = 16;
     private static final long IDLE_MILLIS_MAX = 120_000;
+    private static final long ABANDONED_MILLIS = 10_000;
 
     private final Loop loop;
     private final GroupCalls groups;
@@ -69,14 +72,27 @@ public final class ExportPins {
 
     private Pin pin(TenantReplica tenant, Supplier<ProfileExport> profiles) {
         int tenantId = tenant.ref().id();
-        if (pinned.values().stream().filter(other -> other.tenant == tenantId).count() >= PINS_PER_TENANT_MAX) {
-            throw new ServiceException(Failure.OVERLOADED, "the tenant has too many exports running");
-        }
+        makeRoom(tenantId);
         long id = loop.random().nextLong();
         var added = new Pinned(tenantId, profiles.get());
         pinned.put(id, added);
         keepAlive(id, added);
         return new Pin(node, id);
+    }
+
+    /** A lost reply or a dead gateway leaves pins that nobody will close. They must not lock the tenant out. */
+    private void makeRoom(int tenantId) {
+        List<Long> own = pinned.entrySet().stream()
+                .filter(entry -> entry.getValue().tenant == tenantId)
+                .sorted(Comparator.comparingLong(entry -> entry.getValue().usedAtMillis))
+                .map(Map.Entry::getKey)
+                .toList();
+        if (own.size() >= PINS_PER_TENANT_MAX) {
+            if (loop.millis() - Objects.requireNonNull(pinned.get(own.getFirst())).usedAtMillis < ABANDONED_MILLIS) {
+                throw new ServiceException(Failure.OVERLOADED, "the tenant has too many exports running");
+            }
+            release(own.getFirst());
+        }
     }
 
     /** The last page is kept, since its reply may have been lost. */
@@ -100,6 +116,7 @@ public final class ExportPins {
 
     private void keepAlive(long id, Pinned source) {
         source.expiry.cancel();
+        source.usedAtMillis = loop.millis();
         source.expiry = loop.schedule(IDLE_MILLIS_MAX, () -> release(id));
     }
 
@@ -126,6 +143,7 @@ public final class ExportPins {
         final int tenant;
         final ProfileExport profiles;
         int pagesRead;
+        long usedAtMillis;
         ByteWriter lastPage = new ByteWriter(0);
         Loop.Timer expiry = () -> {};
 

@@ -48,7 +48,8 @@ final class Ambushes {
     }
 
     private boolean watch(Message message) {
-        if (methodCalled(message) instanceof Method method) {
+        Method method = methodCalled(message);
+        if (method != null) {
             outages.observer().count("called: " + method, 1);
             if (awaited.remove(method)) {
                 outages.observer().count("ambushed: " + method, 1);

@@ -16,6 +16,10 @@ public enum Fault {
     /** A node is struck just as one step of an epoch, a move or a read is under way. */
     AMBUSH,
     LEADER_TRANSFER,
+    /** Tasks take so long that work piles up, and checkpoints catch it half done. */
+    SLOW_CPU,
+    /** Shards fill up, so writes are refused and tenants are moved and spread. */
+    SHORT_OF_MEMORY,
     SLOW_DISK,
     FULL_DISK,
     FAILING_SYNC,

@@ -14,7 +14,6 @@ import java.util.function.Consumer;
 public final class Nemesis {
     private static final int NODES_MAX = 7;
 
-    /** Long enough for peers to learn and save a mark later than a snapshot's. Without that, nobody can detect it. */
     private static final long WITNESS_MILLIS = 2_000;
 
     private static final long OUTAGE_MILLIS_MAX = 15_000;
@@ -71,6 +70,8 @@ public final class Nemesis {
             case CLOCK_JUMP -> strike(fault, outages::jumpClock);
             case AMBUSH -> ambushes.lay();
             case LEADER_TRANSFER -> strike(fault, this::transferLeadership);
+            case SLOW_CPU -> strike(fault, outages::slowCpu);
+            case SHORT_OF_MEMORY -> strike(fault, outages::shrinkMemory);
             case SLOW_DISK -> strike(fault, outages::slowDisk);
             case FULL_DISK -> strike(fault, outages::fillDisk);
             case FAILING_SYNC -> strikeVictim(fault, losses::failSyncs);
@@ -86,17 +87,8 @@ public final class Nemesis {
                     strike(fault, _ -> cluster.addNode().start());
                 }
             }
-            case DECOMMISSION -> {
-                if (outages.anyNode() instanceof SimulatedNode node && canSpare(node)) {
-                    strike(fault, via -> decommission(node, via));
-                }
-            }
-            case DESTRUCTION -> {
-                if (losses.nextVictim() instanceof SimulatedNode node && canSpare(node)) {
-                    cluster.markLeaving(node);
-                    strike(fault, _ -> losses.destroy(node));
-                }
-            }
+            case DECOMMISSION -> decommission(outages.anyNode());
+            case DESTRUCTION -> destroyVictim();
         }
     }
 
@@ -106,11 +98,13 @@ public final class Nemesis {
     }
 
     private void strikeVictim(Fault fault, Consumer<SimulatedNode> action) {
-        if (losses.nextVictim() instanceof SimulatedNode victim) {
+        SimulatedNode victim = losses.nextVictim();
+        if (victim != null) {
             strike(fault, _ -> action.accept(victim));
         }
     }
 
+    /** A snapshot can be detected only by peers that have saved a later mark, so they get a calm in which to do so. */
     private void restoreSnapshotLater() {
         if (losses.isOver() && cluster.ailment() == null) {
             strikeVictim(Fault.OLD_SNAPSHOT, node -> {
@@ -130,10 +124,24 @@ public final class Nemesis {
                 && others.stream().filter(SimulatedNode::isFounder).count() >= 2;
     }
 
-    private void decommission(SimulatedNode node, SimulatedNode via) {
-        observer.trace(() -> node.name() + " is decommissioned");
-        cluster.markLeaving(node);
-        via.call("decommission", running -> running.administration().decommission(node.name()));
+    private void decommission(SimulatedNode node) {
+        if (canSpare(node)) {
+            observer.trace(() -> node.name() + " is decommissioned");
+            cluster.markLeaving(node);
+            strike(
+                    Fault.DECOMMISSION,
+                    via -> via.call(
+                            "decommission", running -> running.administration().decommission(node.name())));
+        }
+    }
+
+    /** For a moment in each move a group has two voters. It would then need the machine back, if only empty. */
+    private void destroyVictim() {
+        SimulatedNode victim = losses.nextVictim();
+        if (victim != null && cluster.ailment() == null && canSpare(victim)) {
+            cluster.markLeaving(victim);
+            strike(Fault.DESTRUCTION, _ -> losses.destroy(victim));
+        }
     }
 
     private void transferLeadership(SimulatedNode node) {

@@ -1,5 +1,6 @@
 package io.idgraph.simulator.faults;
 
+import io.idgraph.simulated.Machine;
 import io.idgraph.simulated.NetworkConditions;
 import io.idgraph.simulated.World;
 import io.idgraph.simulator.run.Cluster;
@@ -83,6 +84,16 @@ record Outages(World world, Observer observer, Cluster cluster, NetworkCondition
         node.machine().jumpWallClock(random().nextInt(-DAY_MILLIS, DAY_MILLIS));
     }
 
+    void slowCpu(SimulatedNode node) {
+        node.slowDown(world.pick(List.of(200, 1_000, 3_000)));
+        world.schedule(4 * duration(), () -> node.machine().setTaskMicros(Machine.USUAL_TASK_MICROS));
+    }
+
+    void shrinkMemory(SimulatedNode node) {
+        node.setMemory(world.pick(List.of(10_000, 50_000, 250_000)));
+        world.schedule(4 * duration(), () -> node.setMemory(SimulatedNode.AMPLE_MEMORY_BYTES));
+    }
+
     void slowDisk(SimulatedNode node) {
         observer.trace(() -> node.name() + " has a slow disk");
         node.machine().drive().setSyncMicros(1_000, world.pick(List.of(20_000, 300_000, 1_500_000)));
@@ -102,6 +113,8 @@ record Outages(World world, Observer observer, Cluster cluster, NetworkCondition
         world.network().setConditions(NetworkConditions.HEALTHY);
         for (SimulatedNode node : cluster.nodes()) {
             node.machine().drive().mend();
+            node.machine().setTaskMicros(Machine.USUAL_TASK_MICROS);
+            node.setMemory(SimulatedNode.AMPLE_MEMORY_BYTES);
             node.resume();
             node.start();
         }

@@ -20,6 +20,7 @@ public final class Cluster {
 
     private static final double CLOCK_DRIFT_MAX = 0.01;
     private static final long RESTART_MILLIS = 500;
+    private static final long LAG_MILLIS_MAX = 1_500;
 
     private final World world;
     private final Observer observer;
@@ -28,6 +29,7 @@ public final class Cluster {
     private final SortedMap<String, SimulatedNode> nodes = new TreeMap<>();
     private final SortedSet<String> leaving = new TreeSet<>();
     private final SortedSet<String> destroyed = new TreeSet<>();
+    private final SortedSet<Integer> groupsSeen = new TreeSet<>();
 
     /** Formats the founders' disks and starts every node. */
     public Cluster(World world, Observer observer, NodeSettings settings, int size) {
@@ -108,6 +110,7 @@ public final class Cluster {
                     .forEach(group -> groups.computeIfAbsent(group.id(), _ -> new TreeMap<>())
                             .put(node.name(), group));
         }
+        groupsSeen.addAll(groups.keySet());
         for (var entry : groups.entrySet()) {
             var replicas = entry.getValue();
             List<Group> leaders =
@@ -120,8 +123,16 @@ public final class Cluster {
                 return "a group is not settled: " + entry.getKey() + " is led by " + leader.leader() + ", has voters "
                         + leader.voters() + " and answers on " + replicas.keySet();
             }
+            for (var replica : replicas.entrySet()) {
+                if (replica.getValue().stalenessMillis() > LAG_MILLIS_MAX) {
+                    return "a replica lags or lingers: " + entry.getKey() + " on " + replica.getKey();
+                }
+            }
         }
-        return groups.isEmpty() ? "no group answers" : null;
+
+        return !groups.isEmpty() && groups.keySet().containsAll(groupsSeen)
+                ? null
+                : "a group answers nowhere: of " + groupsSeen + " only " + groups.keySet() + " do";
     }
 
     private void taskFailed(Machine machine, RuntimeException failure) {

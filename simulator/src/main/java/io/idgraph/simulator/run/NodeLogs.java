@@ -62,7 +62,7 @@ public final class NodeLogs implements SLF4JServiceProvider {
 
         @Override
         public boolean isWarnEnabled() {
-            return true;
+            return isOurs();
         }
 
         @Override

@@ -14,17 +14,17 @@ import io.idgraph.simulated.World;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Collection;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** A machine that runs the real {@link Node}, and the clients' way to it. */
 public final class SimulatedNode {
-    private static final long MEMORY_BYTES = 4L << 30;
+    public static final long AMPLE_MEMORY_BYTES = 4L << 30;
     private static final long ANSWER_MILLIS_MAX = 8_000;
 
     private final World world;
@@ -32,10 +32,12 @@ public final class SimulatedNode {
     private final Machine machine;
     private final Map<String, String> seeds;
     private final NodeSettings settings;
-    private final Set<CompletableFuture<?>> openCalls = new LinkedHashSet<>();
+    private final SortedMap<Integer, CompletableFuture<?>> openCalls = new TreeMap<>();
     private @Nullable Running running;
-    private int pauses;
+    private long memoryBytes = AMPLE_MEMORY_BYTES;
+    private int disturbances;
     private int starts;
+    private int calls;
 
     private record Running(Loop loop, Node node) {}
 
@@ -73,6 +75,18 @@ public final class SimulatedNode {
         return running == null ? List.of() : running.node().replicas().groups();
     }
 
+    /** Restarts the node if this is a change. */
+    public void setMemory(long bytes) {
+        if (memoryBytes != bytes) {
+            trace("gets " + bytes + " bytes of memory");
+            memoryBytes = bytes;
+            if (machine.isRunning()) {
+                kill();
+                start();
+            }
+        }
+    }
+
     /** Does nothing if the node is running. */
     public void start() {
         if (machine.isRunning()) {
@@ -81,7 +95,7 @@ public final class SimulatedNode {
         trace("starts");
         starts++;
         Platform platform = machine.start();
-        var info = new NodeInfo(name(), machine.address(), "http://" + name(), "", 1, MEMORY_BYTES);
+        var info = new NodeInfo(name(), machine.address(), "http://" + name(), "", 1, memoryBytes);
         platform.loop().execute(() -> {
             try {
                 running = new Running(platform.loop(), new Node(platform, info, seeds, settings));
@@ -105,8 +119,14 @@ public final class SimulatedNode {
 
     public void pause() {
         trace("is paused");
-        pauses++;
+        disturbances++;
         machine.pause();
+    }
+
+    public void slowDown(int taskMicros) {
+        trace("has a slow CPU");
+        disturbances++;
+        machine.setTaskMicros(taskMicros);
     }
 
     public void resume() {
@@ -119,36 +139,42 @@ public final class SimulatedNode {
     /** Always completes, off the node. A node that runs undisturbed and yet does not answer in time fails the run. */
     public <T> CompletableFuture<T> call(String what, Function<Node, CompletableFuture<T>> request) {
         var reply = new CompletableFuture<T>();
-        openCalls.add(reply);
+        int number = calls++;
+        openCalls.put(number, reply);
         if (!(running instanceof Running(Loop loop, Node node))) {
-            hangUp(reply);
+            hangUp(number);
             return reply;
         }
-        int pausesBefore = machine.isPaused() ? -1 : pauses;
+        int disturbancesBefore = machine.isPaused() || isSlow() ? -1 : disturbances;
         loop.execute(() -> Futures.attempt(() -> request.apply(node)).whenComplete((result, thrown) -> {
             ServiceException error = thrown == null ? null : ServiceException.of(thrown);
-            if (machine.isRunning() && openCalls.remove(reply)) {
+            if (machine.isRunning() && openCalls.remove(number) != null) {
                 world.schedule(
                         world.random().nextInt(2),
                         error == null ? () -> reply.complete(result) : () -> reply.completeExceptionally(error));
             }
         }));
         world.schedule(ANSWER_MILLIS_MAX, () -> {
-            if (openCalls.contains(reply) && pauses == pausesBefore) {
+            if (openCalls.containsKey(number) && disturbances == disturbancesBefore) {
                 observer.fail("no answer within 8 seconds to " + what + " on " + name(), null);
             }
-            hangUp(reply);
+            hangUp(number);
         });
         return reply;
     }
 
     void dropCalls() {
         running = null;
-        List.copyOf(openCalls).forEach(this::hangUp);
+        List.copyOf(openCalls.keySet()).forEach(this::hangUp);
     }
 
-    private void hangUp(CompletableFuture<?> reply) {
-        if (openCalls.remove(reply)) {
+    private boolean isSlow() {
+        return machine.taskMicros() > Machine.USUAL_TASK_MICROS;
+    }
+
+    private void hangUp(int number) {
+        CompletableFuture<?> reply = openCalls.remove(number);
+        if (reply != null) {
             world.schedule(1, () -> reply.completeExceptionally(new ServiceException(Failure.UNAVAILABLE, "no reply")));
         }
     }

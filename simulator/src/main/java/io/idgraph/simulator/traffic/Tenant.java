@@ -19,9 +19,11 @@ import io.idgraph.testkit.history.Span;
 import io.idgraph.testkit.history.Write;
 import io.idgraph.testkit.model.Event;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
@@ -31,6 +33,9 @@ import org.jspecify.annotations.Nullable;
 /** Makes each kind of call for one tenant and records it in the history. A future says whether it was answered. */
 public final class Tenant {
     private static final String EXPORT_PAGE = "export page";
+
+    /** What the HTTP layer turns into 429 or 503. */
+    private static final Set<Failure> MAY_PASS = EnumSet.of(Failure.UNAVAILABLE, Failure.OVERLOADED, Failure.OVERTAKEN);
 
     private final World world;
     private final Observer observer;
@@ -155,7 +160,7 @@ public final class Tenant {
                                 record(whole, Read.LATEST, export.asOf(), new Read.Export(profiles));
                                 ended.complete(null);
                             } else {
-                                page.forEach(profile -> profiles.add(seen(profile)));
+                                page.forEach(profile -> profiles.add(Translation.profile(profile)));
                             }
                         }))
                 .thenCompose(answered -> answered && !ended.isDone()
@@ -240,8 +245,8 @@ public final class Tenant {
 
     private Failure failureOf(int number, String what, ServiceException error) {
         observer.trace(() -> plan.name() + " call " + number + " fails: " + error.failure() + " " + error.getMessage());
-        boolean interruptedExport = what.equals(EXPORT_PAGE) && error.failure() == Failure.GONE;
-        if (error.failure() != Failure.UNAVAILABLE && error.failure() != Failure.OVERLOADED && !interruptedExport) {
+        observer.count("failed calls: " + error.failure(), 1);
+        if (!MAY_PASS.contains(error.failure()) && !(what.equals(EXPORT_PAGE) && error.failure() == Failure.GONE)) {
             observer.fail(
                     "a valid call was refused: " + what + ", " + error.failure() + " " + error.getMessage(), null);
         }
