@@ -15,14 +15,16 @@ import java.util.List;
 
 /** Answers the questions of {@link Inquiries}. Nothing here changes a tenant's state. */
 public final class ReadQuestions {
+    private static final Question[] QUESTIONS = Question.values();
+
     private ReadQuestions() {}
 
     public static byte[] answer(Slice slice, byte[] questions) {
         ByteWriter out = new ByteWriter();
         ProfileQuestions profiles = new ProfileQuestions(slice);
         for (ByteReader in = new ByteReader(questions); in.hasMore(); ) {
-            switch (in.constant(Question.values())) {
-                case CANDIDATES -> writeCandidates(slice, in.i64(), out);
+            switch (in.constant(QUESTIONS)) {
+                case CANDIDATES -> writeCandidates(slice, in, out);
                 case OWNER ->
                     out.optional(
                             slice.owner(in.varint()),
@@ -40,7 +42,7 @@ public final class ReadQuestions {
         ByteWriter out = new ByteWriter();
         ProfileQuestions giants = new ProfileQuestions(home.giants());
         for (ByteReader in = new ByteReader(questions); in.hasMore(); ) {
-            switch (in.constant(Question.values())) {
+            switch (in.constant(QUESTIONS)) {
                 case PROFILE -> giants.answer(in, out);
                 case BLOCKED_PAGE ->
                     blockedPage(home.blocklist(), in.smallVarint(), in.smallVarint())
@@ -54,11 +56,24 @@ public final class ReadQuestions {
         return out.toBytes();
     }
 
-    private static void writeCandidates(Slice slice, long key, ByteWriter out) {
-        int count = slice.candidates(key);
-        out.varint(count);
-        for (int i = 0; i < count; i++) {
-            out.varint(slice.candidate(i));
+    /** Also takes the like questions that follow, so that their cache misses overlap, and those of their profiles. */
+    private static void writeCandidates(Slice slice, ByteReader in, ByteWriter out) {
+        long[] keys = new long[Math.min(Slice.TOUCH_KEYS, in.remaining() / Long.BYTES + 1)];
+        int asked = 0;
+        keys[asked++] = in.i64();
+        while (asked < keys.length && in.hasMore() && in.array()[in.position()] == Question.CANDIDATES.ordinal()) {
+            in.skip(1);
+            keys[asked++] = in.i64();
+        }
+        if (asked > 1) {
+            slice.touch(keys, asked);
+        }
+        for (int k = 0; k < asked; k++) {
+            int count = slice.candidates(keys[k]);
+            out.varint(count);
+            for (int i = 0; i < count; i++) {
+                out.varint(slice.candidate(i));
+            }
         }
     }
 

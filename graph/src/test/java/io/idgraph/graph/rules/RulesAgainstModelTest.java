@@ -132,7 +132,7 @@ class RulesAgainstModelTest {
                 .mapToObj(_ -> joints.get(random.nextInt(joints.size())))
                 .flatMap(List::stream)
                 .toList();
-        return new Event(op, "e" + ts, ts, identifiers);
+        return new Event(op, "e" + ts, ts - random.nextInt(40), identifiers);
     }
 
     private ModelComparison start(int seed, int collidingBits) {

@@ -25,6 +25,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.UUID;
 import java.util.function.IntFunction;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
@@ -35,6 +36,8 @@ import java.util.stream.LongStream;
 final class RulesBenchmark {
     private static final ObjectMapper JSON = new ObjectMapper();
     private static final int BATCH = 500;
+    private static final int LOOKUPS_PER_BATCH = BATCH * 2 / 15;
+    private static final int LOOKUPS = 200_000;
     private static final int GIANT = 50_000;
     private static final int HALF = GIANT / 2;
 
@@ -58,6 +61,8 @@ final class RulesBenchmark {
             Counts counts = tenant.home.counts();
             long bytes = tenant.slice.bytes() + tenant.home.bytes();
             time("steady", tenant, live);
+            timeLookups(tenant, backfill, 1);
+            timeLookups(tenant, backfill, LOOKUPS_PER_BATCH);
             System.out.printf("%s, %d bytes an identifier%n", counts, bytes / counts.identifiers());
             tenant.close();
         }
@@ -127,6 +132,17 @@ final class RulesBenchmark {
         long events = batches.stream().mapToLong(EventBatch::count).sum();
         long nanos = cpuNanos(() -> batches.forEach(tenant::apply));
         System.out.printf("%s: %d ns an event over %d; ", name, nanos / events, events);
+    }
+
+    private static void timeLookups(LocalTenant tenant, List<EventBatch> known, int atOnce) {
+        Random random = new Random(atOnce);
+        List<List<Identifier>> lookups = random.ints(LOOKUPS, 0, known.size())
+                .mapToObj(known::get)
+                .map(batch -> batch.cursor(1 + random.nextInt(batch.count())).identifier(0))
+                .gather(Gatherers.windowFixed(atOnce))
+                .toList();
+        long nanos = cpuNanos(() -> lookups.forEach(asked -> tenant.read(reads -> reads.resolve(asked, false))));
+        System.out.printf("lookups, %d at once: %d ns each; ", atOnce, nanos / LOOKUPS);
     }
 
     private static long cpuNanos(Runnable task) {

@@ -8,7 +8,6 @@ import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.event.Op;
 import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.slice.Scan;
-import io.idgraph.graph.slice.Table;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import java.util.List;
@@ -71,14 +70,15 @@ class RulesTest {
         buildChain();
         Scan scan = tenant.home.scan();
         long position = tenant.home.position();
+        LocalTenant restored = new LocalTenant();
+        LocalTenant.drain(tenant.slice.scan(), restored.slice::apply);
 
         tenant.apply(link(9, member(1), member(2)), event(Op.BLOCK, "b", 0, member(BIG / 2)));
-        LocalTenant restored = new LocalTenant();
         LocalTenant.drain(scan, restored.home::restore);
 
         assertThat(restored.home.position()).isEqualTo(position);
-        assertThat(restored.home.giants().size(Table.PROFILES)).isOne();
-        assertThat(restored.export().getFirst().size()).isEqualTo(BIG);
+        assertThat(restored.resolve(member(1)).size()).isEqualTo(BIG);
+        assertThat(List.of(markOfFirstLink(restored), markOfFirstLink(tenant))).containsExactly(1L, 9L);
     }
 
     @Test
@@ -105,6 +105,13 @@ class RulesTest {
                 .extracting(Change::position)
                 .containsExactly(2L, 2L);
         assertThat(Changes.select(changes, 3, 10)).isEmpty();
+    }
+
+    private static long markOfFirstLink(LocalTenant tenant) {
+        return tenant.read(reads -> reads.explain(Identifier.of(member(1)), Identifier.of(member(2))))
+                .links()
+                .getFirst()
+                .ts();
     }
 
     private void buildChain() {
