@@ -28,8 +28,9 @@ final class Compare {
         try (Engine engine = switch (args[0]) {
             case "packed" -> new PackedEngine(keys);
             case "spread" -> new SpreadEngine(keys, Integer.parseInt(args[2]));
-            case "rocksdb" -> new RocksEngine(keys, Path.of(System.getProperty("data")), Long.parseLong(args[2]));
-            default -> throw new IllegalArgumentException("the engines are packed, spread and rocksdb");
+            case "rocksdb", "rocksdb-direct" -> new RocksEngine(
+                    keys, Path.of(System.getProperty("data")), Long.parseLong(args[2]), args[0].endsWith("direct"));
+            default -> throw new IllegalArgumentException("the engines are packed, spread, rocksdb and rocksdb-direct");
         }) {
             Traffic backfill = new Backfill(population, BATCH_EVENTS);
             run("backfill", engine, backfill, backfill.size());
@@ -40,25 +41,28 @@ final class Compare {
         }
     }
 
-    /** CPU time is the whole process's, less the making and parsing of traffic. */
+    /** Process CPU includes compaction, garbage collection and compiling, but not the making and parsing of traffic. */
     private static void run(String name, Engine engine, Traffic traffic, long batchCount) throws Exception {
         long cpu = -SYSTEM.getProcessCpuTime();
+        long ownCpu = 0;
         long wall = 0;
         long events = 0;
         for (long first = 0; first < batchCount; first += BATCHES_AT_ONCE) {
-            cpu += THREADS.getCurrentThreadCpuTime();
+            cpu += threadNanos();
             List<EventBatch> batches = batches(traffic, first, Math.min(batchCount, first + BATCHES_AT_ONCE));
-            cpu -= THREADS.getCurrentThreadCpuTime();
+            cpu -= threadNanos();
             events += batches.stream().mapToInt(EventBatch::count).sum();
             wall -= System.nanoTime();
+            ownCpu -= threadNanos();
             engine.apply(batches);
+            ownCpu += threadNanos();
             wall += System.nanoTime();
         }
         engine.settle();
         cpu += SYSTEM.getProcessCpuTime();
         System.out.printf(
-                "%s: %,d events, %,d ns of CPU and %,d ns of waiting each; %s; %s%n",
-                name, events, cpu / events, wall / events, engine.home().counts(), resident());
+                "%s: %,d events; ns each: %,d of thread CPU, %,d of process CPU, %,d elapsed; %s; %s%n",
+                name, events, ownCpu / events, cpu / events, wall / events, engine.home().counts(), resident());
         engine.report(events);
     }
 
@@ -71,6 +75,10 @@ final class Compare {
                     .batch());
         }
         return batches;
+    }
+
+    static long threadNanos() {
+        return THREADS.getCurrentThreadCpuTime();
     }
 
     private static String resident() throws Exception {

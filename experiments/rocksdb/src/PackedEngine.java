@@ -42,20 +42,20 @@ final class PackedEngine implements Engine {
         Slice restored = new Slice(home.keys(), memory);
         long bytes = 0;
         long restoreNanos = 0;
-        long start = System.nanoTime();
+        long start = Compare.threadNanos();
         try (Scan scan = slice.scan()) {
             for (byte[] chunk = scan.next(); chunk != null; chunk = scan.next()) {
                 bytes += chunk.length;
-                restoreNanos -= System.nanoTime();
+                restoreNanos -= Compare.threadNanos();
                 restored.apply(chunk);
-                restoreNanos += System.nanoTime();
+                restoreNanos += Compare.threadNanos();
             }
         }
         double identifiers = home.counts().identifiers();
         System.out.printf(
                 "checkpoint, for each identifier: %.1f bytes, %.0f ns to scan, %.0f ns to restore into %.1f bytes%n",
                 bytes / identifiers,
-                (System.nanoTime() - start - restoreNanos) / identifiers,
+                (Compare.threadNanos() - start - restoreNanos) / identifiers,
                 restoreNanos / identifiers,
                 restored.bytes() / identifiers);
     }

@@ -17,7 +17,7 @@ import org.rocksdb.RocksDBException;
 
 /**
  * RocksDB, set up for point reads of random keys. Its own log is off, since the replicated log would make it durable.
- * Reads bypass the system's page cache, so that the block cache is all the memory it gets.
+ * Direct reads bypass the system's page cache, so that the block cache is all the memory it gets.
  */
 final class RocksEngine implements Engine {
     private final Path directory;
@@ -26,14 +26,14 @@ final class RocksEngine implements Engine {
     private final Home home;
     private final RocksSlice slice;
 
-    RocksEngine(Keys keys, Path directory, long cacheMebibytes) throws Exception {
+    RocksEngine(Keys keys, Path directory, long cacheMebibytes, boolean direct) throws Exception {
         RocksDB.loadLibrary();
         this.directory = Files.createDirectories(directory);
         options = new Options()
                 .setCreateIfMissing(true)
                 .setCompressionType(CompressionType.NO_COMPRESSION)
-                .setUseDirectReads(true)
-                .setUseDirectIoForFlushAndCompaction(true)
+                .setUseDirectReads(direct)
+                .setUseDirectIoForFlushAndCompaction(direct)
                 .setMemtablePrefixBloomSizeRatio(0.05)
                 .setMemtableWholeKeyFiltering(true)
                 .setTableFormatConfig(new BlockBasedTableConfig()

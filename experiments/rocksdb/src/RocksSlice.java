@@ -60,9 +60,9 @@ final class RocksSlice extends Slice {
     }
 
     @Override
-    public boolean readProfile(long handle, ByteWriter into) {
+    public boolean readProfileAt(long profileKey, ByteWriter into) {
         into.resize(0);
-        return into.raw(get(profileRow(handle))).size() > 0;
+        return into.raw(get(row(Table.PROFILES, profileKey))).size() > 0;
     }
 
     @Override

@@ -91,9 +91,9 @@ final class SpreadEngine implements Engine {
     }
 
     private <T> T timed(String name, Supplier<T> work) {
-        long start = System.nanoTime();
+        long start = Compare.threadNanos();
         T result = work.get();
-        count(name, System.nanoTime() - start);
+        count(name, Compare.threadNanos() - start);
         return result;
     }
 

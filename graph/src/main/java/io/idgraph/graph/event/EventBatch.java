@@ -157,6 +157,15 @@ public final class EventBatch {
             return this;
         }
 
+        /** Copies the event that the cursor is at, which must be a link, and leaves out its ID. */
+        public void addWithoutId(EventCursor link) {
+            int start = link.identifierOffset(0);
+            out.u8(Op.LINK.ordinal() << OP_SHIFT | (link.identifierCount() - 1)).zigzag(link.ts());
+            out.raw(link.array(), start, link.identifierOffset(link.identifierCount()) - start);
+            count++;
+            hasLinks = true;
+        }
+
         public int count() {
             return count;
         }

@@ -31,11 +31,8 @@ final class LookAhead {
     private final int[] weakest = new int[MOST_EVENTS];
     private final long[] weakestKeys = new long[MOST_EVENTS];
     private final long[] handles = new long[MOST_EVENTS];
-    private final long[] eventKeys = new long[Event.MAX_IDENTIFIERS];
-    private final long[] indexKeys = new long[Slice.TOUCH_KEYS];
-    private final long[] otherKeys = new long[Slice.TOUCH_KEYS];
-    private int indexKeyCount;
-    private int pairKeyCount;
+    private final long[] keysToTouch = new long[Slice.TOUCH_KEYS];
+    private int gathered;
     private int events;
     private int next;
     private int fullEvents;
@@ -95,35 +92,29 @@ final class LookAhead {
         weakestKeys[event] = keyOf(event, count - 1);
     }
 
-    /** The pairs of a very wide event are fetched only as far as there is room. */
     private void gatherKeysOf(int event) {
-        if (indexKeyCount + weakest[event] > indexKeys.length || pairKeyCount * 4 > otherKeys.length * 3) {
+        if (gathered + weakest[event] > keysToTouch.length) {
             touchGathered();
         }
-        eventKeys[weakest[event]] = weakestKeys[event];
-        for (int i = weakest[event] - 1; i >= 0; i--) {
-            eventKeys[i] = keyOf(event, i);
-            indexKeys[indexKeyCount++] = eventKeys[i];
-            for (int j = i + 1; j <= weakest[event] && pairKeyCount < otherKeys.length && slice.hasPairs(); j++) {
-                otherKeys[pairKeyCount++] = keys.pair(eventKeys[i], eventKeys[j]);
-            }
+        for (int i = 0; i < weakest[event]; i++) {
+            keysToTouch[gathered++] = keyOf(event, i);
         }
     }
 
     private void touchGathered() {
-        slice.touch(indexKeys, indexKeyCount);
-        slice.touch(Table.PAIRS, otherKeys, pairKeyCount);
-        indexKeyCount = 0;
-        pairKeyCount = 0;
+        slice.touch(keysToTouch, gathered);
+        gathered = 0;
     }
 
     private void touchPlacesOfNewProfiles(int count) {
         for (int i = 0; i < count; i++) {
-            indexKeys[i] = keys.profile(counters.comingHandle(i));
-            otherKeys[i] = keys.id(counters.comingId(i));
+            keysToTouch[i] = keys.profile(counters.comingHandle(i));
         }
-        slice.touch(Table.PROFILES, indexKeys, count);
-        slice.touch(Table.IDS, otherKeys, count);
+        slice.touch(Table.PROFILES, keysToTouch, count);
+        for (int i = 0; i < count; i++) {
+            keysToTouch[i] = keys.id(counters.comingId(i));
+        }
+        slice.touch(Table.IDS, keysToTouch, count);
     }
 
     private long keyOf(int event, int identifier) {

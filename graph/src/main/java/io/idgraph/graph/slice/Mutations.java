@@ -4,9 +4,6 @@ import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import io.idgraph.wire.LittleEndian;
 import io.idgraph.wire.MalformedException;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -84,25 +81,6 @@ public final class Mutations {
         start(out, Kind.RAISE_MARKS, Table.PROFILES, profileKey)
                 .varint(marks.size())
                 .raw(marks.array(), 0, marks.size());
-    }
-
-    /** Cuts a stream into streams of at most this size. A single larger mutation stays whole. */
-    public static List<byte[]> split(byte[] mutations, int mostBytes) {
-        List<byte[]> parts = new ArrayList<>();
-        ByteReader in = new ByteReader(mutations);
-        int start = 0;
-        while (in.hasMore()) {
-            int border = in.position();
-            int head = in.u8();
-            in.skip(KEY_BYTES);
-            skipBody(kindOf(head), in);
-            if (in.position() - start > mostBytes && border > start) {
-                parts.add(Arrays.copyOfRange(mutations, start, border));
-                start = border;
-            }
-        }
-        parts.add(Arrays.copyOfRange(mutations, start, mutations.length));
-        return parts;
     }
 
     static void apply(ByteReader in, Store store) {

@@ -31,12 +31,14 @@ public class Slice implements AutoCloseable {
     final Store store;
 
     private final Keys keys;
+    private final Memory memory;
     private final RecordTable profiles;
     private final LongArrayList candidates = new LongArrayList(2);
     private final ByteWriter idRecord = new ByteWriter(24);
 
     public Slice(Keys keys, Memory memory) {
         this.keys = keys;
+        this.memory = memory;
         store = new Store(keys, memory);
         profiles = store.records(Table.PROFILES);
     }
@@ -154,16 +156,6 @@ public class Slice implements AutoCloseable {
         return record.hasMore() ? new Owner(Mutations.readKey(record), record.varint()) : null;
     }
 
-    /** False if {@link #pair} would return null for every pair. */
-    public boolean hasPairs() {
-        return store.size(Table.PAIRS) > 0;
-    }
-
-    /** False if {@link #pair} would return null for every name under this key, which saves building the name. */
-    public boolean hasPairAt(long pairKey) {
-        return contains(Table.PAIRS, pairKey);
-    }
-
     public byte @Nullable [] pair(long pairKey, byte[] name) {
         return Bucket.get(store.read(Table.PAIRS, pairKey), name);
     }
@@ -256,8 +248,18 @@ public class Slice implements AutoCloseable {
         Mutations.apply(mutations, store);
     }
 
+    /** Gives mutations that {@link #apply} turns into this slice as it is now. */
     public Scan scan() {
-        return new SliceScan(store);
+        return new SliceScan(store, memory, true);
+    }
+
+    /**
+     * A {@link #scan} for a checkpoint, after which the same later events will be applied again. It may show marks that
+     * later repeats have raised, which saves copying a profile for each of them. The replay gives the same results: any
+     * other change to a profile ends what the scan sees of it, and a repeat's result does not depend on marks.
+     */
+    public Scan scanForReplay() {
+        return new SliceScan(store, memory, false);
     }
 
     public void watch(WriteWatcher watcher) {

@@ -2,35 +2,43 @@ package io.idgraph.graph.slice;
 
 import io.idgraph.graph.table.Entries;
 import io.idgraph.graph.table.Keys;
+import io.idgraph.graph.table.Memory;
+import io.idgraph.graph.table.SlotTable;
+import io.idgraph.graph.table.Spool;
 import io.idgraph.wire.ByteWriter;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import java.util.ArrayDeque;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Walks the tables one after another, each in ranges of keys. A write ahead of the cursor first hands over the old
  * record and notes its key as done, so the scan shows one moment without a copy of the tables.
+ *
+ * <p>A scan may wait a long time for its reader. What it holds meanwhile is at most one copy of each record, and is kept
+ * in the pool, where it counts against the node's memory like any other data.
  */
 final class SliceScan implements Scan, WriteWatcher {
     private static final int CHUNK_BYTES = 256 << 10;
+    private static final int PIECE_BYTES = 8 << 10;
     private static final int INDEX_KEYS_PER_STEP = 1 << 14;
     private static final int RECORDS_PER_STEP = 1 << 12;
     private static final int WORTH_ANNOUNCING = 1 << 10;
     private static final Table[] TABLES = Table.values();
 
     private final Store store;
-    private final LongOpenHashSet[] doneAhead = new LongOpenHashSet[TABLES.length];
-    private final ArrayDeque<byte[]> chunks = new ArrayDeque<>();
-    private final ByteWriter chunk = new ByteWriter();
-    private final Entries entries = new Entries();
+    private final boolean keepsOldMarks;
+    private final SlotTable[] doneAhead = new SlotTable[TABLES.length];
+    private final Spool ready;
+    private final ByteWriter piece = new ByteWriter();
+    private Entries entries = new Entries();
     private int tableNumber;
     private long cursor;
     private boolean cutShort;
 
-    SliceScan(Store store) {
+    SliceScan(Store store, Memory memory, boolean keepsOldMarks) {
         this.store = store;
-        Arrays.setAll(doneAhead, unused -> new LongOpenHashSet(0));
+        this.keepsOldMarks = keepsOldMarks;
+        ready = new Spool(memory);
+        Arrays.setAll(doneAhead, _ -> new SlotTable(memory));
         store.watchers.add(this);
     }
 
@@ -39,63 +47,80 @@ final class SliceScan implements Scan, WriteWatcher {
         if (cutShort) {
             throw new IllegalStateException("the scan or its slice was closed before the end");
         }
-        while (chunks.isEmpty() && tableNumber < TABLES.length) {
+        while (ready.isEmpty() && tableNumber < TABLES.length) {
             step();
         }
-        if (chunks.isEmpty() && chunk.size() > 0) {
-            finishChunk();
+        if (piece.size() > 0) {
+            finishPiece();
         }
-        return chunks.poll();
+        return ready.isEmpty() ? null : ready.take(CHUNK_BYTES);
     }
 
     @Override
     public void beforeWrite(Table table, long key) {
         int number = table.ordinal();
-        if ((number > tableNumber || (number == tableNumber && key >= cursor)) && doneAhead[number].add(key)) {
-            store.copyTo(chunk, table, key);
-            finishChunkIfFull();
+        boolean ahead = number > tableNumber || (number == tableNumber && key >= cursor);
+        if (ahead && !isDone(number, key)) {
+            doneAhead[number].add(key, 0);
+            store.copyTo(piece, table, key);
+            finishPieceIfFull();
+        }
+    }
+
+    @Override
+    public void beforeMarksChange(long profileKey) {
+        if (keepsOldMarks) {
+            beforeWrite(Table.PROFILES, profileKey);
         }
     }
 
     @Override
     public void sliceClosed() {
-        cutShort = tableNumber < TABLES.length;
+        if (tableNumber < TABLES.length) {
+            close();
+        }
     }
 
     @Override
     public void close() {
         cutShort = true;
         store.watchers.remove(this);
+        ready.clear();
+        Arrays.stream(doneAhead).forEach(SlotTable::clear);
     }
 
     private void step() {
         Table table = TABLES[tableNumber];
-        LongOpenHashSet done = doneAhead[tableNumber];
+        long from = cursor;
         entries.clear();
         int count = table == Table.INDEX ? INDEX_KEYS_PER_STEP : RECORDS_PER_STEP;
-        long from = cursor;
         cursor = store.collect(table, from, Keys.END, count, entries);
         if (entries.size() >= WORTH_ANNOUNCING) {
-            Mutations.expect(chunk, table, from, cursor, entries.size());
+            Mutations.expect(piece, table, from, cursor, entries.size());
         }
-        if (!done.isEmpty()) {
-            entries.removeKeys(done);
+        if (doneAhead[tableNumber].size() > 0) {
+            entries.removeKeys(key -> isDone(tableNumber, key));
         }
-        store.copyTo(chunk, table, entries, this::finishChunkIfFull);
+        store.copyTo(piece, table, entries, this::finishPieceIfFull);
         if (cursor == Keys.END) {
-            doneAhead[tableNumber++] = new LongOpenHashSet(0);
+            doneAhead[tableNumber++].clear();
+            entries = new Entries();
             cursor = 0;
         }
     }
 
-    private void finishChunkIfFull() {
-        if (chunk.size() >= CHUNK_BYTES) {
-            finishChunk();
+    private boolean isDone(int number, long key) {
+        return doneAhead[number].get(key) != SlotTable.ABSENT;
+    }
+
+    private void finishPieceIfFull() {
+        if (piece.size() >= PIECE_BYTES) {
+            finishPiece();
         }
     }
 
-    private void finishChunk() {
-        chunks.add(chunk.toBytes());
-        chunk.resize(0);
+    private void finishPiece() {
+        ready.add(piece.array(), piece.size());
+        piece.resize(0);
     }
 }

@@ -35,7 +35,7 @@ final class Store {
     Store(Keys keys, Memory memory) {
         this.keys = keys;
         index = new SlotTable(memory);
-        Arrays.setAll(records, unused -> new RecordTable(memory));
+        Arrays.setAll(records, _ -> new RecordTable(memory));
     }
 
     RecordTable records(Table table) {

@@ -81,8 +81,8 @@ public final class EpochPlanner implements Inquiry<EpochPlan> {
         firstIdentifiers = new IntArrayList(events + 1);
         probes = new Probe[placement.shards().size()];
         fetches = new Fetch[probes.length];
-        Arrays.setAll(probes, unused -> new Probe());
-        Arrays.setAll(fetches, unused -> new Fetch());
+        Arrays.setAll(probes, _ -> new Probe());
+        Arrays.setAll(fetches, _ -> new Fetch());
     }
 
     /** Plans a move, or as much of its start as comes to about {@code mostBytes}. */

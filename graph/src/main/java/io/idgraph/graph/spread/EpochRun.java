@@ -125,7 +125,7 @@ public final class EpochRun implements AutoCloseable {
 
     private SortedMap<Integer, byte[]> writesOfEvents() {
         ByteWriter[] streams = new ByteWriter[before.shards().size()];
-        Arrays.setAll(streams, unused -> new ByteWriter());
+        Arrays.setAll(streams, _ -> new ByteWriter());
         for (EpochPlan.ShardMarks marks : plan.marks) {
             streams[Collections.binarySearch(before.shards(), marks.shard())].raw(marks.mutations());
         }

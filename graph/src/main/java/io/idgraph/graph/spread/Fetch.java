@@ -2,8 +2,6 @@ package io.idgraph.graph.spread;
 
 import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.event.EventCursor;
-import io.idgraph.graph.event.IdentifierSet;
-import io.idgraph.graph.event.Op;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -14,13 +12,10 @@ import java.util.BitSet;
  * your other profiles holds. {@link FetchAnswer} is the slice's side.
  */
 final class Fetch {
-    private static final byte[] NO_ID = {};
-
     private final ByteWriter wanted = new ByteWriter();
     private final EventBatch.Builder links = new EventBatch.Builder();
     private final ByteWriter linkHandles = new ByteWriter();
     private final IntArrayList linkNumbers = new IntArrayList();
-    private final IdentifierSet identifiers = new IdentifierSet();
 
     void askProfile(long handle) {
         wanted.varint(handle);
@@ -28,11 +23,7 @@ final class Fetch {
 
     /** Asks about a link whose identifiers all lead to this one profile. */
     void askRepeat(int eventNumber, long handle, EventCursor link) {
-        identifiers.clear();
-        for (int i = 0; i < link.identifierCount(); i++) {
-            identifiers.add(link.array(), link.identifierOffset(i));
-        }
-        links.add(Op.LINK, NO_ID, 0, 0, link.ts(), identifiers);
+        links.addWithoutId(link);
         linkHandles.varint(handle);
         linkNumbers.add(eventNumber);
     }

@@ -1,8 +1,8 @@
 package io.idgraph.graph.table;
 
 import it.unimi.dsi.fastutil.longs.LongArrays;
-import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Arrays;
+import java.util.function.LongPredicate;
 
 /** A reusable list of keys with their values. */
 public final class Entries {
@@ -42,10 +42,10 @@ public final class Entries {
         size += (int) (condition >>> (Long.SIZE - 1));
     }
 
-    public void removeKeys(LongSet unwanted) {
+    public void removeKeys(LongPredicate unwanted) {
         int kept = 0;
         for (int i = 0; i < size; i++) {
-            if (!unwanted.contains(keys[i])) {
+            if (!unwanted.test(keys[i])) {
                 keys[kept] = keys[i];
                 values[kept++] = values[i];
             }
@@ -58,7 +58,7 @@ public final class Entries {
         long state = size;
         for (int i = size - 1; i > first; i--) {
             state = state * 0x5851F42D4C957F2DL + 1;
-            int other = first + (int) ((state >>> Integer.SIZE) * (i - first + 1) >>> Integer.SIZE);
+            int other = first + (int) (((state >>> Integer.SIZE) * (i - first + 1)) >>> Integer.SIZE);
             LongArrays.swap(keys, i, other);
             LongArrays.swap(values, i, other);
         }

@@ -30,7 +30,7 @@ public final class Memory {
     private long pooledBytes;
 
     public Memory() {
-        Arrays.setAll(freeBlocks, unused -> new LongArrayList());
+        Arrays.setAll(freeBlocks, _ -> new LongArrayList());
     }
 
     /** What the tables hold now, including the large records that they keep on the Java heap. */

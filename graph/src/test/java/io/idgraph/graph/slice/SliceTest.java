@@ -45,12 +45,14 @@ class SliceTest {
 
         assertThat(SliceContent.of(firstCopy)).isEqualTo(atFirst);
         assertThat(SliceContent.of(secondCopy)).isEqualTo(atSecond).isNotEqualTo(atFirst);
+        assertThat(memory.usedBytes()).isEqualTo(slice.bytes() + firstCopy.bytes() + secondCopy.bytes());
     }
 
     @Test
     void aScanFailsRatherThanEndsEarlyWhenItsSliceIsClosed() {
         writeAtRandom(slice, 10, 100);
         Scan scan = slice.scan();
+        writeAtRandom(slice, 10, 100);
         slice.close();
         assertThatIllegalStateException().isThrownBy(scan::next);
         assertThat(memory.usedBytes()).isZero();
@@ -67,10 +69,7 @@ class SliceTest {
         slice.copyRangeTo(range, from, Keys.END);
         Mutations.dropRange(drop, from, Keys.END);
         Slice receiver = new Slice(keys, memory);
-        Mutations.split(range.toBytes(), 5000).forEach(part -> {
-            assertThat(part.length).isLessThanOrEqualTo(5000);
-            receiver.apply(part);
-        });
+        receiver.apply(range.toBytes());
         slice.apply(drop.toBytes());
 
         var joined = SliceContent.of(slice);

@@ -139,7 +139,7 @@ final class SpreadTenant {
     }
 
     private Slice slice(int shard) {
-        return slices.computeIfAbsent(shard, unused -> new Slice(keys, memory));
+        return slices.computeIfAbsent(shard, _ -> new Slice(keys, memory));
     }
 
     static void copy(Scan scan, Consumer<byte[]> target) {

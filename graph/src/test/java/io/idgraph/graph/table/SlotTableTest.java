@@ -29,7 +29,7 @@ class SlotTableTest {
         for (int removalsInTen : new int[] {2, 9}) {
             for (int step = 0; step < steps; step++) {
                 long key = keys[random.nextInt(keyCount)];
-                change(key, expected.computeIfAbsent(key, unused -> new ArrayList<>()), removalsInTen);
+                change(key, expected.computeIfAbsent(key, _ -> new ArrayList<>()), removalsInTen);
             }
             assertHolds(expected);
         }
@@ -119,8 +119,7 @@ class SlotTableTest {
                 assertThat(entries.key(entries.size() - 1)).isLessThan(next);
             }
             for (int i = 0; i < entries.size(); i++) {
-                walked.computeIfAbsent(entries.key(i), unused -> new ArrayList<>())
-                        .add(entries.value(i));
+                walked.computeIfAbsent(entries.key(i), _ -> new ArrayList<>()).add(entries.value(i));
             }
             cursor = next;
         }
