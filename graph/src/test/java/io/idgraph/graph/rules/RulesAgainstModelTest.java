@@ -86,11 +86,11 @@ class RulesAgainstModelTest {
 
     @Test
     void profilesThatBecomeGiantsAndShrinkBack() {
+        int stepsWithGiants = 0;
         for (int seed = 0; seed < SEEDS / 20; seed++) {
-            assertThat(cutAndJoin(start(seed, 12), Profile.GIANT_ABOVE * 5 / 2, 80))
-                    .as("steps with a giant")
-                    .isPositive();
+            stepsWithGiants += cutAndJoin(start(seed, 12), Profile.GIANT_ABOVE * 5 / 2, 80);
         }
+        assertThat(stepsWithGiants).isGreaterThan(SEEDS / 2);
     }
 
     /** Builds a chain with short cuts and a hub, then keeps cutting and joining it at a few places. */
