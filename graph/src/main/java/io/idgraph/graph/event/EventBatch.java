@@ -124,9 +124,17 @@ public final class EventBatch {
 
     /** Packs events one after another. It may be used again after {@link #build}. */
     public static final class Builder {
-        private final ByteWriter out = new ByteWriter(256).i32(0);
+        private final ByteWriter out;
         private int count;
         private boolean hasLinks;
+
+        public Builder() {
+            this(256);
+        }
+
+        public Builder(int expectedBytes) {
+            out = new ByteWriter(expectedBytes).i32(0);
+        }
 
         /** The identifiers may come in any order and may repeat. */
         public Builder add(Op op, @Nullable String id, long ts, List<Identifier> identifiers) {

@@ -171,11 +171,20 @@ public final class Normaliser {
         if (!Phones.isE164(text, 0, text.length)) {
             return Flaw.INVALID_PHONE;
         }
-        if (spelling.chars().noneMatch(c -> Character.digit(c, 10) > 0)) {
+        if (hasOnlyZeros(spelling)) {
             return Flaw.PLACEHOLDER;
         }
         pack(text, 0, text.length);
         return null;
+    }
+
+    private static boolean hasOnlyZeros(String spelling) {
+        for (int i = 0; i < spelling.length(); i++) {
+            if (Character.digit(spelling.charAt(i), 10) > 0) {
+                return false;
+            }
+        }
+        return true;
     }
 
     private void pack(byte[] text, int start, int length) {

@@ -37,6 +37,25 @@ final class Phones {
 
     /** Null if the spelling is no whole number. Without a region, only one with a country code converts. */
     static @Nullable String toE164(String spelling, @Nullable String region) {
+        String common = "US".equals(region) || "CA".equals(region) ? northAmerican(spelling) : null;
+        return common != null ? common : byLibrary(spelling, region);
+    }
+
+    /** Ten digits among plain punctuation, which libphonenumber converts alike but at many times an event's cost. */
+    private static @Nullable String northAmerican(String spelling) {
+        StringBuilder number = new StringBuilder("+1");
+        for (int i = 0; i < spelling.length(); i++) {
+            char c = spelling.charAt(i);
+            if (Ascii.isDigit(c)) {
+                number.append(c);
+            } else if (" ()-.".indexOf(c) < 0) {
+                return null;
+            }
+        }
+        return spelling.length() <= 20 && number.length() == 12 && number.charAt(2) >= '2' ? number.toString() : null;
+    }
+
+    static @Nullable String byLibrary(String spelling, @Nullable String region) {
         if (!SPELLING.matcher(spelling).matches()) {
             return null;
         }

@@ -95,6 +95,21 @@ class NormaliserTest {
     }
 
     @Test
+    void theShortcutForNorthAmericanNumbersAgreesWithTheLibrary() {
+        Random random = new Random(1);
+        for (int i = 0; i < 20_000; i++) {
+            StringBuilder spelling = new StringBuilder();
+            random.ints(9 + random.nextInt(3), 0, 10).forEach(spelling::append);
+            random.ints(random.nextInt(6), 0, 5)
+                    .forEach(mark -> spelling.insert(random.nextInt(spelling.length() + 1), " ()-.".charAt(mark)));
+            String region = i % 2 == 0 ? "US" : "CA";
+            assertThat(Phones.toE164(spelling.toString(), region))
+                    .as("%s", spelling)
+                    .isEqualTo(Phones.byLibrary(spelling.toString(), region));
+        }
+    }
+
+    @Test
     void neverRepairsBrokenUnicode() {
         assertThat(flawOf("x:a\ud800")).isEqualTo(Flaw.INVALID_UNICODE);
         for (String bytes : new String[] {"x:\u00e9", "x:\u00c0\u00af", "x:\u00ed\u00a0\u0080"}) {

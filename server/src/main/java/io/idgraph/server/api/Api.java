@@ -114,7 +114,7 @@ public final class Api implements Application {
 
     private static HttpError errorOf(Throwable thrown) {
         return switch (thrown) {
-            case CompletionException wrapper when wrapper.getCause() instanceof Throwable cause -> errorOf(cause);
+            case CompletionException wrapper when wrapper.getCause() != null -> errorOf(wrapper.getCause());
             case HttpError error -> error;
             case MalformedJsonException _ -> HttpError.malformed("" + thrown.getMessage());
             case InvalidIdentifierException _ -> HttpError.malformed("invalid identifier: " + thrown.getMessage());

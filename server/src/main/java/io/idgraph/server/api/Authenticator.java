@@ -10,18 +10,24 @@ import io.idgraph.cluster.control.KeyHash;
 import io.idgraph.server.http.HttpError;
 import io.idgraph.server.http.Request;
 import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.util.Attribute;
+import io.netty.util.AttributeKey;
 import java.security.SecureRandom;
 import java.util.Base64;
 import java.util.HexFormat;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** Makes keys, and tells whose a key is. Only hashes are compared, so timing gives nothing away. */
+/** Makes keys, and tells whose a key is. Known keys are compared by hash alone, so timing gives none away. */
 final class Authenticator {
     private static final String KEY_PREFIX = "idg_";
     private static final int KEY_BYTES = 24;
     private static final String BEARER = "Bearer ";
     private static final String BASIC = "Basic ";
+
+    private static final AttributeKey<Hashed> LAST_KEY = AttributeKey.valueOf("last key");
+
+    private record Hashed(String key, KeyHash hash) {}
 
     private final KeyHash adminKey;
     private final Administration administration;
@@ -63,7 +69,7 @@ final class Authenticator {
         if (key == null) {
             throw new HttpError(401, "unauthorized", "this call needs the header Authorization: Bearer KEY");
         }
-        KeyHash hash = KeyHash.of(key);
+        KeyHash hash = hashOf(key, request);
         if (hash.equals(adminKey)) {
             return CompletableFuture.completedFuture(Caller.CLUSTER_ADMIN);
         }
@@ -81,6 +87,17 @@ final class Authenticator {
             ServiceException error = ServiceException.of(thrown);
             throw error.failure() == Failure.NOT_FOUND ? unknownKey() : error;
         });
+    }
+
+    /** A connection tends to repeat one key. Its hash is kept but not its owner, so a revocation takes effect at once. */
+    private static KeyHash hashOf(String key, Request request) {
+        Attribute<Hashed> last = request.ofConnection(LAST_KEY);
+        Hashed hashed = last.get();
+        if (hashed == null || !hashed.key().equals(key)) {
+            hashed = new Hashed(key, KeyHash.of(key));
+            last.set(hashed);
+        }
+        return hashed.hash();
     }
 
     private static Caller callerOf(KeyEntry key) {

@@ -80,8 +80,8 @@ final class IntakeCalls {
     private CompletableFuture<Response> segment(Call call, BiFunction<EventParser, SegmentEnvelope, Submission> parse) {
         RequestBody body = call.request().body();
         SegmentEnvelope envelope = new SegmentEnvelope(body.array(), body.length());
-        CompletableFuture<Caller> identified = call.caller() instanceof Caller known
-                ? completedFuture(known)
+        CompletableFuture<Caller> identified = call.caller() != null
+                ? completedFuture(call.caller())
                 : authenticator.identify(envelope.writeKey(), call.request());
         return identified.thenCompose(caller -> {
             caller.require(Access.SEGMENT, null);

@@ -98,7 +98,8 @@ record ProfileCalls(Tenants tenants) {
     private CompletableFuture<Response> profile(Call call) {
         return read(call, Query.profile(call.parameters().getLast(), call.flag("members")))
                 .thenApply(found -> {
-                    if (!(found.profile() instanceof ProfileView profile)) {
+                    ProfileView profile = found.profile();
+                    if (profile == null) {
                         return unknown("unknown_profile", "no profile has, or ever had, this ID", found.asOf());
                     }
                     return Response.json(json -> {
@@ -121,7 +122,8 @@ record ProfileCalls(Tenants tenants) {
 
     private CompletableFuture<Response> links(Call call, Tenant tenant) {
         return read(call, Query.links(identifier(call, tenant, "identifier"))).thenApply(found -> {
-            if (!(found.profile() instanceof ProfileView profile)) {
+            ProfileView profile = found.profile();
+            if (profile == null) {
                 return unknownIdentifier(found.asOf());
             }
             return Response.json(json -> {

@@ -27,7 +27,8 @@ record Tenants(IdentityService service, Administration administration) {
     }
 
     boolean isOverloaded(String name) {
-        return administration.cachedTenant(name) instanceof TenantEntry known && service.isOverloaded(known);
+        TenantEntry known = administration.cachedTenant(name);
+        return known != null && service.isOverloaded(known);
     }
 
     /** Runs the work on the loop, and completes on the request's thread. */
@@ -37,9 +38,10 @@ record Tenants(IdentityService service, Administration administration) {
 
     /** For calls that take identifiers. The work runs on the request's thread. */
     CompletableFuture<Response> withRegion(Call call, Function<Tenant, CompletableFuture<Response>> work) {
-        if (administration.cachedTenant(call.tenant()) instanceof TenantEntry known
-                && service.fixedPhoneRegion(known) instanceof String region) {
-            return work.apply(new Tenant(known, region));
+        TenantEntry known = administration.cachedTenant(call.tenant());
+        String fixedRegion = known == null ? null : service.fixedPhoneRegion(known);
+        if (known != null && fixedRegion != null) {
+            return work.apply(new Tenant(known, fixedRegion));
         }
         CompletableFuture<Tenant> found =
                 onLoop(call, entry -> service.phoneRegion(entry).thenApply(region -> new Tenant(entry, region)));

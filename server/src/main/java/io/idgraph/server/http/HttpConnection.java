@@ -203,7 +203,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Respo
     }
 
     private void begin(HttpRequest head) {
-        Request request = new Request(head, channel.eventLoop(), worker.bridge());
+        Request request = new Request(head, channel, worker.bridge());
         exchange = new Exchange(request, worker.millis());
         becomeBusy();
         if (head.decoderResult().isFailure()) {

@@ -17,7 +17,7 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.EventExecutor;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.util.IdentityHashMap;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -36,7 +36,7 @@ public final class HttpListener implements AutoCloseable {
     private final HttpLimits limits;
     private final MemoryBudget budget;
     private final EventLoopGroup threads;
-    private final Map<EventExecutor, HttpWorker> workers = new IdentityHashMap<>();
+    private final Map<EventExecutor, HttpWorker> workers = new HashMap<>();
     private final AtomicInteger connections = new AtomicInteger();
 
     public HttpListener(Executor loop, HttpLimits limits) {

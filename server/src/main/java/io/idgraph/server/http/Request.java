@@ -2,11 +2,13 @@ package io.idgraph.server.http;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import io.netty.channel.Channel;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.QueryStringDecoder;
-import io.netty.util.concurrent.EventExecutor;
+import io.netty.util.Attribute;
+import io.netty.util.AttributeKey;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -22,13 +24,13 @@ public final class Request {
 
     private final HttpRequest head;
     private final QueryStringDecoder uri;
-    private final EventExecutor thread;
+    private final Channel channel;
     private final LoopBridge bridge;
     private @Nullable RequestBody body;
     private String label = "unknown";
 
-    Request(HttpRequest head, EventExecutor thread, LoopBridge bridge) {
-        this.thread = thread;
+    Request(HttpRequest head, Channel channel, LoopBridge bridge) {
+        this.channel = channel;
         this.head = head;
         this.bridge = bridge;
         // Latin-1 keeps every byte as it came. UTF-8 would replace the bad ones.
@@ -73,12 +75,19 @@ public final class Request {
 
     /** The same future, which now fails with a 503 if it takes longer. */
     public <T> CompletableFuture<T> within(long millis, CompletableFuture<T> result) {
-        Future<?> timer = thread.schedule(
-                () -> result.completeExceptionally(HttpError.unavailable("no answer in time; send the request again")),
-                millis,
-                TimeUnit.MILLISECONDS);
+        Future<?> timer = channel.eventLoop()
+                .schedule(
+                        () -> result.completeExceptionally(
+                                HttpError.unavailable("no answer in time; send the request again")),
+                        millis,
+                        TimeUnit.MILLISECONDS);
         result.whenComplete((_, _) -> timer.cancel(false));
         return result;
+    }
+
+    /** Somewhere to keep a thing for this connection's later requests. */
+    public <T> Attribute<T> ofConnection(AttributeKey<T> key) {
+        return channel.attr(key);
     }
 
     /** What the request is counted as in metrics. */

@@ -72,7 +72,7 @@ public final class EventParser {
     /** One walk through the body. */
     private final class Pass {
         private final JsonScanner json = new JsonScanner(body, length);
-        private final SubmissionBuilder events = new SubmissionBuilder(phoneRegion, nowMillis);
+        private final SubmissionBuilder events = new SubmissionBuilder(phoneRegion, nowMillis, length);
         private final EventFormat format;
 
         Pass(EventFormat format) {

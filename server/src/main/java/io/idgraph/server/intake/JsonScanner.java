@@ -329,10 +329,7 @@ final class JsonScanner {
     }
 
     private void setText(byte[] array, int start, int stop) {
-        // The comparison saves the collector's write barrier on nearly every token.
-        if (text != array) {
-            text = array;
-        }
+        text = array;
         textStart = start;
         textEnd = stop;
     }

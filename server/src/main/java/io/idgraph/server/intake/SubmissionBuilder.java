@@ -28,7 +28,7 @@ final class SubmissionBuilder {
 
     private final Normaliser normaliser;
     private final long nowMillis;
-    private final EventBatch.Builder batch = new EventBatch.Builder();
+    private final EventBatch.Builder batch;
     private final List<Remark> remarks = new ArrayList<>();
     private int eventCount;
     private boolean hasUnlinks;
@@ -38,7 +38,9 @@ final class SubmissionBuilder {
     private final ByteWriter id = new ByteWriter();
     private boolean idInvalid;
 
-    SubmissionBuilder(@Nullable String phoneRegion, long nowMillis) {
+    SubmissionBuilder(@Nullable String phoneRegion, long nowMillis, int bodyBytes) {
+        // Typical events pack to a third of their JSON.
+        this.batch = new EventBatch.Builder(64 + bodyBytes / 8 * 3);
         this.normaliser = new Normaliser(phoneRegion);
         this.nowMillis = nowMillis;
     }

@@ -1,0 +1,90 @@
+package io.idgraph.server.api;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.idgraph.cluster.IdentityService;
+import io.idgraph.cluster.call.Failure;
+import io.idgraph.cluster.call.ServiceException;
+import io.idgraph.cluster.control.Administration;
+import io.idgraph.cluster.control.TenantEntry;
+import io.idgraph.platform.system.SystemLoop;
+import io.idgraph.server.TestClient;
+import io.idgraph.server.http.HttpLimits;
+import io.idgraph.server.http.HttpListener;
+import java.io.IOException;
+import java.lang.reflect.Proxy;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Answers that a healthy cluster never gives, from a stand-in whose methods return what a test has set. */
+class StrainedClusterTest {
+    private static final String EVENTS = "/v1/tenants/t/events";
+    private static final String BLOCK = "{op:'block', id:'b', identifiers:['device:k']}";
+
+    private final Map<String, Object> returns = new ConcurrentHashMap<>(Map.of(
+            "cachedTenant",
+            new TenantEntry(1, "t", 0, 1, 1, List.of(1)),
+            "tenant",
+            completedFuture(new TenantEntry(1, "t", 0, 1, 1, List.of(1))),
+            "fixedPhoneRegion",
+            "",
+            "isOverloaded",
+            false));
+
+    @AutoClose
+    private final SystemLoop loop = new SystemLoop();
+
+    @AutoClose
+    private final HttpListener listener = new HttpListener(loop, HttpLimits.forMemory(0));
+
+    private final TestClient client;
+
+    StrainedClusterTest() throws IOException {
+        var backend = new Api.Backend(
+                standIn(IdentityService.class), standIn(Administration.class), () -> true, "key", false);
+        var loopback = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+        int port =
+                listener.bind(loopback, null, new Api(backend, new Metrics())).getPort();
+        client = new TestClient("http://localhost:" + port, "key");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"OVERLOADED, 429, overloaded", "UNAVAILABLE, 503, unavailable", "HOME_MOVED, 503, unavailable"})
+    void aFailedWriteSaysWhetherItMayHaveBeenSaved(Failure failure, int status, String code) {
+        returns.put("write", ServiceException.failed(failure, "why"));
+        TestClient.Reply reply = client.post(EVENTS, BLOCK);
+        reply.fails(status, code);
+        assertThat(reply.headers().firstValue("retry-after")).contains("1");
+    }
+
+    @Test
+    void underOverloadLargeBodiesAreNotParsedButACureGetsThrough() {
+        returns.put("isOverloaded", true);
+        returns.put("write", ServiceException.failed(Failure.UNAVAILABLE, "reached the cluster"));
+
+        client.send("POST", EVENTS, BodyPublishers.ofString("not JSON ".repeat(1000)))
+                .fails(429, "overloaded");
+
+        assertThat(client.post(EVENTS, BLOCK).body()).contains("reached the cluster");
+    }
+
+    @Test
+    void historyThatIsNoLongerKeptIsGone() {
+        returns.put("log", ServiceException.failed(Failure.GONE, "too old"));
+        client.get("/v1/tenants/t/log").fails(410, "gone");
+    }
+
+    private <T> T standIn(Class<T> type) {
+        return type.cast(Proxy.newProxyInstance(
+                type.getClassLoader(), new Class<?>[] {type}, (_, method, _) -> returns.get(method.getName())));
+    }
+}
