@@ -42,7 +42,8 @@ final class Errors {
             case AccessDeniedException denied -> denied.getFile() + ": permission denied";
             case FileAlreadyExistsException taken -> taken.getFile() + ": a file is in the way";
             case IdgraphException rejected -> Terminal.printable(rejected.getMessage() + " (" + rejected.code() + ")");
-            case IOException _, IllegalArgumentException _ -> e.getMessage();
+            case IOException failed -> failed.getMessage();
+            case IllegalArgumentException wrong -> wrong.getMessage();
             case null, default -> null;
         };
     }

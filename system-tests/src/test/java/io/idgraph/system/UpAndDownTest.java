@@ -45,6 +45,8 @@ class UpAndDownTest {
                 .containsExactly("node-1", "node-3");
         assertThat(directory.resolve("node-0.pid")).hasContent(untouched);
         assertThat(cluster.client().cluster().nodes()).hasSize(4);
+        Run.of("decommission", "node-3", "--dir=" + directory).succeeded();
+        assertThat(cluster.client().cluster().nodes()).hasSize(3);
 
         assertThat(Run.of("down", "--dir=" + directory).out()).startsWith("Stopped 4 of 4");
         assertThat(cluster.process(0)).isEmpty();

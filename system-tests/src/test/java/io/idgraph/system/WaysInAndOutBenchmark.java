@@ -20,11 +20,13 @@ import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.UUID;
 import java.util.function.Function;
+import java.util.function.ToDoubleFunction;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
@@ -33,6 +35,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Times each way in and out on the same sightings. Not one of the tests: docs/ways-in-and-out.md has its command. */
 class WaysInAndOutBenchmark {
+    private static final int ROUNDS = 3;
     private static final int SMALL = 1_000;
     private static final int LARGE = Integer.getInteger("events", 1_000_000);
     private static final int EVENTS_PER_PERSON = 10;
@@ -59,6 +62,8 @@ class WaysInAndOutBenchmark {
         }
     }
 
+    private record Timing(double seconds, double perCpuSecond) {}
+
     private interface Work {
         void run() throws Exception;
     }
@@ -79,7 +84,7 @@ class WaysInAndOutBenchmark {
     private IdgraphClient client;
     private List<Sighting> sightings;
     private int tenants;
-    private boolean warm;
+    private final Map<String, List<Timing>> timings = new LinkedHashMap<>();
 
     @Test
     void timeEachWay() throws Exception {
@@ -88,13 +93,27 @@ class WaysInAndOutBenchmark {
                 .nodeOptions(_ -> List.of("--events-kept=" + 100L * LARGE));
         cluster.up(LocalCluster.FOUNDERS);
         client = cluster.client();
-        System.out.printf("%-22s %9s %8s %10s %14s%n", "way", "items", "seconds", "items/s", "/server CPU-s");
-        for (int events : List.of(LARGE, SMALL, LARGE)) {
-            sightings = sightings(events);
-            waysIn();
-            waysOut("t" + tenants);
-            warm = true;
+        round(LARGE);
+        for (int events : List.of(LARGE, SMALL)) {
+            timings.clear();
+            for (int i = 0; i < ROUNDS; i++) {
+                round(events);
+            }
+            System.out.printf("%n%,d events, medians of %d rounds after a warm-up%n", events, ROUNDS);
+            System.out.printf("%-22s %8s %22s%n", "way", "seconds", "items per server CPU-s");
+            timings.forEach((way, all) -> System.out.printf(
+                    "%-22s %8.2f %,22.0f%n", way, median(all, Timing::seconds), median(all, Timing::perCpuSecond)));
         }
+    }
+
+    private void round(int events) throws Exception {
+        sightings = sightings(events);
+        waysIn();
+        waysOut("t" + tenants);
+    }
+
+    private static double median(List<Timing> all, ToDoubleFunction<Timing> figure) {
+        return all.stream().mapToDouble(figure).sorted().toArray()[all.size() / 2];
     }
 
     private void waysIn() throws Exception {
@@ -137,9 +156,7 @@ class WaysInAndOutBenchmark {
         work.run();
         double seconds = (System.nanoTime() - began) / 1e9;
         double cpu = serverCpuSeconds() - cpuBefore;
-        if (warm) {
-            System.out.printf("%-22s %,9d %8.2f %,10.0f %,14.0f%n", way, items, seconds, items / seconds, items / cpu);
-        }
+        timings.computeIfAbsent(way, _ -> new ArrayList<>()).add(new Timing(seconds, items / cpu));
     }
 
     private double serverCpuSeconds() {

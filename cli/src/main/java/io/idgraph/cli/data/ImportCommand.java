@@ -98,6 +98,10 @@ public final class ImportCommand extends TenantScoped {
         CsvRows rows = new CsvRows(text, new CsvOptions(delimiter, renames, ignored, new Times(timeFormat, timeZone)));
         terminal.remark("Columns, from line " + rows.header().line() + ": "
                 + String.join(", ", rows.header().usedTypes()));
+        for (String type : rows.header().customTypes()) {
+            terminal.remark(
+                    "Rows with the same " + type + " will be taken for one person. If that is wrong, give --ignore.");
+        }
         return rows;
     }
 

@@ -3,6 +3,7 @@ package io.idgraph.cli.demo;
 import io.idgraph.cli.Exit;
 import io.idgraph.cli.Terminal;
 import io.idgraph.cli.local.LocalCluster;
+import io.idgraph.cli.testing.ScratchCluster;
 import io.idgraph.testkit.clients.Exercise;
 import io.idgraph.testkit.clients.ShopperScript;
 import io.idgraph.testkit.clients.Subject;
@@ -10,15 +11,12 @@ import io.idgraph.testkit.clients.Trial;
 import io.idgraph.testkit.history.Verdict;
 import io.idgraph.testkit.http.Api;
 import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ThreadLocalRandom;
-import org.apache.commons.io.file.PathUtils;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -36,33 +34,31 @@ public final class DemoCommand implements Callable<Integer> {
     @Mixin
     private Terminal terminal = new Terminal();
 
-    private volatile boolean keepFiles;
-
     @Override
     public Integer call() throws IOException {
-        Path directory = Files.createTempDirectory("idgraph-demo-");
-        LocalCluster cluster = LocalCluster.onFreePorts(directory, LocalCluster.FOUNDERS);
-        Thread onInterrupt = new Thread(() -> cleanUp(cluster, directory));
-        Runtime.getRuntime().addShutdownHook(onInterrupt);
+        Path temporary = Path.of(System.getProperty("java.io.tmpdir"));
         boolean passed = false;
-        try {
-            passed = tour(cluster);
-        } finally {
-            Runtime.getRuntime().removeShutdownHook(onInterrupt);
-            keepFiles = !passed;
-            cleanUp(cluster, directory);
+        try (ScratchCluster cluster = new ScratchCluster(temporary, null, LocalCluster.FOUNDERS, List.of())) {
+            try {
+                passed = tour(cluster);
+            } finally {
+                cluster.keepFiles(!passed);
+                if (!passed) {
+                    terminal.remark("The demo FAILED. The nodes' logs and data are kept in " + cluster.directory());
+                }
+            }
+        }
+        if (!passed) {
+            return Exit.FAILED;
         }
         terminal.say("");
-        terminal.say(
-                passed
-                        ? "Every answer was right, and the cluster is stopped. For one that stays: ./idgraph up"
-                        : "Some answers were WRONG.");
-        return passed ? Exit.OK : Exit.FAILED;
+        terminal.say("Every answer was right, and the cluster is stopped. For one that stays: ./idgraph up");
+        return Exit.OK;
     }
 
-    private boolean tour(LocalCluster cluster) throws IOException {
+    private boolean tour(ScratchCluster cluster) throws IOException {
         terminal.say("Starting three nodes, each a process with its own disk...");
-        cluster.up(LocalCluster.FOUNDERS);
+        cluster.growTo(LocalCluster.FOUNDERS);
         boolean trafficPassed = streamTraffic(cluster);
 
         Story story = new Story(cluster.client().tenant("shop"), terminal);
@@ -75,10 +71,10 @@ public final class DemoCommand implements Callable<Integer> {
         return trafficPassed && story.wasRight();
     }
 
-    private boolean streamTraffic(LocalCluster cluster) throws IOException {
+    private boolean streamTraffic(ScratchCluster cluster) throws IOException {
         terminal.say("Streaming generated shoppers (seed " + seed + "), and checking every answer against a model...");
         List<Subject> subjects = List.of(shoppers("one-shard", 1), shoppers("four-shards", 4));
-        try (Api api = new Api(cluster.urls(), cluster.adminKey(), null);
+        try (Api api = cluster.connect();
                 Trial trial = Trial.start(api, subjects, CROWD)) {
             Map<String, Verdict> verdicts = trial.finish();
             verdicts.forEach((tenant, verdict) -> terminal.out().printf("  %-12s %s%n", tenant, verdict));
@@ -88,18 +84,5 @@ public final class DemoCommand implements Callable<Integer> {
 
     private Subject shoppers(String tenant, int partitions) {
         return new Subject(tenant, partitions, new ShopperScript(seed, PEOPLE, BATCH_SIZE), EVENTS_PER_TENANT);
-    }
-
-    private void cleanUp(LocalCluster cluster, Path directory) {
-        try {
-            cluster.down();
-            if (keepFiles) {
-                terminal.remark("The nodes' logs and data are kept in " + directory);
-            } else {
-                PathUtils.deleteDirectory(directory);
-            }
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
     }
 }

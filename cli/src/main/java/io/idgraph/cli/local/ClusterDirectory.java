@@ -6,6 +6,7 @@ import io.idgraph.platform.system.ClusterCredentials;
 import java.io.IOException;
 import java.io.StringReader;
 import java.io.UncheckedIOException;
+import java.net.InetAddress;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -19,7 +20,7 @@ import java.util.stream.Stream;
 
 /** The files of a local cluster. */
 public final class ClusterDirectory {
-    static final String HOST = "127.0.0.1";
+    static final InetAddress HOST = InetAddress.ofLiteral("127.0.0.1");
 
     private static final String LAYOUT_FILE = "cluster.properties";
     private static final String FORMAT = "1";
@@ -50,7 +51,7 @@ public final class ClusterDirectory {
     }
 
     static URI url(int port) {
-        return URI.create("http://" + HOST + ":" + port);
+        return URI.create("http://" + HOST.getHostAddress() + ":" + port);
     }
 
     static String nodeId(int node) {

@@ -3,9 +3,9 @@ package io.idgraph.cli.local;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import io.idgraph.cli.operations.InitCommand;
 import io.idgraph.client.IdgraphClient;
 import io.idgraph.platform.system.ClusterCredentials;
+import io.idgraph.server.NodeProcess;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.URI;
@@ -39,11 +39,13 @@ public final class LocalCluster implements AutoCloseable {
     private IntFunction<InetSocketAddress> advertised = this::peerAddress;
     private boolean detached;
     private int size;
+    private int firstNew;
 
     public LocalCluster(Path dir, int basePort) throws IOException {
         this.directory = new ClusterDirectory(dir);
         this.ports = new Ports(basePort);
         this.size = directory.layout().map(ClusterDirectory.Layout::nodes).orElse(0);
+        this.firstNew = size;
     }
 
     /** A cluster, not yet started, whose ports are free for this many nodes. */
@@ -88,6 +90,7 @@ public final class LocalCluster implements AutoCloseable {
             if (directory.isUnused()) {
                 found();
             }
+            firstNew = size;
             size = Math.max(size, nodes);
             directory.save(new ClusterDirectory.Layout(ports.base(), size));
             for (int node : stopped) {
@@ -110,7 +113,7 @@ public final class LocalCluster implements AutoCloseable {
     public void awaitServing(List<Integer> nodes) throws IOException {
         long deadline = System.nanoTime() + START_TIMEOUT.toNanos();
         for (int node : nodes) {
-            Readiness readiness = new Readiness(url(node), ClusterDirectory.nodeId(node), adminKey());
+            Readiness readiness = new Readiness(url(node), ClusterDirectory.nodeId(node), node >= firstNew, adminKey());
             for (var obstacle = readiness.obstacle(); obstacle.isPresent(); obstacle = readiness.obstacle()) {
                 requireRunning(nodes);
                 if (System.nanoTime() - deadline > 0) {
@@ -187,7 +190,7 @@ public final class LocalCluster implements AutoCloseable {
     private void found() throws IOException {
         ClusterCredentials.create(directory.path());
         for (int node = 0; node < FOUNDERS; node++) {
-            InitCommand.format(nodeDir(node));
+            NodeProcess.format(nodeDir(node));
         }
     }
 

@@ -13,16 +13,21 @@ final class Readiness {
     /** A recovering node already serves through its peers, and may have much to copy. */
     private static final Duration RECOVERY_WAIT = Duration.ofSeconds(20);
 
+    private static final String NO_MEMBER = "not a member";
+
     private final IdgraphClient client;
     private final String nodeId;
+    private final boolean isNew;
     private final long began = System.nanoTime();
 
-    Readiness(URI url, String nodeId, String adminKey) {
+    /** A node that is not new and is no member has been decommissioned, and will never join. */
+    Readiness(URI url, String nodeId, boolean isNew, String adminKey) {
         this.client = IdgraphClient.builder(List.of(url), adminKey)
                 .routeToLeaders(false)
                 .retryFor(Duration.ZERO)
                 .build();
         this.nodeId = nodeId;
+        this.isNew = isNew;
     }
 
     /** What is still missing, if anything. */
@@ -33,7 +38,7 @@ final class Readiness {
         } catch (IdgraphException e) {
             return Optional.of(String.valueOf(e.getMessage()));
         }
-        String state = cluster.node(nodeId).map(ClusterInfo.Node::state).orElse("not a member");
+        String state = cluster.node(nodeId).map(ClusterInfo.Node::state).orElse(NO_MEMBER);
         if (!isServing(state)) {
             return Optional.of(nodeId + " is " + state);
         }
@@ -50,6 +55,7 @@ final class Readiness {
         return switch (state) {
             case "up", "draining" -> true;
             case "recovering" -> System.nanoTime() - began > RECOVERY_WAIT.toNanos();
+            case NO_MEMBER -> !isNew;
             default -> false;
         };
     }

@@ -5,6 +5,7 @@ import io.idgraph.cluster.NodeSettings;
 import io.idgraph.server.NodeOptions;
 import io.idgraph.server.NodeProcess;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
@@ -90,9 +91,10 @@ public final class NodeCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
+        InetAddress address = InetAddress.getAllByName(host)[0];
         NodeOptions.Builder options = NodeOptions.builder(id, data, credentials)
-                .http(new InetSocketAddress(host, port))
-                .peer(new InetSocketAddress(host, peerPort))
+                .http(new InetSocketAddress(address, port))
+                .peer(new InetSocketAddress(address, peerPort))
                 .advertisedPeer(advertisedPeer)
                 .advertisedUrl(advertisedUrl)
                 .seeds(seeds)

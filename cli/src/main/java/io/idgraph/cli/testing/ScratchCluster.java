@@ -1,6 +1,7 @@
 package io.idgraph.cli.testing;
 
 import io.idgraph.cli.local.LocalCluster;
+import io.idgraph.client.IdgraphClient;
 import io.idgraph.testkit.faults.Disks;
 import io.idgraph.testkit.faults.Nodes;
 import io.idgraph.testkit.faults.Switchboard;
@@ -43,6 +44,10 @@ public final class ScratchCluster implements Nodes, AutoCloseable {
 
     public Api connect() throws IOException {
         return new Api(cluster.urls(), cluster.adminKey(), null);
+    }
+
+    public IdgraphClient client() throws IOException {
+        return cluster.client();
     }
 
     public List<Long> pids() {

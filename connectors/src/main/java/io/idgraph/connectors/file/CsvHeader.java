@@ -66,6 +66,11 @@ public record CsvHeader(int line, char delimiter, List<String> names, List<Strin
                 .toList();
     }
 
+    /** The types that are not built in, which is what a column of names or countries would be. */
+    public List<String> customTypes() {
+        return usedTypes().stream().filter(type -> !WELL_KNOWN.contains(type)).toList();
+    }
+
     private static Optional<CsvHeader> read(int line, String text, CsvOptions options) {
         return (options.delimiter() == null ? DELIMITERS.stream() : Stream.of(options.delimiter()))
                 .map(delimiter -> {

@@ -63,6 +63,9 @@ public final class CsvRows implements Rows {
     }
 
     private Row toRow(long line, List<String> cells) {
+        if (cells.size() == 1 && header.types().size() > 1) {
+            return new Row.Unusable(line, "the line has no delimiter; is it a note or a total?");
+        }
         List<String> identifiers = new ArrayList<>(cells.size());
         long ts = 0;
         for (int column = 0; column < cells.size(); column++) {

@@ -61,6 +61,7 @@ class CsvRowsTest {
                 Doe, Jane,,x
                 ,,0
                 e,(415) 555-0123,
+                Total: 6 rows
                 """);
 
         assertThat(rows)
@@ -72,7 +73,8 @@ class CsvRowsTest {
                                 .contains("--time-format"),
                         row -> assertThat(row).startsWith("7 column 4: a value under no column name"),
                         row -> assertThat(row).isEqualTo("8 the row has no identifier"),
-                        row -> assertThat(row).isEqualTo("9 0 [login:e, phone:(415) 555-0123]"));
+                        row -> assertThat(row).isEqualTo("9 0 [login:e, phone:(415) 555-0123]"),
+                        row -> assertThat(row).startsWith("10 the line has no delimiter"));
     }
 
     @Test
