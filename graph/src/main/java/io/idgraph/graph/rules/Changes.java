@@ -52,14 +52,6 @@ public final class Changes {
         return Arrays.copyOfRange(changes, start, end);
     }
 
-    public static int count(byte[] changes) {
-        int count = 0;
-        for (ByteReader in = new ByteReader(changes); in.hasMore(); skip(in)) {
-            count++;
-        }
-        return count;
-    }
-
     private static Change read(ProfileIds ids, ByteReader in) {
         long position = in.varint();
         List<String> from = in.list(_ -> ids.text(in.varint()));
