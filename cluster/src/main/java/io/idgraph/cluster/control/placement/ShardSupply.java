@@ -5,6 +5,7 @@ import io.idgraph.cluster.control.catalog.Change;
 import io.idgraph.cluster.control.catalog.ShardEntry;
 import io.idgraph.replication.Member;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 
 /** Adds shards until there are enough for the nodes, and for the tenant that asks for most. */
@@ -60,7 +61,9 @@ final class ShardSupply {
             founder.replicas.add(EMPTY_SHARD);
             founders.add(founder);
         }
-        List<Member> members =
+        // The first founder usually leads.
+Collections.rotate(founders, nextId);
+List<Member> members =
                 founders.stream().map(host -> host.entry.member()).toList();
         layout.changes.add(new Change.ShardCreated(ShardEntry.foundedBy(nextId++, members)));
     }
