@@ -56,7 +56,7 @@ hundreds of seeds found these.
   having a new one.
 - A drain that was refused took effect later: the network repeated the request after another node had joined. The
   asked node now checks first, and sends nothing that would be refused.
-- Two lost heartbeats called off a copy. A node is still shown as down after four periods, but a copy is given up only
+- A short silence called off a copy. A node is still shown as down after four periods, but a copy is given up only
   after twenty.
 - A replica that was removed and later added again never answered, so its move hung. That fault was in replication.
 
@@ -68,7 +68,7 @@ back and found them right.
 | Run | Result |
 |---|---|
 | 3 nodes grow to 6, with 20 tenants at 40,000 events a second | Each node had 6 replicas and 2 leaders within 35 s, and 58 to 85 MB |
-| One of the 6 is killed | Rebuilt within 10 s of the 60 s wait. The slowest write of the run took 1.1 s, before the growth; after it, 0.7 s |
+| One of the 6 is killed | Rebuilt within 72 s, of which 60 are the wait. The slowest write of the run took 1.1 s, before the growth; after it, 0.7 s |
 | 36 nodes of 256 MiB in 3 zones, 10 million identifiers in 60 tenants | Formed in 7 s. The largest tenant spread over 4 shards by itself, and then its home gave up its slice |
 | 4 of the 36 are killed | Rebuilt in their own zone. The slowest write took 0.8 s |
 

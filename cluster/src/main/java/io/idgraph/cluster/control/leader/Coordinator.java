@@ -51,8 +51,9 @@ public final class Coordinator {
         this.group = group;
         this.catalog = catalog;
         reports = new Reports(settings, catalog, loop.millis());
-        // Rates need two load reports from every node.
-        nextBalance = loop.millis() + 3 * settings.balanceMillis();
+        // Rates need two load reports from every node. A new cluster has none to wait for.
+        nextBalance = loop.millis()
+                + (catalog.tenants().isEmpty() ? 2 * settings.heartbeatMillis() : 3 * settings.balanceMillis());
         hurry();
     }
 

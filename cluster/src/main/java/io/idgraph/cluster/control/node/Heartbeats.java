@@ -62,9 +62,10 @@ public final class Heartbeats {
         Catalog catalog = copy.catalog();
         ready = ready || (firstContact.isDone() && catalog.openShards().size() >= Sizing.SHARDS_MIN);
         int pace = ready ? 1 : STARTING_PACE;
-        replicas.foundGroups(catalog); Report report = replicas.report(catalog);
-// Looking costs nothing, and lets the end of a recovery be told at once.
-loop.schedule(settings.heartbeatMillis() / (report.healthy() ? pace : STARTING_PACE), () -> tick(replicas));
+        replicas.foundGroups(catalog);
+        Report report = replicas.report(catalog);
+        // Looking costs nothing, and lets the end of a recovery be told at once.
+        loop.schedule(settings.heartbeatMillis() / (report.healthy() ? pace : STARTING_PACE), () -> tick(replicas));
         if (!calling && (loop.millis() >= nextBeat || !report.equals(lastHeard))) {
             // Half a tick early, so that a timer's jitter does not put the beat off by a whole one.
             nextBeat = loop.millis()

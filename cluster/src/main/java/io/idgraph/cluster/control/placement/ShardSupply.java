@@ -62,8 +62,8 @@ final class ShardSupply {
             founders.add(founder);
         }
         // The first founder usually leads.
-Collections.rotate(founders, nextId);
-List<Member> members =
+        Collections.rotate(founders, nextId);
+        List<Member> members =
                 founders.stream().map(host -> host.entry.member()).toList();
         layout.changes.add(new Change.ShardCreated(ShardEntry.foundedBy(nextId++, members)));
     }
