@@ -23,6 +23,7 @@ public final class GroupCalls {
 
     private final Loop loop;
     private final Calls calls;
+    private final Detours detours;
     private final Replicas replicas;
     private final IntFunction<List<String>> nodesOfGroup;
     private final Map<Integer, String> leaders = new HashMap<>();
@@ -31,6 +32,7 @@ public final class GroupCalls {
     public GroupCalls(Loop loop, Calls calls, Replicas replicas, IntFunction<List<String>> nodesOfGroup) {
         this.loop = loop;
         this.calls = calls;
+        this.detours = new Detours(loop, calls);
         this.replicas = replicas;
         this.nodesOfGroup = nodesOfGroup;
         calls.serve(Method.NAME_LEADER, (_, request) -> {
@@ -129,7 +131,7 @@ public final class GroupCalls {
             String node = believed != null ? believed : leaders.get(group);
             String target = node != null ? node : nextNode(null);
             attempts++;
-            CompletableFuture<ByteReader> reply = calls.call(target, method, request, millisLeft());
+            CompletableFuture<ByteReader> reply = detours.call(target, method, request, millisLeft());
             watch(target, reply);
             reply.whenComplete((body, thrown) -> {
                 secondOpinion.cancel();
@@ -147,16 +149,27 @@ public final class GroupCalls {
                 return;
             }
             leaders.remove(group, target);
+            if (error.failure() == Failure.UNAVAILABLE) {
+                lookForDetour(target);
+            }
             if (error.failure() == Failure.TRY_OTHER_NODE && !error.getMessage().isEmpty()) {
                 leaders.put(group, error.getMessage());
             }
             loop.schedule(pauseMillis(), this::attempt);
         }
 
+        private void lookForDetour(String target) {
+            nodesOfGroup.apply(group).stream()
+                    .filter(node -> !node.equals(target) && !node.equals(calls.localNode()))
+                    .findFirst()
+                    .ifPresent(relay -> detours.suspect(target, relay));
+        }
+
         /** A busy leader and a paused one look alike. Asking another replica avoids resending to the busy one. */
         private void watch(String target, CompletableFuture<ByteReader> reply) {
             secondOpinion = loop.schedule(SECOND_OPINION_MILLIS, () -> {
                 watch(target, reply);
+                lookForDetour(target);
                 calls.call(nextNode(target), Method.NAME_LEADER, new ByteWriter().varint(group), SECOND_OPINION_MILLIS)
                         .thenApply(ByteReader::string)
                         .thenAccept(leader -> {

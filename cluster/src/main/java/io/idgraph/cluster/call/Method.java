@@ -22,5 +22,7 @@ public enum Method {
     READ_WHILE_STILL,
     READ_FORMER_HISTORY,
     CLOSE_EXPORT,
-    SHARD_FULL
+    SHARD_FULL,
+    PING,
+    RELAY
 }
