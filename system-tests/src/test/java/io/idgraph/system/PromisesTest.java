@@ -39,6 +39,7 @@ class PromisesTest {
     static void startCluster() throws IOException {
         cluster = new ScratchCluster(directory, null, 3, List.of());
         cluster.keepFiles(true);
+        cluster.useJvmOptions(SharedCluster.SHORT_LIVED_JVM);
         Switchboard network = cluster.behindSwitchboard();
         cluster.growTo(3);
         api = cluster.connect();

@@ -42,6 +42,10 @@ public final class ScratchCluster implements Nodes, AutoCloseable {
         return switchboard;
     }
 
+    public void useJvmOptions(List<String> options) {
+        cluster.jvmOptions(_ -> options);
+    }
+
     public Api connect() throws IOException {
         return new Api(cluster.urls(), cluster.adminKey(), null);
     }
