@@ -86,7 +86,8 @@ final class Router {
             clusterReadAt = System.nanoTime();
         }
         TenantInfo info = ask(Tenant.pathOf(tenant), TenantInfo.class);
-        return info == null
+        // A spread tenant is limited by its home's leader, so other nodes should do its parsing and lookups.
+        return info == null || info.shards().size() > 1
                 ? null
                 : cluster.leaderOf(info.home()).map(this::usableUrl).orElse(null);
     }

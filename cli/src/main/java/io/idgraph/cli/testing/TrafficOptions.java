@@ -33,6 +33,12 @@ final class TrafficOptions {
     private int tenants = 24;
 
     @Option(
+            names = "--largest-tenant",
+            paramLabel = "N",
+            description = "The most people in one tenant. Default: no limit.")
+    private int largestTenant = Integer.MAX_VALUE;
+
+    @Option(
             names = "--events",
             paramLabel = "N",
             description = "Steady events to time, after half as many to warm up. Default: ${DEFAULT-VALUE}.")
@@ -125,7 +131,7 @@ final class TrafficOptions {
             return Plan.recorded(new Plan.Recording(file, warmLines, cap, rehearsals), prefix, batchSize, rates);
         Duration time = seconds == null ? null : Duration.ofSeconds(seconds);
         Plan.Live live = kind == Kind.STEADY ? new Plan.Live(events, time, round, hotKeyShare) : null;
-        var population = new Population(seed, prefix, tenants, people);
+        var population = new Population(seed, prefix, tenants, people, largestTenant);
         return Plan.generated(population, batchSize, new Plan.Share(driver, drivers), rates, round == 0, live);
     }
 

@@ -1,5 +1,6 @@
 package io.idgraph.testkit.load;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.idgraph.testkit.http.Api;
 import io.idgraph.testkit.http.ClusterView;
 import io.idgraph.testkit.http.Request;
@@ -8,16 +9,25 @@ import java.net.URI;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
-/** Chooses the node for a tenant's requests: the leader of its home shard, if known and wanted, or else any. */
+/**
+ * Chooses the node for a tenant's requests: the leader of its home shard, if known and wanted, or else any. A spread
+ * tenant's go to any node, since its home's leader is what limits it and should not parse and look up as well.
+ */
 final class Routes {
-    private static final long VIEW_LIFE_NANOS = Duration.ofSeconds(2).toNanos();
+    private static final long VIEW_LIFE_NANOS = Duration.ofSeconds(5).toNanos();
+
+    /** Tenants move and spread without failing a request, so each is asked about again after this many. */
+    private static final int REQUESTS_PER_LOOK = 1000;
+
+    private record Place(String home, boolean spread, AtomicInteger requests) {}
 
     private final Api api;
     private final boolean toLeaders;
-    private final Map<String, String> homes = new ConcurrentHashMap<>();
+    private final Map<String, Place> places = new ConcurrentHashMap<>();
     private final AtomicLong viewExpiry = new AtomicLong(System.nanoTime());
     private volatile @Nullable ClusterView view;
 
@@ -28,10 +38,10 @@ final class Routes {
 
     URI nodeFor(String tenant) throws IOException {
         if (!toLeaders) return api.anyNode();
-        String home = homeOf(tenant);
+        Place place = placeOf(tenant);
         ClusterView current = currentView();
-        if (current == null) return api.anyNode();
-        return current.leaderOf(home)
+        if (current == null || place.spread()) return api.anyNode();
+        return current.leaderOf(place.home())
                 .map(current.nodes()::get)
                 .map(ClusterView.Node::url)
                 .orElseGet(api::anyNode);
@@ -39,15 +49,17 @@ final class Routes {
 
     /** The home may have moved. */
     void forget(String tenant) {
-        homes.remove(tenant);
+        places.remove(tenant);
     }
 
-    private String homeOf(String tenant) throws IOException {
-        String home = homes.get(tenant);
-        if (home != null) return home;
-        home = api.require(Request.tenant(tenant)).json().required("home").asText();
-        homes.put(tenant, home);
-        return home;
+    private Place placeOf(String tenant) throws IOException {
+        Place known = places.get(tenant);
+        if (known != null && known.requests().incrementAndGet() != REQUESTS_PER_LOOK) return known;
+        JsonNode info = api.require(Request.tenant(tenant)).json();
+        var place = new Place(
+                info.required("home").asText(), info.required("shards").size() > 1, new AtomicInteger());
+        places.put(tenant, place);
+        return place;
     }
 
     /** One sender refreshes the view while the others go on with the old one. */

@@ -17,6 +17,14 @@ public final class Population {
     private final long[] peopleUpTo;
 
     public Population(long seed, String namePrefix, int tenantCount, long people) {
+        this(seed, namePrefix, tenantCount, people, Integer.MAX_VALUE);
+    }
+
+    /** No tenant has over {@code largest} people. Those whom it turns away are divided among the smaller ones. */
+    public Population(long seed, String namePrefix, int tenantCount, long people, int largest) {
+        if ((long) largest * tenantCount < people) {
+            throw new IllegalArgumentException("tenants of this size cannot hold so many people");
+        }
         if (tenantCount < 1 || people < tenantCount) {
             throw new IllegalArgumentException("there must be a tenant, and at least one person for each");
         }
@@ -25,8 +33,13 @@ public final class Population {
         double totalWeight =
                 IntStream.range(0, tenantCount).mapToDouble(Population::weight).sum();
         long total = 0;
+        long divided = people;
         for (int i = 0; i < tenantCount; i++) {
-            int size = Math.toIntExact(Math.max(1, Math.round(weight(i) / totalWeight * people)));
+            int size = Math.clamp(Math.round(weight(i) / totalWeight * divided), 1, largest);
+            if (size == largest) {
+                divided -= size;
+                totalWeight -= weight(i);
+            }
             tenants.add(new Tenant(namePrefix + i, size, Scramble.mix(seed, i)));
             total += size;
             peopleUpTo[i] = total;

@@ -120,4 +120,13 @@ class TrafficTest {
                 .containsExactly(Event.link(1, "cookie:c"), Event.link(1, "cookie:c"));
         assertThat(traffic.batch(0).lookups()).containsExactly("cookie:c");
     }
+
+    @Test
+    void peopleBeyondTheLargestSizeGoToSmallerTenants() {
+        var sizes = new Population(1, "t", 2400, 600_000_000, 8_000_000)
+                .tenants().stream().mapToLong(Tenant::people).summaryStatistics();
+
+        assertThat(sizes.getMax()).isEqualTo(8_000_000);
+        assertThat(sizes.getSum()).isBetween(599_990_000L, 600_010_000L);
+    }
 }
