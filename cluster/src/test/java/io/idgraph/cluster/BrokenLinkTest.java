@@ -20,7 +20,9 @@ class BrokenLinkTest {
 
         for (int i = 0; i < 30; i++) {
             String node = List.of("n0", "n1", "n2").get(i % 3);
-            assertThat(cluster.write(node, tenant, link(i, "login:a", "cookie:c" + i)).status(0)).isEqualTo(Status.APPLIED);
+            assertThat(cluster.write(node, tenant, link(i, "login:a", "cookie:c" + i))
+                            .status(0))
+                    .isEqualTo(Status.APPLIED);
             cluster.world.runFor(500);
         }
     }

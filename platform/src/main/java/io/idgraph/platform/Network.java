@@ -2,7 +2,7 @@ package io.idgraph.platform;
 
 /**
  * Messages between authenticated nodes, named by node ID. A message may be lost, late, repeated or out of order, but
- * never altered. Used from the {@link Loop} only.
+ * never altered, and never taken by two processes. Used from the {@link Loop} only.
  */
 public interface Network {
     int MESSAGE_BYTES_MAX = 64 << 20;

@@ -5,6 +5,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** The links between machines, and their faults. */
 public final class SimulatedNetwork {
@@ -85,33 +86,20 @@ public final class SimulatedNetwork {
             lose(link, message);
             return;
         }
+        Flight flight = new Flight(link, message);
         if (world.chance(conditions.straggle())) {
-            world.at(lateArrival(), () -> deliver(link, message));
+            world.at(lateArrival(), flight::land);
         } else {
             link.lastArrival = Math.max(link.lastArrival, arrival());
-            world.at(link.lastArrival, () -> deliver(link, message));
+            world.at(link.lastArrival, flight::land);
         }
         if (world.chance(conditions.duplication())) {
-            world.at(lateArrival(), () -> deliver(link, message));
+            world.at(lateArrival(), flight::land);
         }
     }
 
     void breakConnectionsTo(String node) {
         world.machines().forEach(machine -> reportUnreachable(node, machine.name()));
-    }
-
-    private void deliver(Link link, Message message) {
-        Machine target = world.find(message.to());
-        if (link.cut || target == null) {
-            lose(link, message);
-            return;
-        }
-        Endpoint endpoint = target.endpoint();
-        if (endpoint != null) {
-            endpoint.receive(message.from(), message.lane(), message.bytes().clone());
-        } else if (target.isPowered()) {
-            reportUnreachable(message.to(), message.from());
-        }
     }
 
     private void lose(Link link, Message message) {
@@ -151,6 +139,34 @@ public final class SimulatedNetwork {
 
     private Link link(String from, String to) {
         return links.computeIfAbsent(new Route(from, to), route -> new Link());
+    }
+
+    /** A message and any copy of it. As on a connection, all that arrive go to one process. */
+    private final class Flight {
+        private final Link link;
+        private final Message message;
+        private @Nullable Endpoint receiver;
+
+        Flight(Link link, Message message) {
+            this.link = link;
+            this.message = message;
+        }
+
+        void land() {
+            Machine target = world.find(message.to());
+            if (link.cut || target == null) {
+                lose(link, message);
+                return;
+            }
+            if (receiver == null) {
+                receiver = target.endpoint();
+            }
+            if (receiver != null) {
+                receiver.receive(message.from(), message.lane(), message.bytes().clone());
+            } else if (target.isPowered()) {
+                reportUnreachable(message.to(), message.from());
+            }
+        }
     }
 
     private record Route(String from, String to) {}

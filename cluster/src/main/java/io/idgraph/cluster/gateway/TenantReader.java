@@ -58,7 +58,8 @@ final class TenantReader {
         CompletableFuture<R> result;
         if (tries > TRIES_BEFORE_PAUSING_WRITES) {
             result = readWhileStill(query, deadline);
-        } else if (atLeast == IdentityService.LATEST && lastView != null) {
+        } else if (tries == 1 && atLeast == IdentityService.LATEST && lastView != null) {
+            // Only at first: a shared view may take a whole call's time, which a later try no longer has.
             result = sharedViews()
                     .thenCompose(views ->
                             views == null ? askHome(query, atLeast, deadline) : askSlices(query, views, deadline));
