@@ -1,12 +1,21 @@
 package io.idgraph.cli.data;
 
+import com.fasterxml.jackson.core.StreamWriteFeature;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.ObjectWriter;
+import com.fasterxml.jackson.databind.SequenceWriter;
+import com.fasterxml.jackson.databind.SerializationFeature;
+import com.fasterxml.jackson.databind.node.MissingNode;
 import io.idgraph.cli.Exit;
 import io.idgraph.cli.TenantScoped;
+import io.idgraph.client.IdgraphException;
 import io.idgraph.client.Request;
 import io.idgraph.client.Tenant;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -57,19 +66,44 @@ public final class FeedCommands {
         @Override
         public Integer call() throws IOException {
             Tenant tenant = patientTenant(Duration.ofMinutes(1));
-            long after = start;
-            for (long left = wanted; left > 0 && !terminal.out().checkError(); ) {
-                JsonNode page = page(tenant, after, Math.min(left, PAGE));
-                if (page.isEmpty()) {
-                    break;
-                }
-                for (JsonNode entry : page) {
-                    terminal.out().append(entry.toString()).append('\n');
-                    after = entry.path("position").asLong();
-                }
+            long left = wanted;
+            CompletableFuture<JsonNode> next = fetch(tenant, start, left);
+            ObjectWriter json = new ObjectMapper()
+                    .writer()
+                    .withRootValueSeparator("\n")
+                    .without(StreamWriteFeature.AUTO_CLOSE_TARGET)
+                    .without(SerializationFeature.FLUSH_AFTER_WRITE_VALUE);
+            for (JsonNode page = join(next); !page.isEmpty(); page = join(next)) {
                 left -= page.size();
+                // The next page is fetched while this one is printed.
+                next = fetch(tenant, page.get(page.size() - 1).path("position").asLong(), left);
+                if (!print(json, page)) {
+                    return Exit.FAILED;
+                }
             }
             return Exit.OK;
+        }
+
+        private CompletableFuture<JsonNode> fetch(Tenant tenant, long after, long left) {
+            return CompletableFuture.supplyAsync(
+                    () -> left > 0 ? page(tenant, after, Math.min(left, PAGE)) : MissingNode.getInstance());
+        }
+
+        private static JsonNode join(CompletableFuture<JsonNode> page) {
+            try {
+                return page.join();
+            } catch (CompletionException e) {
+                throw e.getCause() instanceof IdgraphException rejected ? rejected : e;
+            }
+        }
+
+        /** False once nobody reads the output. */
+        private boolean print(ObjectWriter json, JsonNode page) throws IOException {
+            try (SequenceWriter lines = json.writeValues(terminal.out())) {
+                lines.writeAll(page);
+            }
+            terminal.out().println();
+            return !terminal.out().checkError();
         }
     }
 }
