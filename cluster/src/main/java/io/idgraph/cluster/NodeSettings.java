@@ -10,6 +10,10 @@ public record NodeSettings(ReplicationSettings replication, ControlSettings cont
         return new NodeSettings(ReplicationSettings.defaults(), ControlSettings.defaults(), ShardSettings.defaults());
     }
 
+    public NodeSettings withSyncIntervalMillis(long millis) {
+        return new NodeSettings(replication.withSyncIntervalMillis(millis), control, shards);
+    }
+
     public NodeSettings withControl(ControlSettings changed) {
         return new NodeSettings(replication, changed, shards);
     }

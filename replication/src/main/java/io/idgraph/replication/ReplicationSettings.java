@@ -11,6 +11,7 @@ package io.idgraph.replication;
  * @param cacheBytes how much of the newest entries may stay in memory
  * @param catchUpBytesPerSecond how fast a node fetches checkpoints
  * @param reservedDiskBytes free space below which the log takes no more proposals
+ * @param syncIntervalMillis the least time between two syncs of a busy log; a lone writer never waits for it
  */
 public record ReplicationSettings(
         long heartbeatMillis,
@@ -20,16 +21,35 @@ public record ReplicationSettings(
         int windowEntries,
         long cacheBytes,
         long catchUpBytesPerSecond,
-        long reservedDiskBytes) {
+        long reservedDiskBytes,
+        long syncIntervalMillis) {
     private static final long MIB = 1 << 20;
+    private static final long SYNC_INTERVAL_MILLIS_MAX = 50;
 
     public static ReplicationSettings defaults() {
-        return new ReplicationSettings(250, 32 * MIB, 256 * MIB, 2048 * MIB, 1024, 32 * MIB, 64 * MIB, 64 * MIB);
+        return new ReplicationSettings(250, 32 * MIB, 256 * MIB, 2048 * MIB, 1024, 32 * MIB, 64 * MIB, 64 * MIB, 4);
     }
 
     /** The default times with sizes so small that a short test meets every kind of checkpoint and truncation. */
     public static ReplicationSettings tiny() {
-        return new ReplicationSettings(250, 16 << 10, 64 << 10, 256 << 10, 50, 4 << 10, 4 * MIB, 4 << 10);
+        return new ReplicationSettings(250, 16 << 10, 64 << 10, 256 << 10, 50, 4 << 10, 4 * MIB, 4 << 10, 4);
+    }
+
+    public ReplicationSettings withSyncIntervalMillis(long millis) {
+        if (millis < 0 || millis > SYNC_INTERVAL_MILLIS_MAX) {
+            throw new IllegalArgumentException(
+                    "the sync interval must be from 0 to " + SYNC_INTERVAL_MILLIS_MAX + " ms");
+        }
+        return new ReplicationSettings(
+                heartbeatMillis,
+                segmentBytes,
+                checkpointLogBytes,
+                logBytesMax,
+                windowEntries,
+                cacheBytes,
+                catchUpBytesPerSecond,
+                reservedDiskBytes,
+                millis);
     }
 
     /** How long a peer may be silent before it counts as gone. */

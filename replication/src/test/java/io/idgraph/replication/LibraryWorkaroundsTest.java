@@ -49,7 +49,8 @@ class LibraryWorkaroundsTest {
 
     @Test
     void aRestartJustBeforeTheWindowTurnsLeavesNoHoleInIt() {
-        TestCluster small = TestCluster.ofThree(new ReplicationSettings(250, 1 << 20, 1, 1 << 30, 500, 0, 1 << 20, 0));
+        TestCluster small =
+                TestCluster.ofThree(new ReplicationSettings(250, 1 << 20, 1, 1 << 30, 500, 0, 1 << 20, 0, 0));
         small.write(470);
         small.machine("c").kill();
         small.write(15);

@@ -29,7 +29,7 @@ record Scenario(
 
     /** Checkpoints at nearly every heartbeat, so that restarts and catching up go through them. */
     private static final ReplicationSettings RESTLESS =
-            new ReplicationSettings(250, 2 << 10, 1 << 10, 8 << 10, 50, 1 << 10, 4 << 20, 4 << 10);
+            new ReplicationSettings(250, 2 << 10, 1 << 10, 8 << 10, 50, 1 << 10, 4 << 20, 4 << 10, 0);
 
     static Scenario draw(World world) {
         List<TenantPlan> tenants = IntStream.range(0, world.pick(List.of(1, 1, 2, 3)))

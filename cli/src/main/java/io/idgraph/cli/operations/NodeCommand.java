@@ -83,6 +83,13 @@ public final class NodeCommand implements Callable<Integer> {
             description = "How many of a shard's newest events stay readable as log and changes. Default: 1000000")
     private @Nullable Long eventsKept;
 
+    @Option(
+            names = "--sync-interval",
+            paramLabel = "MS",
+            description =
+                    "The least time between syncs of a busy log. More saves CPU and delays acknowledgments. Default: ${DEFAULT-VALUE}")
+    private long syncIntervalMillis = NodeSettings.defaults().replication().syncIntervalMillis();
+
     @Option(names = "--plain-http", description = "Serve clients without TLS, as behind a proxy that ends it.")
     private boolean plainHttp;
 
@@ -112,7 +119,8 @@ public final class NodeCommand implements Callable<Integer> {
     }
 
     private NodeSettings tuned(NodeSettings defaults) {
-        NodeSettings settings = eventsKept == null ? defaults : defaults.withEventsKept(eventsKept);
+        NodeSettings paced = defaults.withSyncIntervalMillis(syncIntervalMillis);
+        NodeSettings settings = eventsKept == null ? paced : paced.withEventsKept(eventsKept);
         return rebuildAfterSeconds == null
                 ? settings
                 : settings.withControl(settings.control().withRebuildAfterMillis(rebuildAfterSeconds * 1000L));

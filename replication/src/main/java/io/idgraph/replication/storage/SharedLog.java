@@ -49,6 +49,8 @@ public final class SharedLog {
     private long nextNumber;
     private boolean hasOwnSegment;
     private boolean failing;
+    private boolean crowded;
+    private long flushedAtMillis;
 
     /** The callback writes every state record into each new segment, so that older segments can be deleted. */
     SharedLog(Platform platform, ReplicationSettings settings, Consumer<ByteWriter> writeAllStates) {
@@ -89,7 +91,7 @@ public final class SharedLog {
     /** Where to write the next record. All records of one loop task become durable together. */
     ByteWriter record() {
         if (gathering.isEmpty() && syncing == null) {
-            loop.execute(this::flush);
+            flushSoon();
         }
         return gathering.frame;
     }
@@ -110,12 +112,23 @@ public final class SharedLog {
         return segments;
     }
 
+    /** A sync costs as much CPU as a hundred events, so while writers have company it pays to wait for more. */
+    private void flushSoon() {
+        long waitMillis = crowded ? flushedAtMillis + settings.syncIntervalMillis() - loop.millis() : 0;
+        if (waitMillis > 0) {
+            loop.schedule(waitMillis, this::flush);
+        } else {
+            loop.execute(this::flush);
+        }
+    }
+
     private void flush() {
         if (syncing != null || gathering.isEmpty()) {
             return;
         }
         Batch batch = gathering;
         syncing = batch;
+        flushedAtMillis = loop.millis();
         gathering = new Batch();
         if (spareFrame != null) {
             gathering.frame = spareFrame;
@@ -205,8 +218,9 @@ public final class SharedLog {
             spareFrame = batch.frame;
         }
         syncing = null;
+        crowded = batch.entries.size() + gathering.entries.size() > 1;
         if (!gathering.isEmpty()) {
-            loop.execute(this::flush);
+            flushSoon();
         }
         batch.waiters.forEach(Runnable::run);
     }
