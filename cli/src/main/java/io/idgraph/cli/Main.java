@@ -22,6 +22,7 @@ import io.idgraph.cli.operations.StatusCommand;
 import io.idgraph.cli.testing.BenchCommand;
 import io.idgraph.cli.testing.CheckCommand;
 import io.idgraph.cli.testing.FaultsCommand;
+import io.idgraph.cli.testing.StormsCommand;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.PrintWriter;
@@ -71,6 +72,7 @@ import picocli.CommandLine.ScopeType;
             BenchCommand.class,
             CheckCommand.class,
             FaultsCommand.class,
+            StormsCommand.class,
         })
 public final class Main {
     private Main() {}

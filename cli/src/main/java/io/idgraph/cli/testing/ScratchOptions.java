@@ -5,6 +5,7 @@ import io.idgraph.cli.Terminal;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -36,6 +37,11 @@ final class ScratchOptions {
             paramLabel = "OPTION",
             description = "An option of 'idgraph node' for each of its nodes.")
     private List<String> nodeOptions = List.of();
+
+    /** The last of two options with one name counts, so the command line can override this one. */
+    void defaultNodeOption(String option) {
+        nodeOptions = Stream.concat(Stream.of(option), nodeOptions.stream()).toList();
+    }
 
     /** Runs the test and returns the exit code. A cluster that fails it is left on disk. */
     int run(int nodes, Terminal terminal, Test test) throws IOException {

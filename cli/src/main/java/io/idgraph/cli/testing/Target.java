@@ -42,6 +42,10 @@ final class Target {
     @SuppressWarnings("NullAway.Init")
     private CommandSpec command;
 
+    void defaultNodeOption(String option) {
+        scratch.defaultNodeOption(option);
+    }
+
     int run(Terminal terminal, Test test) throws IOException {
         var given = command.commandLine().getParseResult();
         if (given.hasMatchedOption("--url") || given.hasMatchedOption("--dir")) {

@@ -42,12 +42,12 @@ final class ExactCheck implements AnswerCheck {
 
     @Override
     public void acknowledged(Batch batch, Supplier<Batch> again, Span span, Response response) {
-        Objects.requireNonNull(records.get(batch.tenant())).add(again, span, response);
+        Objects.requireNonNull(records.get(batch.tenant())).acknowledged(batch, again, span, response);
     }
 
     @Override
     public void lookedUp(Lookup lookup, Span span, Response response) {
-        Objects.requireNonNull(records.get(lookup.tenant())).add(lookup, span, response);
+        Objects.requireNonNull(records.get(lookup.tenant())).lookedUp(lookup, span, response);
     }
 
     @Override
@@ -63,7 +63,7 @@ final class ExactCheck implements AnswerCheck {
         });
         Accuracy accuracy = Objects.requireNonNull(total.get());
         if (accuracy.people() == 0) return;
-        report.put("wrongly_merged_percent", Figures.round(100.0 * accuracy.wronglyMerged() / accuracy.people()));
-        report.put("split_percent", Figures.round(100.0 * accuracy.split() / accuracy.people()));
+        report.put("wrongly_merged_percent", Figures.round(accuracy.wronglyMergedPercent()));
+        report.put("split_percent", Figures.round(accuracy.splitPercent()));
     }
 }

@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.concurrent.locks.LockSupport;
 
 /** The CPU time and memory of the nodes' processes on this machine, as Linux accounts for them. */
-record ServerProcesses(List<Long> pids) {
+public record ServerProcesses(List<Long> pids) {
     private static final Duration QUIET_WINDOW = Duration.ofMillis(200);
     private static final double QUIET_CORES_PER_PROCESS = 0.15;
     private static final int WINDOWS_MAX = 50;
@@ -28,13 +28,12 @@ record ServerProcesses(List<Long> pids) {
     }
 
     long residentBytes() throws IOException {
-        long kibibytes = 0;
-        for (long pid : pids) {
-            for (String line : Files.readAllLines(Path.of("/proc", Long.toString(pid), "status"))) {
-                if (line.startsWith("VmRSS:")) kibibytes += Long.parseLong(line.replaceAll("\\D", ""));
-            }
-        }
-        return kibibytes * 1024;
+        return Arrays.stream(memoryBytes("VmRSS:")).sum();
+    }
+
+    /** The most that any one process has ever had in memory. */
+    public long peakResidentBytes() throws IOException {
+        return Arrays.stream(memoryBytes("VmHWM:")).max().orElse(0);
     }
 
     /** Waits out the work that followers and checkpoints still owe, so that it is charged to the load that caused it. */
@@ -45,5 +44,15 @@ record ServerProcesses(List<Long> pids) {
             LockSupport.parkNanos(QUIET_WINDOW.toNanos());
             if (Arrays.stream(cpuSeconds()).sum() - before < quietSeconds) return;
         }
+    }
+
+    private long[] memoryBytes(String field) throws IOException {
+        long[] bytes = new long[pids.size()];
+        for (int i = 0; i < bytes.length; i++) {
+            for (String line : Files.readAllLines(Path.of("/proc", Long.toString(pids.get(i)), "status"))) {
+                if (line.startsWith(field)) bytes[i] = 1024 * Long.parseLong(line.replaceAll("\\D", ""));
+            }
+        }
+        return bytes;
     }
 }

@@ -12,6 +12,7 @@ import io.idgraph.testkit.http.Answers;
 import io.idgraph.testkit.http.Api;
 import io.idgraph.testkit.http.Request;
 import io.idgraph.testkit.http.Response;
+import io.idgraph.testkit.load.Observer;
 import io.idgraph.testkit.load.Observer.Lookup;
 import io.idgraph.testkit.model.Event;
 import io.idgraph.testkit.model.Model;
@@ -24,6 +25,7 @@ import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.concurrent.PriorityBlockingQueue;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -32,8 +34,7 @@ import org.jspecify.annotations.Nullable;
  * would add to the server's work, so it is pieced together from the acknowledged positions, and the
  * server is asked only for what lies between them.
  */
-final class TenantRecord {
-    private static final int LOG_PAGE = 1000;
+public final class TenantRecord implements Observer {
 
     private record Acknowledged(long firstPosition, Supplier<Batch> batch, Span span, KeptResponse response) {}
 
@@ -50,27 +51,60 @@ final class TenantRecord {
     private final Violations violations;
     private final Replay replay;
     private final Timeline timeline;
+    private final UnacknowledgedLog gaps;
+    private Consumer<Model> afterEachEntry = _ -> {};
     private long position;
+    private long unacknowledgedEvents;
 
-    TenantRecord(Api api, String tenant, Policy policy, long createdAt, Violations violations) {
+    public TenantRecord(Api api, String tenant, Policy policy, long createdAt, Violations violations) {
         this.api = api;
         this.tenant = tenant;
         this.violations = violations;
         this.replay = new Replay(violations);
         this.timeline = new Timeline(violations);
+        this.gaps = new UnacknowledgedLog(api, tenant, createdAt);
         apply(new LogEntry(createdAt, policy), null);
     }
 
-    void add(Supplier<Batch> batch, Span span, Response response) {
-        writes.add(new Acknowledged(response.firstNumber("position"), batch, span, KeptResponse.of(response)));
+    @Override
+    public void acknowledged(Batch batch, Supplier<Batch> again, Span span, Response response) {
+        long first = response.firstNumber("position");
+        gaps.acknowledged(first, response.lastNumber("position"), batch.eventCount());
+        writes.add(new Acknowledged(first, again, span, KeptResponse.of(response)));
     }
 
-    void add(Lookup lookup, Span span, Response response) {
+    @Override
+    public void lookedUp(Lookup lookup, Span span, Response response) {
         lookups.add(new LookedUp(response.firstNumber("as_of"), lookup, span, KeptResponse.of(response)));
     }
 
+    /** Call often, from one thread, if the tenant may get more events than the cluster's log keeps. */
+    public void keepUnacknowledgedLog() throws IOException {
+        gaps.keep();
+    }
+
+    /** The profile IDs that {@link #verify} has met. */
+    public List<String> idsSeen() {
+        return replay.idsSeen();
+    }
+
+    /** How many events {@link #verify} found in the log that were neither acknowledged nor repairs. */
+    public long unacknowledgedEvents() {
+        return unacknowledgedEvents;
+    }
+
+    /** Checks a read made after {@link #verify}, with no write since. Safe for any thread. */
+    public synchronized void verifyAtEnd(Read.Answer answer) {
+        replay.verify(answer);
+    }
+
+    public Model verify(Consumer<Model> afterEach) throws IOException {
+        afterEachEntry = afterEach;
+        return verify();
+    }
+
     /** Checks every answer, then the tenant's totals and whole export. Returns the model as it ends. */
-    Model verify() throws IOException {
+    public Model verify() throws IOException {
         for (Acknowledged write = writes.poll(); write != null; write = writes.poll()) {
             applyUnpackedBefore(write.firstPosition());
             unpack(write);
@@ -113,15 +147,12 @@ final class TenantRecord {
         }
     }
 
-    /** Repairs and first copies of resent requests have positions that no acknowledgment names. */
     private void fetchLogBefore(long end) throws IOException {
-        while (position + 1 < end) {
-            int limit = (int) Math.min(LOG_PAGE, end - position - 1);
-            long before = position;
-            for (LogEntry entry : Answers.log(api.require(Request.log(tenant, position, limit)))) {
-                if (entry.position() < end) apply(entry, null);
+        for (List<LogEntry> page; !(page = gaps.between(position, end)).isEmpty(); ) {
+            for (LogEntry logged : page) {
+                if (logged.entry() instanceof Event event && !event.isAutomatic()) unacknowledgedEvents++;
+                apply(logged, null);
             }
-            if (position == before) return;
         }
     }
 
@@ -129,6 +160,7 @@ final class TenantRecord {
         verifyLookupsBefore(entry.position());
         replay.apply(entry, reported);
         position = entry.position();
+        afterEachEntry.accept(replay.model());
     }
 
     private void verifyLookupsBefore(long end) {

@@ -1,6 +1,7 @@
 package io.idgraph.testkit.history;
 
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -31,5 +32,9 @@ final class IdNames {
     @Nullable
     Long numberOf(String name) {
         return numbers.get(name);
+    }
+
+    List<String> all() {
+        return List.copyOf(numbers.keySet());
     }
 }

@@ -15,7 +15,6 @@ import org.jspecify.annotations.Nullable;
  * there that nobody sent. An event may be there more than once, since a node may send a request again.
  */
 final class LogAudit {
-    private static final String AUTOMATIC_ID_PREFIX = "auto-";
 
     private record Claim(Event event, Outcome outcome) {}
 
@@ -49,7 +48,7 @@ final class LogAudit {
         }
         if (claim != null) {
             violations.add(Promise.SAVED, claim.event() + " was acknowledged where the log has " + logged);
-        } else if (logged.entry() instanceof Event event && !isAutomatic(event) && !wasSent(event, admitted)) {
+        } else if (logged.entry() instanceof Event event && !event.isAutomatic() && !wasSent(event, admitted)) {
             if (wasSent(event, turnedAway)) {
                 violations.add(Promise.EXPLICIT, logged + " was saved though its sender was told that it was not");
             } else {
@@ -88,11 +87,6 @@ final class LogAudit {
             last = result.position();
         }
         if (first != 0) timeline.addWrite(write.span(), first, last);
-    }
-
-    private static boolean isAutomatic(Event event) {
-        String id = event.id();
-        return (event.op() == Op.BLOCK || event.op() == Op.RETRY) && id != null && id.startsWith(AUTOMATIC_ID_PREFIX);
     }
 
     private static boolean isSame(Event sent, Event logged) {

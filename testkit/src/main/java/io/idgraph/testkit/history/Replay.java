@@ -31,6 +31,10 @@ public final class Replay {
         return model;
     }
 
+    public List<String> idsSeen() {
+        return names.all();
+    }
+
     /** Takes the next entry. {@code reported} is what its sender was told, if anyone was. */
     public void apply(LogEntry next, @Nullable Outcome reported) {
         if (next.position() <= position) violations.add(Promise.PREFIX, next + " comes after position " + position);

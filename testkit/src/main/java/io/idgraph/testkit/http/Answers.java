@@ -92,6 +92,10 @@ public final class Answers {
         return at(lines.getFirst(), new Read.Export(list(lines.subList(1, lines.size()), Answers::profile)));
     }
 
+    public static List<String> blocked(Response response) {
+        return strings(response.json(), "blocked");
+    }
+
     static List<String> strings(JsonNode json, String field) {
         return list(json.required(field), JsonNode::asText);
     }

@@ -62,8 +62,16 @@ public record Request(String method, String target, byte[] body) {
         return get(path(tenant) + "/changes?after=" + after + "&limit=" + limit);
     }
 
+    public static Request blocked(String tenant) {
+        return get(path(tenant) + "/blocked?limit=1000");
+    }
+
     public static Request export(String tenant) {
         return get(path(tenant) + "/export");
+    }
+
+    public boolean isWrite() {
+        return target.endsWith("/events");
     }
 
     @Override

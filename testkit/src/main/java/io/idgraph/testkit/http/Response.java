@@ -49,6 +49,13 @@ public record Response(int status, byte[] body) {
         return Json.firstNumber(body, field);
     }
 
+    /** The value of the last field of this name, found without parsing, or 0 if there is none. */
+    public long lastNumber(String field) {
+        String tail = new String(body, ISO_8859_1);
+        int at = tail.lastIndexOf('"' + field + '"');
+        return at < 0 ? 0 : Json.firstNumber(('{' + tail.substring(at)).getBytes(ISO_8859_1), field);
+    }
+
     @Override
     public String toString() {
         String text = new String(body, 0, Math.min(body.length, SHOWN_BYTES_MAX), UTF_8);

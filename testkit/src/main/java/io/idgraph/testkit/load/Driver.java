@@ -53,7 +53,27 @@ public final class Driver {
 
     /** Runs a load to its end. Other threads may watch {@code measurement} meanwhile. */
     public void run(Load load, Measurement measurement) throws IOException {
-        new Run(load, measurement).toEnd();
+        new Run(load, measurement, true).toEnd();
+    }
+
+    /** Like {@link #run}, but a batch that is answered 429 is dropped, with its lookups. */
+    public void offer(Load load, Measurement measurement) throws IOException {
+        new Run(load, measurement, false).toEnd();
+    }
+
+    /** Runs a load for as long as a task takes. */
+    public Measurement runDuring(Load load, Workers.Task task) throws IOException {
+        var measurement = new Measurement();
+        var run = new Run(load, measurement, true);
+        var background = new Workers();
+        background.start(run::toEnd);
+        try {
+            task.run();
+        } finally {
+            run.endNanos = System.nanoTime();
+            background.join();
+        }
+        return measurement;
     }
 
     private final class Run {
@@ -61,9 +81,11 @@ public final class Driver {
         private final Measurement measurement;
         private final Workers workers = new Workers();
         private final AtomicInteger lanesAtWork = new AtomicInteger(settings.lanes());
-        private final long endNanos;
+        private final boolean insists;
+        private volatile long endNanos;
 
-        Run(Load load, Measurement measurement) {
+        Run(Load load, Measurement measurement, boolean insists) {
+            this.insists = insists;
             this.load = load;
             this.measurement = measurement;
             this.endNanos = System.nanoTime() + load.limit().toNanos();
@@ -93,7 +115,7 @@ public final class Driver {
             Traffic traffic = load.traffic();
             Supplier<Batch> again = () -> traffic.batch(number);
             Batch batch = again.get();
-            if (batch.eventCount() > 0) write(batch, again, pace.awaitTurn(batch.eventCount()));
+            if (batch.eventCount() > 0 && !write(batch, again, pace.awaitTurn(batch.eventCount()))) return;
             load.order().acknowledged(number);
             if (batch.lookups().isEmpty()) return;
             long sent = System.nanoTime();
@@ -103,14 +125,16 @@ public final class Driver {
             measurement.lookups.add(batch.lookups().size());
         }
 
-        private void write(Batch batch, Supplier<Batch> again, long dueNanos) throws IOException {
+        private boolean write(Batch batch, Supplier<Batch> again, long dueNanos) throws IOException {
             long sent = System.nanoTime();
             Answered answered = call(batch.tenant(), Request.events(batch.tenant(), batch.events()), false);
+            if (!answered.response().isOk()) return false;
             measurement.acknowledged(
                     batch.eventCount(), dueNanos, sent, answered.span().endNanos());
             if (settings.atLeast())
                 positions.merge(batch.tenant(), answered.response().firstNumber("position"), Math::max);
             observer.acknowledged(batch, again, answered.span(), answered.response());
+            return true;
         }
 
         private void sendProbes(Pace pace) throws IOException {
@@ -141,6 +165,7 @@ public final class Driver {
                 }
                 if (response.status() == Response.OVERLOADED) {
                     measurement.overloadedAttempts.increment();
+                    if (!insists && request.isWrite()) return answered;
                 } else {
                     measurement.failedAttempts.increment();
                     routes.forget(tenant);

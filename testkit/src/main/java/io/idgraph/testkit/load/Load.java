@@ -11,4 +11,9 @@ import java.time.Duration;
  */
 public record Load(Traffic traffic, BatchOrder order, double eventsPerSecond, double probesPerSecond, Duration limit) {
     public static final Duration NO_LIMIT = Duration.ofDays(365);
+
+    /** Every batch, as fast as the cluster takes them. */
+    public static Load all(Traffic traffic) {
+        return new Load(traffic, BatchOrder.counting(0, traffic.size(), 1), 0, 0, NO_LIMIT);
+    }
 }

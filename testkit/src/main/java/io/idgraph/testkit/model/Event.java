@@ -40,6 +40,11 @@ public record Event(Op op, @Nullable String id, long ts, List<String> identifier
         return pairs;
     }
 
+    /** Whether automatic repair made it. */
+    public boolean isAutomatic() {
+        return (op == Op.BLOCK || op == Op.RETRY) && id != null && id.startsWith("auto-");
+    }
+
     public Event withoutTs() {
         return ts == NO_TS ? this : new Event(op, id, NO_TS, identifiers);
     }

@@ -36,4 +36,12 @@ public record Accuracy(long people, long wronglyMerged, long split) {
     public Accuracy plus(Accuracy other) {
         return new Accuracy(people + other.people, wronglyMerged + other.wronglyMerged, split + other.split);
     }
+
+    public double wronglyMergedPercent() {
+        return 100.0 * wronglyMerged / people;
+    }
+
+    public double splitPercent() {
+        return 100.0 * split / people;
+    }
 }

@@ -1,6 +1,7 @@
 package io.idgraph.testkit.traffic;
 
 import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Supplier;
 
 /** Writes one tenant's events as JSON Lines. */
@@ -35,6 +36,18 @@ final class BatchWriter {
         write(UNLINK, id, ts, person, slots, NO_PASSING_COOKIE);
     }
 
+    void link(long id, long ts, String... identifiers) {
+        write(LINK, id, ts, identifiers);
+    }
+
+    void unlink(long id, long ts, String... identifiers) {
+        write(UNLINK, id, ts, identifiers);
+    }
+
+    Batch finish() {
+        return new Batch(tenant.name(), out.toBytes(), count, List.of());
+    }
+
     /** Adds lookups at the usual ratio. The batch's number carries the remainder, so small batches get their share. */
     Batch finish(long number, Supplier<String> identifiers) {
         var lookups = new ArrayList<String>();
@@ -44,8 +57,7 @@ final class BatchWriter {
     }
 
     private void write(byte[] op, long id, long ts, Person person, int slots, int passingCookie) {
-        count++;
-        out.add(op).hex(id, 16).add(TS).decimal(ts, TS_DIGITS);
+        begin(op, id, ts);
         byte[] separator = IDENTIFIERS;
         for (int rest = slots; rest != 0; rest &= rest - 1) {
             tenant.spell(out.add(separator), person.number(), Integer.numberOfTrailingZeros(rest));
@@ -53,5 +65,17 @@ final class BatchWriter {
         }
         if (passingCookie != NO_PASSING_COOKIE) tenant.spell(out.add(separator), person.number(), passingCookie);
         out.add(END);
+    }
+
+    private void write(byte[] op, long id, long ts, String[] identifiers) {
+        begin(op, id, ts);
+        for (int i = 0; i < identifiers.length; i++)
+            out.add(i == 0 ? IDENTIFIERS : BETWEEN).add(Text.bytes(identifiers[i]));
+        out.add(END);
+    }
+
+    private void begin(byte[] op, long id, long ts) {
+        count++;
+        out.add(op).hex(id, 16).add(TS).decimal(ts, TS_DIGITS);
     }
 }

@@ -1,0 +1,89 @@
+package io.idgraph.cli.testing;
+
+import io.idgraph.cli.Exit;
+import io.idgraph.cli.Terminal;
+import io.idgraph.testkit.storms.Storm;
+import io.idgraph.testkit.storms.StormRunner;
+import io.idgraph.testkit.storms.Strength;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ThreadLocalRandom;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "storms",
+        description = {
+            "Throw hubs, merge races, split storms and overload at one tenant, while others carry on.",
+            "Each storm gets a cluster of its own. Every answer is checked, and every figure is shown as met or missed."
+        })
+public final class StormsCommand implements Callable<Integer> {
+    private static final int MEMBERS_MIN = 4;
+    private static final int MEMBERS_MAX = 250_000;
+
+    @Parameters(paramLabel = "STORM", description = "Any of ${COMPLETION-CANDIDATES}. Default: all.")
+    private List<Storm> storms = List.of(Storm.values());
+
+    @Option(
+            names = "--partitions",
+            paramLabel = "N",
+            split = ",",
+            description = "Each storm hits one tenant for each of these. Default: 1,4.")
+    private List<Integer> partitions = List.of(1, 4);
+
+    @Option(
+            names = "--flood",
+            paramLabel = "N",
+            description = "Identifiers thrown at a hub. Default: ${DEFAULT-VALUE}.")
+    private int flood = Strength.FULL.flood();
+
+    @Option(names = "--members", paramLabel = "N", description = "Of a profile that is cut. Default: ${DEFAULT-VALUE}.")
+    private int members = Strength.FULL.members();
+
+    @Option(names = "--seed", paramLabel = "N", description = "Default: a new one.")
+    private int seed = ThreadLocalRandom.current().nextInt(Integer.MAX_VALUE);
+
+    @Mixin
+    private Target target = new Target();
+
+    @Mixin
+    private Terminal terminal = new Terminal();
+
+    @Override
+    public Integer call() throws IOException {
+        if (flood < 1 || members < MEMBERS_MIN || members > MEMBERS_MAX) {
+            throw new IllegalArgumentException(
+                    "flood must be positive, and members from " + MEMBERS_MIN + " to " + MEMBERS_MAX);
+        }
+        target.defaultNodeOption("--memory=" + StormRunner.NODE_MEBIBYTES + "m");
+        boolean passed = true;
+        for (int i = 0; i < storms.size(); i++) {
+            Storm storm = storms.get(i);
+            long ownSeed = (long) seed + i;
+            passed &= Exit.OK
+                    == target.run(
+                            terminal,
+                            (api, pids, _) -> run(
+                                    storm, new StormRunner(api, pids, Strength.FULL.with(flood, members), ownSeed)));
+        }
+        terminal.say(passed ? "passed" : "FAILED");
+        return passed ? Exit.OK : Exit.FAILED;
+    }
+
+    private boolean run(Storm storm, StormRunner runner) throws IOException {
+        boolean passed = true;
+        for (int count : partitions) {
+            double load = ManagementFactory.getOperatingSystemMXBean().getSystemLoadAverage();
+            terminal.say("%s, partitions=%d, this machine's load %.1f".formatted(storm, count, load));
+            StormRunner.Report report = runner.run(storm, count);
+            report.figures().forEach(figure -> terminal.say("  " + figure));
+            ("  " + report.violations()).lines().forEach(terminal::say);
+            passed &= report.passed();
+        }
+        return passed;
+    }
+}

@@ -1,0 +1,52 @@
+package io.idgraph.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.idgraph.testkit.http.Api;
+import io.idgraph.testkit.storms.Figure;
+import io.idgraph.testkit.storms.Storm;
+import io.idgraph.testkit.storms.StormRunner;
+import io.idgraph.testkit.storms.Strength;
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+@ExtendWith(SharedCluster.class)
+class StormsTest {
+    /** These depend on the machine's speed, or on having many people to count. */
+    private static final String UNJUDGED = ".*(_ms|_percent|seconds|_capacity).*";
+
+    private static Api api;
+    private static StormRunner runner;
+
+    @BeforeAll
+    static void startNeighbours() throws IOException {
+        api = new Api(SharedCluster.cluster().urls(), SharedCluster.cluster().adminKey(), null);
+        runner = new StormRunner(api, List.of(), Strength.SMALL, 1);
+    }
+
+    @AfterAll
+    static void disconnect() {
+        api.close();
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aSmallStormGetsRightAnswersOnOneShardAndSpread(Storm storm) throws IOException {
+        for (int partitions : List.of(1, 4)) {
+            StormRunner.Report report = runner.run(storm, partitions);
+
+            assertThat(report.violations().broken())
+                    .as("%s", report.violations())
+                    .isEmpty();
+            assertThat(report.figures())
+                    .filteredOn(figure -> !figure.name().matches(UNJUDGED))
+                    .isNotEmpty()
+                    .allMatch(Figure::isMet);
+        }
+    }
+}

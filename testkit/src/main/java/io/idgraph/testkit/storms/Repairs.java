@@ -1,0 +1,137 @@
+package io.idgraph.testkit.storms;
+
+import io.idgraph.testkit.history.ProfileView;
+import io.idgraph.testkit.http.Answers;
+import io.idgraph.testkit.http.Request;
+import io.idgraph.testkit.model.Model;
+import io.idgraph.testkit.traffic.Accuracy;
+import io.idgraph.testkit.traffic.Backfill;
+import io.idgraph.testkit.traffic.Flood;
+import io.idgraph.testkit.traffic.Hubs;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Gatherers;
+import org.jspecify.annotations.Nullable;
+
+/** Hubs that catch people, and the time that automatic repair takes to block them and set the people free. */
+final class Repairs {
+    private static final double SECONDS_ALLOWED = 10;
+    private static final double WRONGLY_MERGED_PERCENT_ALLOWED = 0.2;
+    private static final Duration PATIENCE = Duration.ofSeconds(60);
+    private static final Duration POLL_PERIOD = Duration.ofMillis(100);
+    private static final int PEOPLE_PER_LOOKUP = 90;
+
+    private final Scene scene;
+    private final Hubs.Kind kind;
+    private final Hubs hubs;
+    private final Set<String> deserveBlocks;
+
+    private interface Condition {
+        boolean holds() throws IOException;
+    }
+
+    Repairs(Scene scene, Hubs.Kind kind) {
+        this.scene = scene;
+        this.kind = kind;
+        this.hubs = new Hubs(scene.tenant(), kind);
+        this.deserveBlocks = new HashSet<>(hubs.hubs());
+    }
+
+    void ofHubs() throws IOException {
+        scene.rage(this::catchAndFree);
+        judge();
+    }
+
+    /** The repair then has to find its pairs among millions that are held for good. */
+    void afterFlood() throws IOException {
+        String flooded = kind.hub(hubs.hubs().size());
+        deserveBlocks.add(flooded);
+        scene.rage(() -> {
+            Floods.send(scene, Flood.atHub(scene.tenant(), scene.strength().flood(), flooded));
+            catchAndFree();
+        });
+        judge();
+    }
+
+    private void catchAndFree() throws IOException {
+        scene.send(hubs.anonymousVisits());
+        scene.send(new Backfill(scene.population(), 500));
+        List<List<String>> caught = notWhole(hubs.caughtPeople());
+        scene.report(Figure.atLeast("people_caught", caught.size(), 1));
+        long start = System.nanoTime();
+        scene.send(hubs.signIns());
+        long blocked = when(() -> blocked().containsAll(deserveBlocks));
+        scene.report(Figure.atMost("seconds_until_blocked", (blocked - start) / 1e9, SECONDS_ALLOWED));
+        long whole = when(() -> dropThoseWhole(caught));
+        scene.report(Figure.atMost("seconds_more_until_whole", (whole - blocked) / 1e9, SECONDS_ALLOWED));
+        scene.report(Figure.atMost(
+                "people_still_caught", notWhole(hubs.caughtPeople()).size(), 0));
+    }
+
+    private void judge() throws IOException {
+        Model model = scene.record().verify();
+        long innocent = model.blocked().stream()
+                .filter(identifier -> !deserveBlocks.contains(identifier))
+                .count();
+        scene.report(Figure.atMost("wrongly_blocked", innocent, 0));
+        Accuracy accuracy = Accuracy.of(
+                scene.tenant(),
+                model.profiles().stream()
+                        .map(profile -> profile.members().stream()
+                                .filter(Hubs::isGenerated)
+                                .toList())
+                        .toList());
+        scene.report(Figure.atMost(
+                "wrongly_merged_percent", accuracy.wronglyMergedPercent(), WRONGLY_MERGED_PERCENT_ALLOWED));
+        scene.report(Figure.of("wrongly_split_percent", accuracy.splitPercent()));
+    }
+
+    private Set<String> blocked() throws IOException {
+        return Set.copyOf(Answers.blocked(
+                scene.api().require(Request.blocked(scene.tenant().name()))));
+    }
+
+    /** Stops at the first lookup that finds somebody still caught, so that watching adds little load. */
+    private boolean dropThoseWhole(List<List<String>> people) throws IOException {
+        while (!people.isEmpty()) {
+            List<List<String>> some = people.subList(0, Math.min(PEOPLE_PER_LOOKUP, people.size()));
+            if (!notWhole(some).isEmpty()) return false;
+            some.clear();
+        }
+        return true;
+    }
+
+    private List<List<String>> notWhole(List<List<String>> people) throws IOException {
+        var found = new ArrayList<List<String>>();
+        for (var some :
+                people.stream().gather(Gatherers.windowFixed(PEOPLE_PER_LOOKUP)).toList()) {
+            var profiles =
+                    scene.resolve(some.stream().flatMap(List::stream).toList()).profiles();
+            int next = 0;
+            for (List<String> person : some) {
+                if (!isOwnAndWhole(profiles.subList(next, next + person.size()))) found.add(person);
+                next += person.size();
+            }
+        }
+        return found;
+    }
+
+    private static boolean isOwnAndWhole(List<@Nullable ProfileView> profilesOfOnePerson) {
+        ProfileView first = profilesOfOnePerson.getFirst();
+        return first != null
+                && first.size() == profilesOfOnePerson.size()
+                && profilesOfOnePerson.stream().allMatch(first::equals);
+    }
+
+    /** The time at which the condition was seen to hold, or at which patience ran out. */
+    private static long when(Condition condition) throws IOException {
+        long deadline = System.nanoTime() + PATIENCE.toNanos();
+        while (!condition.holds() && System.nanoTime() < deadline) LockSupport.parkNanos(POLL_PERIOD.toNanos());
+        return System.nanoTime();
+    }
+}

@@ -1,0 +1,48 @@
+package io.idgraph.testkit.storms;
+
+import io.idgraph.testkit.bench.ServerProcesses;
+import io.idgraph.testkit.history.Violations;
+import io.idgraph.testkit.http.Api;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Runs storms on one cluster, each in a new tenant and beside the same calm neighbours. */
+public final class StormRunner {
+    /** What a node may use. */
+    public static final int NODE_MEBIBYTES = 4096;
+
+    /** A storm's figures, and what the checker found in its tenant and the neighbours'. */
+    public record Report(List<Figure> figures, Violations violations) {
+        public boolean passed() {
+            return violations.isEmpty() && figures.stream().allMatch(Figure::isMet);
+        }
+    }
+
+    private final Api api;
+    private final ServerProcesses servers;
+    private final Strength strength;
+    private final long seed;
+    private final Neighbours neighbours;
+
+    /** {@code serverPids} are all the cluster's processes, or empty if they run on other machines. */
+    public StormRunner(Api api, List<Long> serverPids, Strength strength, long seed) throws IOException {
+        this.api = api;
+        this.servers = new ServerProcesses(serverPids);
+        this.strength = strength;
+        this.seed = seed;
+        this.neighbours = new Neighbours(api, strength, seed);
+    }
+
+    public Report run(Storm storm, int partitions) throws IOException {
+        var violations = new Violations();
+        String prefix = "%s-%d-on-%d-".formatted(storm, seed, partitions);
+        var scene = new Scene(api, strength, prefix, seed, storm.policy(), partitions, neighbours, violations);
+        storm.play(scene);
+        var figures = new ArrayList<>(scene.figures());
+        if (!servers.pids().isEmpty()) {
+            figures.add(Figure.atMost("node_peak_resident_mib", servers.peakResidentBytes() >> 20, NODE_MEBIBYTES));
+        }
+        return new Report(figures, violations);
+    }
+}
