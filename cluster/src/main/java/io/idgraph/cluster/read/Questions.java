@@ -56,7 +56,7 @@ public final class Questions {
     public Asker forPlanner(int homeShard, TenantReplica tenant, View view, long deadline) {
         return (shard, question) -> {
             if (shard == homeShard) {
-                return CompletableFuture.completedFuture(plan(tenant.slice(), question));
+                return tenant.untilSliceHas(0).thenApply(_ -> plan(tenant.slice(), question));
             }
             var request = new Address(shard, tenant.ref().id())
                     .request()

@@ -32,6 +32,7 @@ final class CommandRunner {
     private final Memory memory;
 
     private int nextEvent;
+    private boolean eventIsPaused;
     private @Nullable EpochRun epochRun;
     private List<Outcomes> outcomes = new ArrayList<>();
     private long work;
@@ -46,26 +47,46 @@ final class CommandRunner {
 
     /** Starts or continues the command, and says whether it has ended. */
     boolean step(Command command, long budget, long freshAt) {
+        if (!slice.isMidWriteSet()) {
+            run(command, budget, freshAt);
+        }
+        if (slice.isMidWriteSet()) {
+            work += slice.applySome(Math.min(budget, Integer.MAX_VALUE) * BYTES_PER_WORK_UNIT) / BYTES_PER_WORK_UNIT;
+        }
+        return nextEvent == 0 && !isMidChange();
+    }
+
+    /** While this holds, the tenant's state here shows no prefix of its log, and must not be read. */
+    boolean isMidChange() {
+        return epochRun != null || isChangingSlice();
+    }
+
+    /** An epoch leaves the slice alone until its end. */
+    boolean isChangingSlice() {
+        return eventIsPaused || slice.isMidWriteSet();
+    }
+
+    /** A half-done event cannot be saved, so a checkpoint has to finish it. The command itself does not end. */
+    void finishEvent(Command command) {
+        if (eventIsPaused) {
+            decideEvents(EventBatch.of(command.body()), Long.MAX_VALUE);
+        } else if (epochRun != null && succession.require().rules().isMidEvent()) {
+            epochRun.step(Long.MAX_VALUE, (_, batch, firstEvent, piece) -> record(batch, firstEvent, piece));
+        }
+    }
+
+    private void run(Command command, long budget, long freshAt) {
         ByteReader body = command.body();
         switch (command.kind()) {
             case EVENTS -> stepEvents(EventBatch.of(body), budget);
             case EPOCH -> stepEpoch(EpochHeader.read(body), body, budget, freshAt);
             case POLICY -> changePolicy(PolicyChange.read(body));
-            case WRITE_SET -> {
-                work += command.length() / BYTES_PER_WORK_UNIT;
-                slice.receive(Chunk.read(body));
-            }
+            case WRITE_SET -> slice.receive(Chunk.read(body));
             case REPAIRS_DONE -> succession.require().rules().repairsDone(RepairProgress.read(body));
             case HAND_OVER -> succession.handOver(EpochHeader.read(body), slice);
             case ADOPT -> succession.adopt(Chunk.read(body));
             case FORGET -> succession.forget(body.smallVarint());
         }
-        return nextEvent == 0 && epochRun == null;
-    }
-
-    /** While this holds, the home's state is ahead of the slices' and no view describes it. */
-    boolean isMidEpoch() {
-        return epochRun != null;
     }
 
     /** The outcomes of the events of the command that just ended, in pieces and in order. */
@@ -102,14 +123,22 @@ final class CommandRunner {
     }
 
     private void stepEvents(EventBatch batch, long budget) {
+        if (nextEvent < batch.count()) {
+            decideEvents(batch, budget);
+        }
+        nextEvent %= batch.count();
+    }
+
+    private void decideEvents(EventBatch batch, long budget) {
         HomeReplica home = succession.require();
         if (!home.isWhole()) {
             throw new ServiceException(Failure.OVERTAKEN, "the tenant has spread");
         }
         Decided piece = Rules.decide(home.rules(), slice.records(), batch, nextEvent, null, budget);
+        eventIsPaused = home.rules().isMidEvent();
         slice.changedInPlace(home.rules().position());
         record(batch, nextEvent, piece);
-        nextEvent = (nextEvent + piece.eventCount()) % batch.count();
+        nextEvent += piece.eventCount();
     }
 
     private void stepEpoch(EpochHeader header, ByteReader plan, long budget, long freshAt) {
@@ -129,8 +158,10 @@ final class CommandRunner {
     }
 
     private void record(EventBatch batch, int firstEvent, Decided piece) {
-        histories.decided(tenant, batch, firstEvent, piece);
-        outcomes.add(piece.outcomes());
+        if (piece.eventCount() > 0) {
+            histories.decided(tenant, batch, firstEvent, piece);
+            outcomes.add(piece.outcomes());
+        }
         work += piece.work();
     }
 

@@ -9,6 +9,7 @@ public final class SliceReplica {
     private final Slice records;
     private final Arrival writeSets = new Arrival();
     private ByteWriter arriving = new ByteWriter(0);
+    private ByteReader unapplied = new ByteReader(new byte[0]);
     private long position;
     private long lostRangeEpoch;
 
@@ -35,7 +36,7 @@ public final class SliceReplica {
         return lostRangeEpoch <= viewEpoch;
     }
 
-    /** Takes a chunk of the {@link WriteSet} of an epoch. Readers see none of it before the last. */
+    /** Takes a chunk of the {@link WriteSet} of an epoch. After the last, it waits for {@link #applySome}. */
     void receive(Chunk chunk) {
         if (!writeSets.admit(chunk)) {
             return;
@@ -47,12 +48,28 @@ public final class SliceReplica {
         if (chunk.last()) {
             var writeSet = WriteSet.read(arriving.reader());
             arriving = new ByteWriter(0);
-            records.apply(writeSet.mutations());
+            unapplied = writeSet.mutations();
             position = writeSet.position();
             if (writeSet.losesRange()) {
                 lostRangeEpoch = epoch();
             }
         }
+    }
+
+    /** While this holds, the records are between two epochs and must not be read. */
+    boolean isMidWriteSet() {
+        return unapplied.hasMore();
+    }
+
+    /** Returns how many bytes of the write set were applied. */
+    int applySome(long aboutBytes) {
+        int before = unapplied.remaining();
+        records.applySome(unapplied, aboutBytes);
+        int applied = before - unapplied.remaining();
+        if (!unapplied.hasMore()) {
+            unapplied = new ByteReader(new byte[0]);
+        }
+        return applied;
     }
 
     /** The rules have run on the records in place. */
@@ -62,6 +79,7 @@ public final class SliceReplica {
 
     void writeProgress(ByteWriter out) {
         writeSets.writeTo(out.varint(position).varint(lostRangeEpoch).blob(arriving.toBytes()));
+        out.varint(unapplied.remaining()).raw(unapplied.array(), unapplied.position(), unapplied.remaining());
     }
 
     void readProgress(ByteReader in) {
@@ -69,5 +87,6 @@ public final class SliceReplica {
         lostRangeEpoch = in.varint();
         arriving.raw(in.blob());
         writeSets.restore(in);
+        unapplied = new ByteReader(in.blob());
     }
 }

@@ -66,11 +66,12 @@ public final class TenantReplica implements WorkScheduler.Worker {
 
     /** Completes, between epochs, with whether the condition came true in time. */
     public CompletableFuture<Boolean> until(BooleanSupplier condition, long timeoutMillis) {
-        return waiters.until(() -> !runner.isMidEpoch() && condition.getAsBoolean(), timeoutMillis);
+        return waiters.until(() -> !runner.isMidChange() && condition.getAsBoolean(), timeoutMillis);
     }
 
     public CompletableFuture<Void> untilSliceHas(long epoch) {
-        return orTryElsewhere(waiters.until(() -> slice.epoch() >= epoch, WAIT_MILLIS_MAX));
+        return orTryElsewhere(
+                waiters.until(() -> !runner.isChangingSlice() && slice.epoch() >= epoch, WAIT_MILLIS_MAX));
     }
 
     /** The home, between epochs, once it has reached this position. Fails if it has left. */
@@ -131,6 +132,9 @@ public final class TenantReplica implements WorkScheduler.Worker {
     }
 
     Snapshot snapshot() {
+        if (!jobs.isEmpty()) {
+            runner.finishEvent(jobs.getFirst().command());
+        }
         var progress = new ByteWriter();
         slice.writeProgress(progress);
         succession.writeProgress(progress);

@@ -73,8 +73,11 @@ public final class Pieces {
         edgesSeen += edgeEnds;
     }
 
-    public long edgesSeen() {
-        return edgesSeen;
+    /** How many edges were looked at since the last call. */
+    public long takeEdgesSeen() {
+        long seen = edgesSeen;
+        edgesSeen = 0;
+        return seen;
     }
 
     private void searchPairwise(IntList ends, List<IntList> leaving) {

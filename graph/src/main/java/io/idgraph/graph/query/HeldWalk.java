@@ -21,6 +21,9 @@ final class HeldWalk {
     /** Retracted pairs share the table, so a slice may have to look at many to find a few. */
     private static final int PAIRS_SEEN_PER_QUESTION = 8192;
 
+    /** A whole tenant answers all rounds in one go on the loop, so a page may have only a few that search in vain. */
+    private static final int ROUNDS_PER_FRUITLESS_QUESTION = 32;
+
     private static final int PAIRS_PER_STEP = 512;
 
     private final Rounds rounds;
@@ -122,15 +125,17 @@ final class HeldWalk {
     }
 
     private void askNextRange(Filter filter) {
+        long end = Keys.firstKeyOf(rounds.placement.rangeEnd(Keys.point(nextKey)));
         ByteWriter question = rounds.askOwnerOf(nextKey, Question.HELD_PAIRS, (in, _) -> {
             held.addAll(in.list(HeldPair::read));
             nextKey = in.varint();
             boolean full = in.bool();
-            if (!full && nextKey != Keys.END && --roundsLeft > 0) {
+            roundsLeft -= nextKey < end ? ROUNDS_PER_FRUITLESS_QUESTION : 1;
+            if (!full && nextKey != Keys.END && roundsLeft > 0) {
                 askNextRange(filter);
             }
         });
-        question.varint(nextKey).varint(Keys.firstKeyOf(rounds.placement.rangeEnd(Keys.point(nextKey))));
+        question.varint(nextKey).varint(end);
         filter.writeTo(question.varint(Math.max(0, limit - held.size())));
     }
 

@@ -13,7 +13,7 @@ import java.util.Map;
 
 /**
  * The events that take links away: unlink and block. All of an event's edges are removed first, and then each profile
- * that lost one is split once.
+ * that lost one is split once. A block can make a quarter of a million pieces, so the work is left as {@link Steps}.
  */
 final class Cutter {
     private final Home home;
@@ -22,16 +22,18 @@ final class Cutter {
     private final PairStore pairs;
     private final Outcomes.Builder outcomes;
     private final Splitter splitter;
+    private final Steps steps;
     /** The members that lost an edge, by profile. */
     private final Map<Draft, IntSet> looseEnds = new LinkedHashMap<>();
 
-    Cutter(Decision decision) {
+    Cutter(Decision decision, Steps steps) {
+        this.steps = steps;
         home = decision.home();
         workspace = decision.workspace();
         profiles = decision.profiles();
         pairs = decision.pairs();
         outcomes = decision.outcomes();
-        splitter = new Splitter(decision);
+        splitter = new Splitter(decision, steps);
     }
 
     void unlink(long ts) {
@@ -40,19 +42,20 @@ final class Cutter {
                 retract(workspace.end(i), workspace.end(j), ts);
             }
         }
-        outcomes.addUnlink(splitAndSave());
+        splitAndSave();
+        steps.once(() -> outcomes.addUnlink(splitter.endsAreTogether()));
     }
 
     void block() {
-        for (int i = 0; i < workspace.endCount(); i++) {
+        steps.repeat(workspace.endCount(), i -> {
             End end = workspace.end(i);
             home.blocklist().block(end);
             if (end.exists() && end.profile().size() > 1) {
                 holdAllLinks(end);
             }
-        }
+        });
         splitAndSave();
-        outcomes.add(Status.APPLIED);
+        steps.once(() -> outcomes.add(Status.APPLIED));
     }
 
     private void retract(End a, End b, long ts) {
@@ -79,7 +82,7 @@ final class Cutter {
         IntSet loose = looseEndsOf(blocked);
         loose.add(blocked.member);
         End other = new End();
-        for (int i = 0; i < neighbours.degree(blocked.member); i++) {
+        steps.repeat(neighbours.degree(blocked.member), i -> {
             int member = neighbours.neighbour(blocked.member, i);
             other.pointAt(members.array(), members.offset(member), members.length(member), members.hash(member));
             other.placeIn(blocked.draft(), member);
@@ -87,22 +90,20 @@ final class Cutter {
             PairRecord held = PairRecord.held(HoldReason.BLOCKED, edges.mark(neighbours.edge(blocked.member, i)));
             pairs.write(stronger ? blocked : other, stronger ? other : blocked, Standing.NONE, held);
             loose.add(member);
-        }
-        edges.isolate(blocked.member);
+        });
+        steps.once(() -> edges.isolate(blocked.member));
     }
 
     private IntSet looseEndsOf(End end) {
         return looseEnds.computeIfAbsent(end.draft(), _ -> new IntLinkedOpenHashSet());
     }
 
-    /** Returns whether some two of the event's identifiers end up in one profile. */
-    private boolean splitAndSave() {
-        boolean together = false;
-        for (int i = 0; i < workspace.draftCount(); i++) {
+    private void splitAndSave() {
+        splitter.beginEvent();
+        steps.repeat(workspace.draftCount(), i -> {
             Draft draft = workspace.draft(i);
             IntSet loose = looseEnds.remove(draft);
-            together |= splitter.splitAndSave(draft, loose == null ? new IntArrayList() : new IntArrayList(loose));
-        }
-        return together;
+            splitter.splitAndSave(draft, loose == null ? new IntArrayList() : new IntArrayList(loose));
+        });
     }
 }

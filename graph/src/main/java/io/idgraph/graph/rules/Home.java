@@ -24,6 +24,10 @@ public final class Home implements AutoCloseable {
     final Counters counters = new Counters();
     final EarlyRetractions earlyRetractions = new EarlyRetractions();
 
+    /** Never stored: the event must be finished before the home is scanned. */
+    @Nullable
+    Rules paused;
+
     private final Slice giants;
     private final Blocklist blocklist;
     private final RepairQueue repairs = new RepairQueue();
@@ -44,6 +48,11 @@ public final class Home implements AutoCloseable {
     /** The position of the newest entry in the tenant's log; 0 before the first. */
     public long position() {
         return counters.position;
+    }
+
+    /** While this holds, the home and its slice show no prefix of the log. */
+    public boolean isMidEvent() {
+        return paused != null;
     }
 
     public Policy policy() {
@@ -113,6 +122,9 @@ public final class Home implements AutoCloseable {
 
     /** The state at this moment, in chunks that must reach {@link #restore} of an empty home in the same order. */
     public Scan scan() {
+        if (isMidEvent()) {
+            throw new IllegalStateException("an event is half done");
+        }
         ArrayDeque<byte[]> ready = new ArrayDeque<>();
         ready.add(summary());
         for (int from = 0; from < blocklist.size(); from += BLOCKLIST_ENTRIES_PER_CHUNK) {

@@ -10,6 +10,7 @@ import io.idgraph.graph.table.Keys;
 import io.idgraph.graph.table.OpHash;
 import io.idgraph.wire.ByteWriter;
 import java.util.BitSet;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -27,19 +28,23 @@ public final class Rules {
     private final Outcomes.Builder outcomes = new Outcomes.Builder();
     private final Changes.Writer changes = new Changes.Writer();
     private final Repeats repeats = new Repeats();
+    private final long firstPosition;
     // Made when first needed, because many small batches hold nothing but repeats.
     private @Nullable Decision decision;
     private @Nullable Linker linker;
     private @Nullable Cutter cutter;
+    private @Nullable Steps steps;
 
     private Rules(Home home, Slice slice) {
         this.home = home;
         this.slice = slice;
+        firstPosition = home.position() + 1;
     }
 
     /**
-     * Applies events, at consecutive positions, from {@code firstEvent} until the batch ends or the budget is spent. An
-     * event is never left half done, and there is always progress.
+     * Applies events, at consecutive positions, from {@code firstEvent} until the batch ends or the budget is spent.
+     * There is always progress, but an unlink or block may pause. Then no event is reported, the home {@link
+     * Home#isMidEvent}, and nothing may read the tenant until calls with the same arguments have finished it.
      *
      * @param settledRepeats the links, by their place in the batch, that are known to be repeats and whose marks are
      *     raised by other means. They only take a position
@@ -51,7 +56,10 @@ public final class Rules {
             int firstEvent,
             @Nullable BitSet settledRepeats,
             long workBudget) {
-        return new Rules(home, slice).run(batch, firstEvent, settledRepeats, workBudget);
+        Rules paused = home.paused;
+        return paused != null
+                ? paused.resume(workBudget)
+                : new Rules(home, slice).run(batch, firstEvent, settledRepeats, workBudget);
     }
 
     /** What an event other than a link is remembered by: its op, ID and identifiers, but not its time. */
@@ -65,7 +73,6 @@ public final class Rules {
     }
 
     private Decided run(EventBatch batch, int firstEvent, @Nullable BitSet settledRepeats, long workBudget) {
-        long firstPosition = home.position() + 1;
         outcomes.start(firstPosition);
         EventCursor event = batch.cursor(firstEvent);
         LookAhead lookAhead = new LookAhead(home.counters, slice, batch.cursor(firstEvent), settledRepeats);
@@ -79,11 +86,37 @@ public final class Rules {
                 applyInFull(event);
                 work.addFullEvent();
                 lookAhead.noteFullEvent();
+                if (!takeSteps(workBudget)) {
+                    return pause();
+                }
             }
             if (work.units() >= workBudget) {
                 break;
             }
         }
+        return result();
+    }
+
+    private Decided resume(long workBudget) {
+        home.paused = null;
+        work.reset();
+        return takeSteps(workBudget) ? result() : pause();
+    }
+
+    /** Returns whether the event is done. */
+    private boolean takeSteps(long workBudget) {
+        if (steps != null && !steps.isEmpty()) {
+            steps.run(workBudget);
+        }
+        return steps == null || steps.isEmpty();
+    }
+
+    private Decided pause() {
+        home.paused = this;
+        return new Decided(firstPosition, 0, work.units(), Outcomes.concat(List.of()), new byte[0]);
+    }
+
+    private Decided result() {
         Outcomes built = outcomes.build();
         return new Decided(firstPosition, built.count(), work.units(), built, changes.toBytes());
     }
@@ -139,7 +172,8 @@ public final class Rules {
 
     private Cutter cutter(Decision current) {
         if (cutter == null) {
-            cutter = new Cutter(current);
+            steps = new Steps(work);
+            cutter = new Cutter(current, steps);
         }
         return cutter;
     }

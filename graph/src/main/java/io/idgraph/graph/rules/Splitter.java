@@ -17,8 +17,11 @@ final class Splitter {
     private final Changes.Writer changes;
     private final Work work;
     private final Draft leaving;
+    private final Steps steps;
+    private boolean endsTogether;
 
-    Splitter(Decision decision) {
+    Splitter(Decision decision, Steps steps) {
+        this.steps = steps;
         home = decision.home();
         workspace = decision.workspace();
         profiles = decision.profiles();
@@ -27,44 +30,51 @@ final class Splitter {
         leaving = new Draft(home.keys());
     }
 
-    /** Returns whether some two of the event's identifiers that were in this profile are still in one. */
-    boolean splitAndSave(Draft draft, IntList looseEnds) {
-        Pieces pieces = new Pieces(draft.profile);
-        List<IntList> found = looseEnds.isEmpty() ? List.of() : pieces.findLeaving(looseEnds);
-        boolean together = false;
-        if (found.isEmpty()) {
-            profiles.save(draft);
-        } else {
-            together = split(draft, pieces, found);
-        }
-        work.addEdgesSeen(pieces.edgesSeen());
-        return together || countEnds(draft) > 1;
+    void beginEvent() {
+        endsTogether = false;
     }
 
-    private boolean split(Draft draft, Pieces pieces, List<IntList> found) {
+    /** Whether some two of the event's identifiers have ended up in one profile. */
+    boolean endsAreTogether() {
+        return endsTogether;
+    }
+
+    void splitAndSave(Draft draft, IntList looseEnds) {
+        Pieces pieces = new Pieces(draft.profile);
+        List<IntList> found = looseEnds.isEmpty() ? List.of() : pieces.findLeaving(looseEnds);
+        work.addEdgesSeen(pieces.takeEdgesSeen());
+        if (found.isEmpty()) {
+            profiles.save(draft);
+            endsTogether |= countEnds(draft) > 1;
+            return;
+        }
         long ownerRank = draft.profile.ownerRank();
         changes.beginSplit(home.counters.position, draft.lineage.id);
-        boolean together = false;
-        for (IntList members : found) {
-            leaving.openEmpty();
-            if (members.size() > Profile.GIANT_ABOVE) {
-                leaving.profile = new Profile(home.keys()); // Spares a giant the copy out of the spare.
-            }
-            pieces.move(members, leaving.profile);
-            together |= releaseMovedEnds(draft) > 1;
-            boolean keepsId = leaving.profile.ownerRank() == ownerRank;
-            if (keepsId) {
-                Lineage owners = draft.lineage;
-                draft.lineage = leaving.lineage;
-                leaving.lineage = owners;
-            }
-            savePiece(leaving, keepsId);
-            profiles.relabel(leaving.profile, draft.handle, leaving.handle);
+        steps.repeat(found.size(), i -> splitOff(draft, pieces, found.get(i), ownerRank));
+        steps.once(() -> {
+            draft.profile.replaceLostOwner();
+            savePiece(draft, draft.profile.ownerRank() == ownerRank);
+            changes.endSplit();
+            endsTogether |= countEnds(draft) > 1;
+        });
+    }
+
+    private void splitOff(Draft draft, Pieces pieces, IntList members, long ownerRank) {
+        leaving.openEmpty();
+        if (members.size() > Profile.GIANT_ABOVE) {
+            leaving.profile = new Profile(home.keys()); // Spares a giant the copy out of the spare.
         }
-        draft.profile.replaceLostOwner();
-        savePiece(draft, draft.profile.ownerRank() == ownerRank);
-        changes.endSplit();
-        return together;
+        pieces.move(members, leaving.profile);
+        work.addEdgesSeen(pieces.takeEdgesSeen());
+        endsTogether |= releaseMovedEnds(draft) > 1;
+        boolean keepsId = leaving.profile.ownerRank() == ownerRank;
+        if (keepsId) {
+            Lineage owners = draft.lineage;
+            draft.lineage = leaving.lineage;
+            leaving.lineage = owners;
+        }
+        savePiece(leaving, keepsId);
+        profiles.relabel(leaving.profile, draft.handle, leaving.handle);
     }
 
     private void savePiece(Draft piece, boolean keepsId) {

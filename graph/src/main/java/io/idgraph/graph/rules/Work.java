@@ -12,6 +12,10 @@ final class Work {
         return units;
     }
 
+    void reset() {
+        units = 0;
+    }
+
     void addRepeat() {
         units++;
     }

@@ -83,9 +83,11 @@ public final class Mutations {
                 .raw(marks.array(), 0, marks.size());
     }
 
-    static void apply(ByteReader in, Store store) {
+    /** Stops at the end, or soon after {@code aboutBytes}. */
+    static void apply(ByteReader in, Store store, long aboutBytes) {
         ByteReader ahead = new ByteReader(in.array(), in.position(), in.remaining());
-        while (in.hasMore()) {
+        int start = in.position();
+        while (in.hasMore() && in.position() - start < aboutBytes) {
             for (int left = touchRun(ahead, store); left > 0; left--) {
                 applyOne(in, store);
             }

@@ -245,7 +245,12 @@ public class Slice implements AutoCloseable {
     }
 
     public void apply(ByteReader mutations) {
-        Mutations.apply(mutations, store);
+        applySome(mutations, Long.MAX_VALUE);
+    }
+
+    /** Applies whole mutations of about this many bytes, and leaves the reader at the next. */
+    public void applySome(ByteReader mutations, long aboutBytes) {
+        Mutations.apply(mutations, store, aboutBytes);
     }
 
     /** Gives mutations that {@link #apply} turns into this slice as it is now. */

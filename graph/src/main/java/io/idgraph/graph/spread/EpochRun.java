@@ -24,7 +24,7 @@ public final class EpochRun implements AutoCloseable {
     /** Loading this much of a read set counts as one unit of work. */
     private static final int BYTES_PER_WORK = 64;
 
-    /** Hears the result of each run of events, in order. */
+    /** Hears the result of each run of events, in order. A run is empty if its last event has paused. */
     public interface Listener {
         void decided(int batchIndex, EventBatch batch, int firstEvent, Decided decided);
     }
@@ -72,7 +72,7 @@ public final class EpochRun implements AutoCloseable {
         return plan.move == null ? before : before.after(plan.move);
     }
 
-    /** Saves the run between two steps. The home must be saved at the same moment. */
+    /** Saves the run between two events. The home must be saved at the same moment. */
     public void writeTo(ByteWriter out) {
         before.writeTo(out);
         plan.writeTo(out);
@@ -113,7 +113,7 @@ public final class EpochRun implements AutoCloseable {
             Decided decided = Rules.decide(home, scratch, batch, nextEvent, settled, workBudget);
             listener.decided(batchIndex, batch, nextEvent, decided);
             nextEvent += decided.eventCount();
-            work = decided.work();
+            work = Math.max(1, decided.work());
         }
         if (nextEvent == batch.count()) {
             eventsBeforeBatch += batch.count();

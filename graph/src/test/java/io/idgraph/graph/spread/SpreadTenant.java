@@ -117,7 +117,7 @@ final class SpreadTenant {
         EpochRun run = new EpochRun(home, placement, memory, EpochPlan.read(new ByteReader(entry.toBytes())));
         int restartsLeft = 3;
         while (!run.step(1L << random.nextInt(12), (index, batch, first, decided) -> transcript.add(decided))) {
-            if (random.nextInt(8) == 0 && restartsLeft-- > 0) {
+            if (!home.isMidEvent() && random.nextInt(8) == 0 && restartsLeft-- > 0) {
                 run = restartHome(run);
             }
         }

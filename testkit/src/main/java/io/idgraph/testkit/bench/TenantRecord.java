@@ -148,7 +148,7 @@ public final class TenantRecord implements Observer {
     }
 
     private void fetchLogBefore(long end) throws IOException {
-        for (List<LogEntry> page; !(page = gaps.between(position, end)).isEmpty(); ) {
+        for (var page = gaps.between(position, end); !page.isEmpty(); page = gaps.between(position, end)) {
             for (LogEntry logged : page) {
                 if (logged.entry() instanceof Event event && !event.isAutomatic()) unacknowledgedEvents++;
                 apply(logged, null);

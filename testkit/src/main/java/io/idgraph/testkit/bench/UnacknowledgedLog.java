@@ -40,7 +40,8 @@ final class UnacknowledgedLog {
         if (acknowledged.isEmpty()) return;
         for (var range :
                 acknowledged.headMap(acknowledged.lastKey() - POSITIONS_BEHIND).entrySet()) {
-            for (List<LogEntry> page; !(page = fetch(keptUpTo, range.getKey())).isEmpty(); ) {
+            long end = range.getKey();
+            for (var page = fetch(keptUpTo, end); !page.isEmpty(); page = fetch(keptUpTo, end)) {
                 page.forEach(entry -> kept.put(entry.position(), entry));
                 keptUpTo = page.getLast().position();
             }
