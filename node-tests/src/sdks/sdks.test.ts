@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { after, beforeEach, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
-import { Cluster } from "./cluster.js";
+import { Cluster } from "../cluster.js";
 import { loseFirstAnswer } from "./lossy-proxy.js";
 import { SENDERS } from "./senders.js";
 
@@ -38,7 +38,11 @@ for (const [name, newSender] of Object.entries(SENDERS)) {
     await Promise.all([sender.flush(), ...deliveries]);
 
     assert.deepEqual(
-      await membersOf(survivor, tenant, people.map((person) => `cookie:c${person}`)),
+      await membersOf(
+        survivor,
+        tenant,
+        people.map((person) => `cookie:c${person}`),
+      ),
       people.map((person) => [`cookie:c${person}`, `email:p${person}@example.com`, `login:u${person}`]),
     );
   });
@@ -55,7 +59,10 @@ for (const [name, newSender] of Object.entries(SENDERS)) {
     await Promise.all([sender.identify({ userId: "ada", anonymousId: "library" }), sender.flush()]);
 
     const { events } = await cluster.call<{ events: { op: string }[] }>(2, "GET", `${tenant}/log`);
-    assert.deepEqual(events.map((event) => event.op), ["policy", "link", "unlink", "link"]);
+    assert.deepEqual(
+      events.map((event) => event.op),
+      ["policy", "link", "unlink", "link"],
+    );
     assert.deepEqual(await membersOf(2, tenant, pair), [["login:ada"], ["cookie:library"]]);
   });
 }

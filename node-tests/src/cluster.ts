@@ -14,7 +14,7 @@ export class Cluster {
   private constructor(private readonly directory: string) {}
 
   static async create(): Promise<Cluster> {
-    return new Cluster(await mkdtemp(join(tmpdir(), "idgraph-sdk-")));
+    return new Cluster(await mkdtemp(join(tmpdir(), "idgraph-node-")));
   }
 
   /** Starts the nodes that are not running. */
@@ -35,12 +35,15 @@ export class Cluster {
     return `http://127.0.0.1:${PORT + node}`;
   }
 
+  async adminKey(): Promise<string> {
+    return (await readFile(join(this.directory, "admin.key"), "utf8")).trim();
+  }
+
   /** Calls the API with the admin key. */
   async call<Answer>(node: number, method: string, path: string, body?: unknown): Promise<Answer> {
-    const key = (await readFile(join(this.directory, "admin.key"), "utf8")).trim();
     const response = await fetch(this.url(node) + path, {
       method,
-      headers: { authorization: `Bearer ${key}` },
+      headers: { authorization: `Bearer ${await this.adminKey()}` },
       body: JSON.stringify(body),
     });
     if (!response.ok) {
@@ -53,8 +56,11 @@ export class Cluster {
   async newTenant(name: string): Promise<{ tenant: string; writeKey: string }> {
     const tenant = `/v1/tenants/${name}`;
     await this.call(0, "PUT", tenant, {});
-    const { key } = await this.call<{ key: string }>(0, "POST", `${tenant}/keys`, { scope: "write" });
-    return { tenant, writeKey: key };
+    return { tenant, writeKey: await this.newKey(tenant, "write") };
+  }
+
+  async newKey(tenant: string, scope: "write" | "read" | "admin"): Promise<string> {
+    return (await this.call<{ key: string }>(0, "POST", `${tenant}/keys`, { scope })).key;
   }
 
   /** The node that leads the tenant's home shard. */

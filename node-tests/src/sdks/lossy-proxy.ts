@@ -1,5 +1,5 @@
 import { once } from "node:events";
-import { createServer, connect, type AddressInfo } from "node:net";
+import { type AddressInfo, connect, createServer } from "node:net";
 
 export interface LossyProxy {
   url: string;

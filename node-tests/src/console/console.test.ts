@@ -1,0 +1,239 @@
+import assert from "node:assert/strict";
+import { after, before, type TestContext, test } from "node:test";
+import { Cluster } from "../cluster.js";
+import { launchChromium, Tab } from "./browser.js";
+
+const NEW_YEAR = Date.UTC(2026, 0, 1);
+const HOUR = 3_600_000;
+const ADA = [
+  ["login:ada", "email:ada@example.com"],
+  ["login:ada", "device:tablet"],
+  ["device:tablet", "cookie:c1"],
+];
+
+const browser = await launchChromium();
+after(() => browser.close());
+const cluster = await Cluster.create();
+before(() => cluster.up());
+after(() => cluster.remove());
+let tenants = 0;
+
+/** Makes a tenant whose links are an hour apart, and opens the console with a key of it. */
+async function withLinks(context: TestContext, scope: "read" | "admin", links: string[][], policy = {}) {
+  const tenant = `/v1/tenants/shop-${++tenants}`;
+  await cluster.call(0, "PUT", tenant, policy);
+  const events = links.map((identifiers, index) => ({ ts: NEW_YEAR + index * HOUR, identifiers }));
+  await cluster.call(0, "POST", `${tenant}/events`, events);
+  return { tenant, tab: await Tab.signIn(context, browser, cluster.url(1), await cluster.newKey(tenant, scope)) };
+}
+
+async function resolve(tenant: string, identifier: string): Promise<{ profile_id: string; size: number }> {
+  return cluster.call(2, "GET", `${tenant}/resolve?${new URLSearchParams({ identifier })}`);
+}
+
+test("a key must be able to read, and lasts until signing out", async (context) => {
+  const { tenant, writeKey } = await cluster.newTenant("keys");
+  const tab = await Tab.signIn(context, browser, cluster.url(0), "not-a-key");
+  await tab.sees("The key is not valid");
+  await tab.enter("Key", writeKey);
+  await tab.sees("A write key can only send links");
+  await tab.enter("Key", await cluster.newKey(tenant, "read"));
+  await tab.sees("Busiest hubs");
+  await tab.page.reload();
+  await tab.sees("Busiest hubs");
+  assert.deepEqual(await tab.page.context().storageState(), { cookies: [], origins: [] });
+
+  await tab.page.goto(`${cluster.url(0)}/console/#overview?tenant=another`);
+  await tab.sees("This key may not do that");
+  await tab.page.getByRole("button", { name: "Sign out" }).click();
+  await tab.page.getByRole("button", { name: "Sign in" }).waitFor();
+  assert.equal(await tab.page.evaluate(() => sessionStorage.length), 0);
+});
+
+test("a read key sees profiles, times and paths, and is offered no action", async (context) => {
+  const { tenant, tab } = await withLinks(context, "read", [...ADA, ["login:bob", "device:tablet"]]);
+  const members = ["cookie:c1", "device:tablet", "email:ada@example.com", "login:ada"];
+  for (const wanted of ["Email: ADA@example.com", (await resolve(tenant, "cookie:c1")).profile_id, "device:tablet"]) {
+    await tab.lookUp(wanted);
+    assert.deepEqual(await tab.drawn(), members);
+  }
+  const times = await tab.page.locator(".graph .label:visible").allTextContents();
+  assert.deepEqual(times.sort(), ["2026-01-01 00:00", "2026-01-01 01:00", "2026-01-01 02:00"]);
+  assert.match((await tab.rows("Held pairs of this identifier")).join(), /login:bob.*too many of one type/s);
+  assert.deepEqual(await tab.page.getByRole("main").getByRole("button").allInnerTexts(), ["Refresh"]);
+
+  await tab.open("Path");
+  await tab.page.getByLabel("From").fill("email:ada@example.com");
+  await tab.navigate(() => tab.enter("To", "cookie:c1"));
+  const chain = await tab.card("Shortest chain").getByRole("link").allInnerTexts();
+  assert.deepEqual(chain, ["email:ada@example.com", "login:ada", "device:tablet", "cookie:c1"]);
+  await tab.enter("To", "login:bob");
+  await tab.sees("Not the same person");
+  await tab.enter("To", "login:bop");
+  await tab.sees("No such identifier");
+
+  const mistakes = {
+    "login:nobody": "No such identifier",
+    "email:null": "That is not valid",
+    p0123456789abcdef: "No such profile",
+    "ada@example.com": "an identifier with its type",
+  };
+  for (const [typed, error] of Object.entries(mistakes)) {
+    await tab.lookUp(typed);
+    await tab.sees(error);
+  }
+  await tab.open("Cluster");
+  await tab.sees("needs the cluster's admin key");
+});
+
+test("the keyboard alone retracts a link, and Escape changes nothing", async (context) => {
+  const { tenant, tab } = await withLinks(context, "admin", ADA);
+  const { keyboard } = tab.page;
+  await tab.navigate(async () => {
+    await keyboard.type("/cookie:c1");
+    await keyboard.press("Enter");
+  });
+  const focused = () => tab.page.evaluate(() => document.activeElement?.ariaLabel);
+  for (let presses = 0; !(await focused())?.startsWith("Retract"); presses++) {
+    assert.ok(presses < 20, "Tab never reached a Retract button");
+    await keyboard.press("Tab");
+  }
+  await keyboard.press("Enter");
+  await keyboard.press("Escape");
+  assert.equal((await resolve(tenant, "cookie:c1")).size, 4);
+
+  for (const key of ["Enter", "Tab", "Enter"]) {
+    await keyboard.press(key);
+  }
+  await tab.sees("Saved at position");
+  await tab.navigate(() => keyboard.press("Enter"));
+  assert.deepEqual(await tab.drawn(), ["cookie:c1"]);
+  assert.equal((await resolve(tenant, "login:ada")).size, 3);
+});
+
+test("an operator blocks, unblocks, retries and releases", async (context) => {
+  const links = [...ADA, ["login:bob", "email:ada@example.com"], ["login:ada", "cookie:c1"]];
+  const { tenant, tab } = await withLinks(context, "admin", links, { auto_repair: false });
+  const bob = (await resolve(tenant, "login:bob")).profile_id;
+  await tab.lookUp("device:tablet");
+  assert.match(await tab.act("Retract device:tablet and cookie:c1"), /still one profile/);
+  assert.match(await tab.act("Block device:tablet"), /^Blocked/);
+  assert.deepEqual(await tab.drawn(), ["device:tablet"]);
+  assert.match(await tab.act("Retry login:ada and device:tablet"), /^Still held\s+One end is blocked/);
+
+  await tab.open("Blocked");
+  assert.match(await tab.act("Unblock device:tablet"), /^Unblocked/);
+  await tab.sees("Nothing is blocked");
+  await tab.open("Held links");
+  assert.match(await tab.act("Retry login:ada and device:tablet"), /^Linked/);
+  assert.match(await tab.act("Release login:bob and email:ada@example.com"), /^Linked/);
+  await tab.sees("Nothing is held");
+  await tab.lookUp(bob);
+  await tab.sees("This ID was merged away");
+  assert.equal((await tab.drawn()).length, 5);
+});
+
+test("an action whose answer was lost is sent again and counts once", async (context) => {
+  const { tab } = await withLinks(context, "admin", ADA);
+  await tab.page.route("**/events", (route) => route.fetch().then(() => route.abort()), { times: 1 });
+  await tab.open("Blocked");
+  await tab.enter("Identifier to block", "device:tablet");
+  const confirm = tab.page.getByRole("dialog").getByRole("button", { name: "Block" });
+  await confirm.click();
+  await tab.sees("This node did not answer");
+  await confirm.click();
+  await tab.sees("Already saved");
+});
+
+test("hostile text stays text, in its place", async (context) => {
+  const long = `device:${"W".repeat(512)}`;
+  const markup = `cookie:<img src=x onerror=alert(1)>"'&amp;`;
+  const hostile = [
+    long,
+    markup,
+    "cookie:</title></svg><script>alert(1)</script>",
+    "cookie:a\u202Egnp.\u200Bexe\nb",
+    "cookie:../?a=1&b=%2F+#x",
+  ];
+  const { tenant, tab } = await withLinks(context, "admin", [
+    ...hostile.map((other) => ["login:eve", other]),
+    ["login:bob", markup],
+  ]);
+  await cluster.call(1, "POST", `${tenant}/events`, [{ id: "<img src=x>\u202E", identifiers: ["login:eve"] }]);
+  await fetch(`${cluster.url(1)}/v1/identify`, {
+    method: "POST",
+    headers: { authorization: `Basic ${btoa(`${await cluster.newKey(tenant, "write")}:`)}` },
+    body: JSON.stringify({ userId: "eve", traits: { email: `<img src=x>\u202E${"y".repeat(5000)}` } }),
+  });
+  async function assertHarmless(): Promise<void> {
+    assert.equal(await tab.page.locator("body img, body script").count(), 0);
+    assert.doesNotMatch((await tab.page.locator("body").textContent()) ?? "", /[\u202E\u200B]/);
+    assert.ok(await tab.page.evaluate(() => document.documentElement.scrollWidth <= innerWidth));
+  }
+
+  await tab.lookUp("login:eve");
+  for (const identifier of hostile) {
+    const name = identifier.includes("\u202E") ? "cookie:a‹U+202E›gnp.‹U+200B›exe‹U+000A›b" : identifier;
+    await tab.navigate(() => tab.card("Graph").getByRole("link", { name, exact: true }).click());
+    assert.equal(await tab.page.locator(".subject").textContent(), name);
+    await assertHarmless();
+  }
+  await tab.page.getByRole("button", { name: `Retract login:eve and ${markup}` }).click();
+  assert.deepEqual(await tab.page.locator("dialog li").allTextContents(), ["login:eve", markup]);
+  await tab.page.keyboard.press("Escape");
+  await tab.act("Retract login:eve and cookie:a‹U+202E›gnp.‹U+200B›exe‹U+000A›b");
+  assert.equal((await resolve(tenant, "login:eve")).size, hostile.length);
+
+  await tab.open("Held links");
+  await tab.sees(markup);
+  await assertHarmless();
+  await tab.open("Refusals");
+  const refusals = await tab.rows("Recent refusals");
+  assert.equal(refusals.filter((row) => row.includes("<img src=x>‹U+202E›")).length, 2);
+  await assertHarmless();
+  await tab.lookUp(`<img src=x>\u202E:${"z".repeat(2000)}`);
+  await tab.sees("That is not valid");
+  await assertHarmless();
+});
+
+test("large and dense profiles stay legible, and long lists come in pages", async (context) => {
+  const star = Array.from({ length: 2500 }, (_, index) => ["login:crawler", `cookie:c${index}`]);
+  const clique = Array.from({ length: 16 }, (_, index) => `device:0f8fad5b-d9cb-469f-a165-${index}`);
+  const kiosk = Array.from({ length: 131 }, (_, index) => [`login:u${index}`, "device:kiosk"]);
+  const policy = { max_profile_size: 5000, auto_repair: false };
+  const { tab } = await withLinks(context, "read", [...star, clique, ...kiosk], policy);
+  await tab.open("Overview");
+  assert.match((await tab.rows("Busiest hubs")).join(), /device:kiosk\s+131/);
+  await tab.navigate(() => tab.card("Largest profiles").getByRole("link").first().click());
+  await tab.sees("The nearest 16 of 2,501 identifiers");
+  await tab.sees("Only the nearest 2,000 links");
+  assert.equal(await tab.overlaps(), 0);
+  assert.equal((await tab.rows("Links")).length, 50);
+  await tab.page.getByLabel("Filter links").fill("c123");
+  assert.ok((await tab.rows("Links")).every((row) => row.includes("cookie:c123")));
+
+  await tab.lookUp(clique[0] ?? "");
+  assert.equal(await tab.overlaps(), 0);
+  await tab.page.locator(".vertex").last().focus();
+  assert.equal(await tab.page.locator(".label.picked:visible").count(), 15);
+
+  await tab.open("Held links");
+  await tab.page.getByRole("button", { name: "Show more" }).click();
+  await tab.page.getByRole("button", { name: "Show more" }).waitFor({ state: "hidden" });
+  assert.equal(new Set(await tab.rows("Held pairs")).size, 130);
+});
+
+test("the cluster's admin picks a tenant, and sees a node go down", async (context) => {
+  const { tenant } = await cluster.newTenant("zoo");
+  await cluster.call(0, "POST", `${tenant}/events`, [{ ts: 1, identifiers: ["login:keeper"] }]);
+  const tab = await Tab.signIn(context, browser, cluster.url(0), await cluster.adminKey());
+  await tab.navigate(() => tab.page.getByLabel("Tenant").selectOption("zoo"));
+  await tab.lookUp("login:keeper");
+  assert.deepEqual(await tab.drawn(), ["login:keeper"]);
+
+  await tab.open("Cluster");
+  await tab.sees("Every node is up");
+  await cluster.kill(2);
+  await tab.sees("Degraded");
+  await tab.card("Nodes").getByRole("row", { name: "node-2 down" }).waitFor();
+});

@@ -1,0 +1,165 @@
+/**
+ * @typedef {[string, string]} Pair
+ * @typedef {{pair: Pair, ts: number | null}} Link
+ * @typedef {{pair: Pair, reason: string}} HeldPair
+ * @typedef {{profile_id: string, version: number, as_of: number, size: number}} Profile
+ * @typedef {Profile & {links: Link[], truncated: boolean}} LinkedProfile
+ * @typedef {{identifier: string, partners: number, blocked: boolean}} Hub
+ * @typedef {{received_at: number, source: string, id: string | null, reason: string, identifier?: string}} Refusal
+ * @typedef {"unlink" | "release" | "retry" | "block" | "unblock"} Op
+ * @typedef {{status: string, position?: number, held?: HeldPair[], still_connected?: boolean, message?: string}} Result
+ * @typedef {{id: string, url: string, state: string, zone: string, bytes: number}} ClusterNode
+ * @typedef {{leader: string | null, replicas: string[]}} Group
+ * @typedef {Group & {id: number, bytes: number}} Shard
+ * @typedef {{nodes: ClusterNode[], shards: Shard[], control: Group}} Cluster
+ * @typedef {{position: number, identifiers: number, profiles: number, held: number, shards: number[],
+ *   max_profile_size: number, limits: Record<string, number>, weak_types: string[], auto_repair: boolean,
+ *   phone_region: string | null}} Tenant
+ */
+
+/** A node answers within 8 seconds; the rest is for downloading a large profile. */
+const TIMEOUT_MS = 20_000;
+
+export class ApiError extends Error {
+  /** @param {string} code @param {string} message */
+  constructor(code, message) {
+    super(message);
+    this.code = code;
+  }
+}
+
+/** The HTTP API of the node that served this page. */
+export class Api {
+  #key;
+
+  /** @param {string} key */
+  constructor(key) {
+    this.#key = key;
+  }
+
+  /** @returns {Promise<{tenant: string | null, scope: string}>} */
+  ownKey() {
+    return this.call("/v1/key");
+  }
+
+  /** @returns {Promise<{tenants: string[]}>} */
+  tenants() {
+    return this.call("/v1/tenants");
+  }
+
+  /** @returns {Promise<Cluster>} */
+  cluster() {
+    return this.call("/v1/cluster");
+  }
+
+  /**
+   * @template Answer
+   * @param {string} path
+   * @param {unknown} [body] makes the call a POST
+   * @returns {Promise<Answer>}
+   */
+  async call(path, body) {
+    let response;
+    let answer;
+    try {
+      response = await fetch(path, {
+        method: body ? "POST" : "GET",
+        headers: { authorization: `Bearer ${this.#key}` },
+        body: JSON.stringify(body),
+        cache: "no-store",
+        signal: AbortSignal.timeout(TIMEOUT_MS),
+      });
+      answer = await response.json();
+    } catch {
+      throw new ApiError("no_answer", "check that it is running, or open the console on another node");
+    }
+    if (!response.ok) {
+      throw new ApiError(answer.error, answer.message ?? `HTTP status ${response.status}`);
+    }
+    return answer;
+  }
+}
+
+/** The calls on one tenant. */
+export class TenantApi {
+  #api;
+  #path;
+
+  /** @param {Api} api @param {string} name */
+  constructor(api, name) {
+    this.#api = api;
+    this.#path = `/v1/tenants/${encodeURIComponent(name)}`;
+    this.name = name;
+  }
+
+  /** @returns {Promise<Tenant>} */
+  summary() {
+    return this.#api.call(this.#path);
+  }
+
+  /** @param {string} id @returns {Promise<Profile & {identifiers: [string, ...string[]], redirected_from?: string}>} */
+  profile(id) {
+    return this.#get(`profiles/${encodeURIComponent(id)}`, { members: "true" });
+  }
+
+  /** An identifier as the tenant spells it, or undefined if it is unknown. @param {string} identifier */
+  async spelling(identifier) {
+    // The path from an identifier to itself is its normalised form.
+    return (await this.explain(identifier, identifier)).path?.[0];
+  }
+
+  /** @param {string} identifier @returns {Promise<LinkedProfile>} */
+  links(identifier) {
+    return this.#get("links", { identifier });
+  }
+
+  /**
+   * @param {string} from
+   * @param {string} to
+   * @returns {Promise<{as_of: number, path: string[] | null, links: Link[]}>}
+   */
+  explain(from, to) {
+    return this.#get("explain", { from, to });
+  }
+
+  /**
+   * @param {{identifier?: string, cursor?: string}} query
+   * @returns {Promise<{held: HeldPair[], cursor: string | null}>}
+   */
+  held(query) {
+    return this.#get("held", query);
+  }
+
+  /** @param {{cursor?: string, limit?: string}} query @returns {Promise<{blocked: string[], cursor: string | null}>} */
+  blocked(query) {
+    return this.#get("blocked", query);
+  }
+
+  /** @returns {Promise<{largest_profiles: {profile_id: string, size: number}[], busiest_hubs: Hub[]}>} */
+  hotspots() {
+    return this.#get("hotspots");
+  }
+
+  /** @returns {Promise<{refusals: Refusal[]}>} */
+  refusals() {
+    return this.#get("refusals");
+  }
+
+  /** @param {{op: Op, id: string, identifiers: string[]}} event */
+  async send(event) {
+    /** @type {{results: [Result]}} */
+    const { results } = await this.#api.call(`${this.#path}/events`, [event]);
+    return results[0];
+  }
+
+  /**
+   * @template Answer
+   * @param {string} call
+   * @param {Record<string, string | undefined>} query
+   * @returns {Promise<Answer>}
+   */
+  #get(call, query = {}) {
+    const given = Object.entries(query).flatMap(([name, value]) => (value === undefined ? [] : [[name, value]]));
+    return this.#api.call(`${this.#path}/${call}?${new URLSearchParams(given)}`);
+  }
+}

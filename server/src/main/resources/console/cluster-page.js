@@ -1,0 +1,127 @@
+import { html, setChildren } from "./dom.js";
+import { table } from "./tables.js";
+import { count, mebibytes, number, time } from "./text.js";
+import { badge, card, errorNotice, facts, hint, notice, row } from "./widgets.js";
+
+/**
+ * @import { Cluster, Group } from "./api.js"
+ * @import { View } from "./view.js"
+ * @import { Tone } from "./widgets.js"
+ */
+
+const REFRESH_MS = 2000;
+const MOST_SHARDS_LISTED = 200;
+
+/** @type {Record<string, Tone>} */
+const NODE_TONES = { up: "good", down: "bad" };
+
+/** @param {View} view */
+export async function clusterPage(view) {
+  if (!view.session.isClusterAdmin) {
+    return [notice("neutral", "This page needs the cluster's admin key", "A tenant's key sees only its own tenant.")];
+  }
+  const verdict = html("div");
+  const details = html("div", { class: "stack" });
+
+  async function refresh() {
+    if (view.left.aborted) {
+      return;
+    }
+    try {
+      const cluster = await view.session.api.cluster();
+      announce(verdict, judge(cluster));
+      setChildren(details, summary(cluster), nodes(cluster), shards(cluster), hint(`Read at ${time(Date.now())} UTC.`));
+    } catch (error) {
+      announce(verdict, errorNotice(error));
+      setChildren(details);
+    }
+    setTimeout(refresh, REFRESH_MS);
+  }
+
+  await refresh();
+  return [verdict, details];
+}
+
+/**
+ * A screen reader speaks every new notice, so an unchanged one stays.
+ * @param {Element} place
+ * @param {Element} next
+ */
+function announce(place, next) {
+  if (place.textContent !== next.textContent) {
+    setChildren(place, next);
+  }
+}
+
+/** @param {Cluster} cluster */
+function judge(cluster) {
+  const unwell = cluster.nodes.filter((node) => node.state !== "up").length;
+  const leaderless = cluster.shards.filter((shard) => shard.leader === null).length;
+  const problems = [
+    cluster.control.leader === null && "The control group has no leader.",
+    leaderless > 0 && `No leader for ${count(leaderless, "shard")}.`,
+    unwell > 0 && `Not up: ${unwell} of ${count(cluster.nodes.length, "node")}.`,
+  ];
+  if (!problems.some(Boolean)) {
+    return notice("good", "Healthy", "Every node is up, and every shard has a leader.");
+  }
+  return notice(leaderless > 0 || cluster.control.leader === null ? "bad" : "warning", "Degraded", ...problems);
+}
+
+/** @param {Cluster} cluster */
+function summary(cluster) {
+  return facts({
+    Nodes: number(cluster.nodes.length),
+    Shards: number(cluster.shards.length),
+    "Data, all replicas": mebibytes(cluster.nodes.reduce((sum, node) => sum + node.bytes, 0)),
+    "Control leader": cluster.control.leader ?? "none",
+  });
+}
+
+/** @param {Cluster} cluster */
+function nodes(cluster) {
+  /** @param {(shard: Group) => boolean} test */
+  const shardsWhere = (test) => number(cluster.shards.filter(test).length);
+  return card(
+    "Nodes",
+    table(
+      [
+        { title: "Node", cell: ({ id }) => id },
+        { title: "State", cell: ({ state }) => badge(NODE_TONES[state] ?? "warning", state) },
+        { title: "Address", cell: ({ url }) => url },
+        { title: "Zone", cell: ({ zone }) => zone || "none" },
+        { title: "Replicas", look: "number", cell: ({ id }) => shardsWhere((shard) => shard.replicas.includes(id)) },
+        { title: "Leading", look: "number", cell: ({ id }) => shardsWhere((shard) => shard.leader === id) },
+        { title: "Data", look: "number", cell: ({ bytes }) => mebibytes(bytes) },
+      ],
+      cluster.nodes,
+      "No nodes.",
+    ),
+  );
+}
+
+/** @param {Cluster} cluster */
+function shards(cluster) {
+  const states = new Map(cluster.nodes.map((node) => [node.id, node.state]));
+  /** @param {string} id */
+  const replica = (id) =>
+    states.get(id) === "up" ? badge("neutral", id) : badge("warning", `${id} (${states.get(id) ?? "gone"})`);
+  /** @param {Group} shard */
+  const health = (shard) =>
+    shard.leader === null ? -1 : shard.replicas.filter((id) => states.get(id) === "up").length;
+  const worstFirst = cluster.shards.toSorted((a, b) => health(a) - health(b));
+  return card(
+    "Shards",
+    worstFirst.length > MOST_SHARDS_LISTED && hint(`The ${MOST_SHARDS_LISTED} least healthy.`),
+    table(
+      [
+        { title: "Shard", cell: ({ id }) => String(id) },
+        { title: "Leader", cell: ({ leader }) => leader ?? badge("bad", "none") },
+        { title: "Replicas", cell: ({ replicas }) => row(...replicas.map(replica)) },
+        { title: "Data", look: "number", cell: ({ bytes }) => mebibytes(bytes) },
+      ],
+      worstFirst.slice(0, MOST_SHARDS_LISTED),
+      "No shards.",
+    ),
+  );
+}

@@ -1,0 +1,79 @@
+import { actionButton } from "./actions.js";
+import { html } from "./dom.js";
+import { table } from "./tables.js";
+import { number } from "./text.js";
+import { badge, card, facts, hint, row } from "./widgets.js";
+
+/**
+ * @import { Hub, Tenant } from "./api.js"
+ * @import { View } from "./view.js"
+ */
+
+/** @param {View} view */
+export async function overviewPage(view) {
+  const [tenant, hotspots] = await Promise.all([view.tenant.summary(), view.tenant.hotspots()]);
+  return [
+    facts({
+      Identifiers: number(tenant.identifiers),
+      Profiles: number(tenant.profiles),
+      "Held links": number(tenant.held),
+      Shards: number(tenant.shards.length),
+      Position: String(tenant.position),
+    }),
+    html("div", { class: "columns" }, hubs(view, hotspots.busiest_hubs), largest(view, hotspots.largest_profiles)),
+    policy(tenant),
+  ];
+}
+
+/** @param {View} view @param {Hub[]} rows */
+function hubs(view, rows) {
+  return card(
+    "Busiest hubs",
+    hint("An identifier paired with many others is often a shared device or a placeholder."),
+    table(
+      [
+        { title: "Identifier", cell: (hub) => row(view.link(hub.identifier), hub.blocked && badge("bad", "blocked")) },
+        { title: "Partners", look: "number", cell: (hub) => number(hub.partners) },
+        {
+          title: "",
+          look: "actions",
+          cell: (hub) => actionButton(view, hub.blocked ? "unblock" : "block", [hub.identifier]),
+        },
+      ],
+      rows,
+      "No identifier stands out.",
+    ),
+  );
+}
+
+/** @param {View} view @param {{profile_id: string, size: number}[]} rows */
+function largest(view, rows) {
+  return card(
+    "Largest profiles",
+    hint("A very large profile may be several people."),
+    table(
+      [
+        {
+          title: "Profile",
+          cell: ({ profile_id }) => html("a", { href: view.profileAddress(profile_id) }, html("code", {}, profile_id)),
+        },
+        { title: "Identifiers", look: "number", cell: ({ size }) => number(size) },
+      ],
+      rows,
+      "No profile stands out.",
+    ),
+  );
+}
+
+/** @param {Tenant} tenant */
+function policy(tenant) {
+  const limits = Object.entries(tenant.limits).map(([type, most]) => `${type} ${most}`);
+  const settings = {
+    "Most identifiers in a profile": number(tenant.max_profile_size),
+    "Most of a type": limits.join(", ") || "no limits",
+    "Weak types": tenant.weak_types.join(", ") || "none",
+    "Automatic repair": tenant.auto_repair ? "on" : "off",
+    "Phone region": tenant.phone_region ?? "none",
+  };
+  return card("Policy", facts(settings, "settings"));
+}

@@ -1,0 +1,43 @@
+import { actionButton } from "./actions.js";
+import { go } from "./address.js";
+import { html } from "./dom.js";
+import { count, time } from "./text.js";
+import { card, field, form, hint, input, loading, notice } from "./widgets.js";
+
+/** @import { View } from "./view.js" */
+
+/** @param {View} view */
+export async function pathPage(view) {
+  const from = view.query.get("from") ?? "";
+  const to = view.query.get("to") ?? "";
+  const fromInput = input({ value: from, placeholder: "login:ada" });
+  const toInput = input({ value: to, placeholder: "cookie:c1" });
+  const find = () => go(view.address("path", { from: fromInput.value, to: toInput.value }));
+  return [
+    form("Find path", find, field("From", fromInput), field("To", toInput)),
+    from && to ? loading(chain(view, from, to)) : hint("Shows why two identifiers are the same person."),
+  ];
+}
+
+/** @param {View} view @param {string} from @param {string} to */
+async function chain(view, from, to) {
+  const { path, links, as_of } = await view.tenant.explain(from, to);
+  if (path === null) {
+    for (const end of [from, to]) {
+      if ((await view.tenant.spelling(end)) === undefined) {
+        return [notice("bad", "No such identifier", view.link(end))];
+      }
+    }
+    return [notice("neutral", "Not the same person", `No chain of links joins these two, as of position ${as_of}.`)];
+  }
+  const steps = path.map((identifier, index) => {
+    const next = links[index];
+    const link =
+      next && html("div", { class: "row step" }, `Last seen ${time(next.ts)}`, actionButton(view, "unlink", next.pair));
+    return html("li", {}, view.link(identifier), link);
+  });
+  const summary = hint(
+    `${count(links.length, "link")}, as of position ${as_of}. Times are UTC. There may be other chains.`,
+  );
+  return [card("Shortest chain", summary, html("ol", { class: "chain" }, ...steps))];
+}

@@ -1,0 +1,121 @@
+import { actionButton } from "./actions.js";
+import { html, setChildren } from "./dom.js";
+import { drawGraph } from "./graph.js";
+import { heldTable } from "./review-pages.js";
+import { pagedTable, pagesOf } from "./tables.js";
+import { count, number, time } from "./text.js";
+import { identifierLabel } from "./view.js";
+import { badge, card, facts, hint, input, notice, row } from "./widgets.js";
+
+/**
+ * @import { Link, LinkedProfile } from "./api.js"
+ * @import { Column } from "./tables.js"
+ * @import { View } from "./view.js"
+ */
+
+/** More boxes than this are no longer legible. */
+const MOST_DRAWN = 16;
+
+/** @param {View} view */
+export async function profilePage(view) {
+  const { identifier, redirectedFrom } = await find(view, view.query.get("q") ?? "");
+  const [profile, blocked] = await Promise.all([view.tenant.links(identifier), isBlocked(view, identifier)]);
+  return [
+    redirectedFrom &&
+      notice("neutral", "This ID was merged away", `${redirectedFrom} now leads to ${profile.profile_id}.`),
+    subject(view, identifier, blocked),
+    facts({
+      "Profile ID": html("code", {}, profile.profile_id),
+      Identifiers: number(profile.size),
+      Links: `${number(profile.links.length)}${profile.truncated ? "+" : ""}`,
+      Version: String(profile.version),
+      "As of": String(profile.as_of),
+    }),
+    graph(view, identifier, profile),
+    links(view, identifier, profile),
+    card("Held pairs of this identifier", heldTable(view, identifier)),
+  ];
+}
+
+/**
+ * Turns what was typed into an identifier as the tenant spells it.
+ * @param {View} view
+ * @param {string} typed
+ * @returns {Promise<{identifier: string, redirectedFrom?: string}>}
+ */
+async function find(view, typed) {
+  if (typed.includes(":")) {
+    return { identifier: (await view.tenant.spelling(typed)) ?? typed };
+  }
+  if (!/^[\w-]+$/.test(typed)) {
+    throw new Error("enter a profile ID, or an identifier with its type, such as email:ada@example.com");
+  }
+  const profile = await view.tenant.profile(typed);
+  return { identifier: profile.identifiers[0], redirectedFrom: profile.redirected_from };
+}
+
+/**
+ * Undefined if the tenant has too many blocks to tell from one page.
+ * @param {View} view
+ * @param {string} identifier
+ */
+async function isBlocked(view, identifier) {
+  const { blocked, cursor } = await view.tenant.blocked({ limit: "1000" });
+  return blocked.includes(identifier) || (cursor === null ? false : undefined);
+}
+
+/** @param {View} view @param {string} identifier @param {boolean | undefined} blocked */
+function subject(view, identifier, blocked) {
+  return row(
+    html("span", { class: "subject" }, identifierLabel(identifier)),
+    blocked && badge("bad", "blocked"),
+    blocked !== true && actionButton(view, "block", [identifier]),
+    blocked !== false && actionButton(view, "unblock", [identifier]),
+  );
+}
+
+/** @param {View} view @param {string} identifier @param {LinkedProfile} profile */
+function graph(view, identifier, profile) {
+  const nearest = [...new Set([identifier, ...profile.links.flatMap((link) => link.pair)])].slice(0, MOST_DRAWN);
+  const among = profile.links.filter((link) => link.pair.every((end) => nearest.includes(end)));
+  const part =
+    nearest.length < profile.size ? `The nearest ${nearest.length} of ${count(profile.size, "identifier")}. ` : "";
+  return card(
+    "Graph",
+    hint(
+      `${part}Each link shows when it was last seen, in UTC. Point at an identifier to pick out its links, or open it.`,
+    ),
+    drawGraph(nearest, among, (other) => view.profileAddress(other)),
+  );
+}
+
+/** @param {View} view @param {string} identifier @param {LinkedProfile} profile */
+function links(view, identifier, profile) {
+  /** @param {Link} link */
+  const actions = ({ pair }) =>
+    row(
+      !pair.includes(identifier) &&
+        html("a", { href: view.address("path", { from: identifier, to: pair[1] }) }, "Path"),
+      actionButton(view, "unlink", pair),
+    );
+  /** @type {Column<Link>[]} */
+  const columns = [
+    { title: "Identifier", cell: ({ pair }) => view.link(pair[0]) },
+    { title: "Linked to", cell: ({ pair }) => view.link(pair[1]) },
+    { title: "Last seen (UTC)", look: "time", cell: ({ ts }) => time(ts) },
+    { title: "", look: "actions", cell: actions },
+  ];
+  const filter = input({ type: "search", required: false, "aria-label": "Filter links", placeholder: "Filter" });
+  const list = html("div");
+
+  function showMatches() {
+    const wanted = filter.value.toLowerCase();
+    const matches = profile.links.filter(({ pair }) => pair.some((end) => end.toLowerCase().includes(wanted)));
+    setChildren(list, pagedTable(columns, pagesOf(matches), "No links."));
+  }
+
+  filter.addEventListener("input", showMatches);
+  showMatches();
+  const truncation = `Only the nearest ${count(profile.links.length, "link")} are listed.`;
+  return card("Links", profile.truncated && hint(truncation), profile.size > MOST_DRAWN && filter, list);
+}

@@ -1,0 +1,87 @@
+import { actionButton, confirmAction } from "./actions.js";
+import { html } from "./dom.js";
+import { pagedTable, table } from "./tables.js";
+import { heldBecause, shorten, time, visible } from "./text.js";
+import { badge, card, field, form, hint, input, row } from "./widgets.js";
+
+/**
+ * @import { HeldPair } from "./api.js"
+ * @import { View } from "./view.js"
+ */
+
+/** @param {View} view */
+export async function heldPage(view) {
+  const explanation = hint("These were seen together, but the policy kept their profiles apart.");
+  return [card("Held pairs", explanation, heldTable(view))];
+}
+
+/** @param {View} view @param {string} [identifier] only this one's pairs */
+export function heldTable(view, identifier) {
+  return pagedTable(
+    [
+      { title: "Identifier", cell: ({ pair }) => view.link(pair[0]) },
+      { title: "Seen with", cell: ({ pair }) => view.link(pair[1]) },
+      { title: "Held because", cell: ({ reason }) => heldBecause(reason) },
+      { title: "", look: "actions", cell: (held) => heldActions(view, held) },
+    ],
+    async (cursor) => {
+      const page = await view.tenant.held({ identifier, cursor });
+      return { rows: page.held, cursor: page.cursor };
+    },
+    "Nothing is held.",
+  );
+}
+
+/** @param {View} view @param {HeldPair} held */
+function heldActions(view, { pair }) {
+  return row(
+    actionButton(view, "retry", pair),
+    actionButton(view, "release", pair),
+    actionButton(view, "unlink", pair),
+  );
+}
+
+/** @param {View} view */
+export async function blockedPage(view) {
+  const entered = input({ placeholder: "device:kiosk-7" });
+  const block = () => confirmAction(view, "block", [entered.value.trim()]);
+  const list = pagedTable(
+    [
+      { title: "Identifier", cell: (identifier) => view.link(identifier) },
+      { title: "", look: "actions", cell: (identifier) => actionButton(view, "unblock", [identifier]) },
+    ],
+    async (cursor) => {
+      const page = await view.tenant.blocked({ cursor });
+      return { rows: page.blocked, cursor: page.cursor };
+    },
+    "Nothing is blocked.",
+  );
+  return [
+    view.session.mayChange && form("Block", block, field("Identifier to block", entered)),
+    card("Blocked identifiers", hint("These link to nothing. An operator or automatic repair blocked them."), list),
+  ];
+}
+
+/** @param {View} view */
+export async function refusalsPage(view) {
+  const { refusals } = await view.tenant.refusals();
+  const list = table(
+    [
+      { title: "Received (UTC)", look: "time", cell: ({ received_at }) => time(received_at) },
+      { title: "Source", cell: ({ source }) => source },
+      { title: "Reason", cell: ({ reason }) => badge("warning", reason) },
+      { title: "Event ID", cell: ({ id }) => sentText(id ?? "") },
+      { title: "Identifier", cell: ({ identifier }) => sentText(identifier ?? "") },
+    ],
+    refusals,
+    "Nothing was refused lately.",
+  );
+  return [
+    card("Recent refusals", hint("Refused events, and identifiers left out of Segment events. Newest first."), list),
+  ];
+}
+
+/** @param {string} text */
+function sentText(text) {
+  return html("bdi", { title: visible(text) }, shorten(visible(text), 120));
+}

@@ -1,0 +1,69 @@
+import { Api } from "./api.js";
+import { html, setChildren } from "./dom.js";
+import { errorNotice, field, form, hint, input } from "./widgets.js";
+
+/** @typedef {{api: Api, tenants: string[], isClusterAdmin: boolean, mayChange: boolean}} Session */
+
+/** In sessionStorage, so that the key survives a reload but not the tab. */
+const STORED_KEY = "idgraph-key";
+
+/** Asks for a key until one works, unless this tab already has one. @returns {Promise<Session>} */
+export function signIn() {
+  return new Promise((resolve) => {
+    const key = input({ type: "password" });
+    const problem = html("div");
+    const page = html(
+      "main",
+      { class: "sign-in card" },
+      html("h1", { class: "brand" }, "idgraph"),
+      form("Sign in", () => attempt(key.value.trim()), field("Key", key)),
+      problem,
+      hint("Use a tenant's read or admin key, or the cluster's admin key. It is kept in this tab only."),
+    );
+
+    function ask() {
+      setChildren(document.body, page);
+      key.focus();
+    }
+
+    /** @param {string} candidate */
+    async function attempt(candidate) {
+      try {
+        const session = await open(candidate);
+        sessionStorage.setItem(STORED_KEY, candidate);
+        resolve(session);
+      } catch (error) {
+        sessionStorage.removeItem(STORED_KEY);
+        setChildren(problem, errorNotice(error));
+        ask();
+      }
+    }
+
+    const stored = sessionStorage.getItem(STORED_KEY);
+    if (stored) {
+      void attempt(stored);
+    } else {
+      ask();
+    }
+  });
+}
+
+export function signOut() {
+  sessionStorage.removeItem(STORED_KEY);
+  location.replace("/console/");
+}
+
+/** @param {string} key @returns {Promise<Session>} */
+async function open(key) {
+  // fetch() rejects other characters in a header, which would look like a node that is down.
+  if (!/^[ -~]+$/.test(key)) {
+    throw new Error("a key has only ASCII characters");
+  }
+  const api = new Api(key);
+  const { tenant, scope } = await api.ownKey();
+  if (scope === "write") {
+    throw new Error("a write key can only send links, so use a read or admin key");
+  }
+  const tenants = tenant === null ? (await api.tenants()).tenants : [tenant];
+  return { api, tenants, isClusterAdmin: tenant === null, mayChange: scope === "admin" };
+}
