@@ -105,6 +105,19 @@ class WorldTest {
     }
 
     @Test
+    void bothEndsOfALostMessageCanBeToldThatTheirConnectionBroke() {
+        List<String> unreachable = new ArrayList<>();
+        pair.a.network().onUnreachable(unreachable::add);
+        pair.b.network().onUnreachable(unreachable::add);
+        pair.world.network().noticeLosses(100);
+        pair.world.network().cutOneWay("a", "b");
+
+        pair.exchange(5);
+
+        assertThat(unreachable).containsExactlyInAnyOrder("a", "b");
+    }
+
+    @Test
     void aTaskThatThrowsStopsItsProcessAndTheRun() {
         pair.a.loop().schedule(5, () -> {
             throw new IllegalStateException("broken");

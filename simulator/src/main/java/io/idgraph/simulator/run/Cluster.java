@@ -110,7 +110,13 @@ public final class Cluster {
                     .forEach(group -> groups.computeIfAbsent(group.id(), _ -> new TreeMap<>())
                             .put(node.name(), group));
         }
-        groupsSeen.addAll(groups.keySet());
+        // A shard that lost a founder before its first election holds nothing, and another is made in its stead.
+        groups.forEach((id, replicas) -> {
+            if (replicas.values().stream().anyMatch(group -> group.leader() != null)) {
+                groupsSeen.add(id);
+            }
+        });
+        groups.keySet().retainAll(groupsSeen);
         for (var entry : groups.entrySet()) {
             var replicas = entry.getValue();
             List<Group> leaders =

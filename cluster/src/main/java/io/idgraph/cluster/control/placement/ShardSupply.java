@@ -36,13 +36,17 @@ final class ShardSupply {
     }
 
     /**
-     * A shard that has lost two founders before opening may never open. Its ID is not used again, since those founders
+     * A shard that has lost founders before opening may never open. Its ID is not used again, since those founders
      * may yet return; another shard is made in its stead.
      */
     private boolean counts(Shard shard) {
-        return shard.id() != Control.GROUP
-                && (shard.entry.open()
-                        || shard.entry.founders().stream().filter(this::isLost).count() < 2);
+        return shard.id() != Control.GROUP && (shard.entry.open() || !mayNeverOpen(shard.entry.founders()));
+    }
+
+    /** One lost founder is enough if another has ever doubted its disk, since that one waits for both the others. */
+    private boolean mayNeverOpen(List<Member> founders) {
+        return founders.stream().filter(this::isLost).count() >= 2
+                || founders.stream().anyMatch(founder -> layout.host(founder.node()).health == Health.GONE);
     }
 
     private boolean isLost(Member founder) {

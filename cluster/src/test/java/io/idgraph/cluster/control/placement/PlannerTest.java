@@ -79,6 +79,16 @@ class PlannerTest {
     }
 
     @Test
+    void aShardThatHasNotOpenedIsReplacedOnceAFounderIsGone() {
+        cluster.addNodes(4, 1).repair().forEach(cluster.catalog::apply);
+        assertThat(cluster.repair()).isEmpty();
+
+        cluster.health.put("n3", Health.GONE);
+
+        assertThat(cluster.repair()).hasSize(3).allMatch(Change.ShardCreated.class::isInstance);
+    }
+
+    @Test
     void replicasPartWhenZonesAppearAndStayApartThroughARebuild() {
         cluster.addNodes(4, 1, "a").settle();
         cluster.addNodes(8, 1, "b", "c").settle();
