@@ -18,7 +18,7 @@ public record ShardSettings(long eventsKept, long workPerTurn, int epochEventsMa
 
     public static ShardSettings defaults() {
         return new ShardSettings(
-                1_000_000, 4_000, 30_000, 2 << 20, Runtime.getRuntime().maxMemory() / 2);
+                1_000_000, 1_000, 30_000, 2 << 20, Runtime.getRuntime().maxMemory() / 2);
     }
 
     /** So small that a short test meets half-run batches, split requests and moves of many steps. */

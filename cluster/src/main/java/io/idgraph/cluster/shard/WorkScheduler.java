@@ -16,8 +16,8 @@ import java.util.SequencedSet;
 public final class WorkScheduler {
     private static final long BACKLOG_BYTES_MAX = 48 << 20;
 
-    private static final int TURNS_IN_AN_OVERRUN = 3;
-    private static final long MILLIS_PER_TURN = 1;
+    private static final int TURNS_IN_AN_OVERRUN = 8;
+    private static final long OVERRUN_TURNS_PER_MILLI = 4;
     private static final long MILLIS_OWED_MAX = 100;
 
     private final Loop loop;
@@ -87,7 +87,7 @@ public final class WorkScheduler {
     }
 
     private long chargeOverrun(Worker worker, long work) {
-        long millis = work / workPerTurn * MILLIS_PER_TURN;
+        long millis = work / workPerTurn / OVERRUN_TURNS_PER_MILLI;
         long now = loop.millis();
         long owed = Math.max(0, paidUpAt.getOrDefault(worker, now) - now) + 2 * millis;
         paidUpAt.put(worker, now + Math.min(owed, MILLIS_OWED_MAX + 2 * millis));

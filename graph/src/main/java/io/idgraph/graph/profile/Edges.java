@@ -22,6 +22,8 @@ public final class Edges {
     private int slots;
     private int holes;
     private @Nullable Neighbours neighbours;
+    /** Lists that are out of date, kept for the sake of their arrays. */
+    private @Nullable Neighbours outdated;
 
     Edges(int capacity) {
         ends = new long[capacity];
@@ -99,7 +101,9 @@ public final class Edges {
 
     public Neighbours neighbours() {
         if (neighbours == null) {
-            neighbours = new Neighbours(this);
+            neighbours = outdated == null ? new Neighbours() : outdated;
+            outdated = null;
+            neighbours.build(this);
         }
         return neighbours;
     }
@@ -134,12 +138,25 @@ public final class Edges {
     void clear() {
         slots = 0;
         holes = 0;
-        neighbours = null;
+        outdateNeighbours();
+    }
+
+    /** Closes the holes, and gives each member its new number. */
+    void compact(int[] numbers) {
+        int kept = 0;
+        for (int edge = 0; edge < slots; edge++) {
+            if (!isHole(edge)) {
+                ends[kept] = join(numbers[low(edge)], numbers[high(edge)]);
+                marks[kept++] = marks[edge];
+            }
+        }
+        clear();
+        slots = kept;
     }
 
     void reserve(int more) {
         if (more > slots / REBUILD_ABOVE_ONE_IN + 1) {
-            neighbours = null;
+            outdateNeighbours();
         }
         if (slots + more > ends.length) {
             ends = Arrays.copyOf(ends, Growth.capacity(ends.length, slots + more));
@@ -164,7 +181,15 @@ public final class Edges {
     }
 
     long heapBytes() {
-        return 2L * Long.BYTES * ends.length + (neighbours == null ? 3L * Long.BYTES * slots : neighbours.heapBytes());
+        Neighbours lists = neighbours == null ? outdated : neighbours;
+        return 2L * Long.BYTES * ends.length + (lists == null ? 3L * Long.BYTES * slots : lists.heapBytes());
+    }
+
+    private void outdateNeighbours() {
+        if (neighbours != null) {
+            outdated = neighbours;
+            neighbours = null;
+        }
     }
 
     private static long join(int a, int b) {

@@ -72,6 +72,12 @@ public final class Holds {
         tally(pairs, 1);
     }
 
+    void renumber(int[] numbers) {
+        for (int member = 0; member < Math.min(byMember.length, numbers.length); member++) {
+            put(numbers[member], take(member));
+        }
+    }
+
     void clear() {
         byMember = EMPTY;
         members = 0;

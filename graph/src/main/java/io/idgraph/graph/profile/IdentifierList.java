@@ -154,6 +154,28 @@ public final class IdentifierList {
         holes++;
     }
 
+    /** Closes the holes, and returns the new number of each identifier that is left. */
+    int[] compact() {
+        int[] numbers = new int[slots];
+        int kept = 0;
+        int end = 0;
+        for (int number = 0; number < slots; number++) {
+            if (!isHole(number)) {
+                int length = length(number);
+                System.arraycopy(bytes, offsets[number], bytes, end, length);
+                offsets[kept] = end;
+                end += length;
+                numbers[number] = kept++;
+            } else {
+                numbers[number] = ABSENT;
+            }
+        }
+        offsets[kept] = end;
+        clear();
+        slots = kept;
+        return numbers;
+    }
+
     void clear() {
         slots = 0;
         holes = 0;

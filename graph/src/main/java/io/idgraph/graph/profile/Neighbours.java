@@ -10,24 +10,28 @@ import java.util.Arrays;
 public final class Neighbours {
     private static final int FIRST_CAPACITY = 2;
 
-    private int[] starts;
-    private int[] degrees;
-    private int[] capacities;
+    private int[] starts = {};
+    private int[] degrees = {};
+    private int[] capacities = {};
     /** The edge's number in the high half and the neighbour's in the low half, so each list is sorted. */
-    private long[] entries;
+    private long[] entries = {};
 
     private int used;
     private int[] visits = {};
     private int lastVisit;
 
-    Neighbours(Edges edges) {
+    /** Builds the lists afresh, in the same arrays if they are large enough. */
+    void build(Edges edges) {
         int members = 0;
         for (int edge = 0; edge < edges.slots(); edge++) {
             members = Math.max(members, edges.high(edge) + 1);
         }
-        starts = new int[members];
-        degrees = new int[members];
-        capacities = new int[members];
+        makeRoomFor(members);
+        Arrays.fill(degrees, 0);
+        Arrays.fill(capacities, 0);
+        Arrays.fill(visits, 0);
+        lastVisit = 0;
+        used = 0;
         for (int edge = 0; edge < edges.slots(); edge++) {
             if (!edges.isHole(edge)) {
                 capacities[edges.low(edge)]++;
@@ -38,7 +42,9 @@ public final class Neighbours {
             starts[member] = used;
             used += capacities[member];
         }
-        entries = new long[used + used / 8];
+        if (entries.length < used) {
+            entries = new long[used + used / 2];
+        }
         for (int edge = 0; edge < edges.slots(); edge++) {
             if (!edges.isHole(edge)) {
                 append(edges.low(edge), edges.high(edge), edge);
@@ -73,12 +79,7 @@ public final class Neighbours {
     }
 
     void add(int member, int neighbour, int edge) {
-        if (member >= degrees.length) {
-            int length = Growth.capacity(degrees.length, member + 1);
-            starts = Arrays.copyOf(starts, length);
-            degrees = Arrays.copyOf(degrees, length);
-            capacities = Arrays.copyOf(capacities, length);
-        }
+        makeRoomFor(member + 1);
         if (degrees[member] == capacities[member]) {
             moveToEnd(member, Math.max(FIRST_CAPACITY, degrees[member] * 2));
         }
@@ -113,6 +114,15 @@ public final class Neighbours {
 
     long heapBytes() {
         return (long) Long.BYTES * entries.length + Integer.BYTES * (3L * degrees.length + visits.length);
+    }
+
+    private void makeRoomFor(int members) {
+        if (members > degrees.length) {
+            int length = Growth.capacity(degrees.length, members);
+            starts = Arrays.copyOf(starts, length);
+            degrees = Arrays.copyOf(degrees, length);
+            capacities = Arrays.copyOf(capacities, length);
+        }
     }
 
     private void append(int member, int neighbour, int edge) {

@@ -22,6 +22,8 @@ public final class Profile implements LargeRecord, Tally {
     private static final int USUAL_IDENTIFIER_BYTES = 24;
     private static final int OBJECT_BYTES = 400;
     private static final long OWNS_LAST = 1L << 62;
+    private static final int COMPACT_FOR_GUESTS_OF_ONE_IN = 8;
+    private static final int HOLES_PER_MEMBER_OF_A_GIANT = 3;
     private static final int NO_OWNER = -1;
 
     private final Keys keys;
@@ -184,6 +186,26 @@ public final class Profile implements LargeRecord, Tally {
         splitAt = Math.max(splitAt, other.splitAt);
     }
 
+    /**
+     * Closes the holes in place, so that a large profile can use their room. Returns whether it did, which renumbers the members. Growing or copying
+     * instead would, in a storm of cuts and joins, make enough long-lived garbage to stop the node for full collections.
+     */
+    public boolean makeRoomFor(Profile guest) {
+        if (!hasHoles() || guest.size() < size() / COMPACT_FOR_GUESTS_OF_ONE_IN) {
+            return false;
+        }
+        int[] numbers = members.compact();
+        for (int member = 0; member < numbers.length; member++) {
+            if (numbers[member] != IdentifierList.ABSENT) {
+                ages[numbers[member]] = ages[member];
+            }
+        }
+        owner = numbers[owner];
+        edges.compact(numbers);
+        holds.renumber(numbers);
+        return true;
+    }
+
     /** A copy without holes or slack, to be used in place of this one. */
     public Profile copy() {
         Profile copy = new Profile(keys, size(), hasHoles() ? members.byteSize() / 2 : 0, edges.size());
@@ -199,7 +221,10 @@ public final class Profile implements LargeRecord, Tally {
      */
     public boolean needsCompacting() {
         int holes = members.slots() - size();
-        return holes > (isGiant() ? size() : 0) || edges.holes() > edges.size();
+        return isGiant()
+                ? holes > HOLES_PER_MEMBER_OF_A_GIANT * size()
+                        || edges.holes() > HOLES_PER_MEMBER_OF_A_GIANT * edges.size()
+                : holes > 0 || edges.holes() > edges.size();
     }
 
     public void clear() {

@@ -24,6 +24,7 @@ public final class Home implements AutoCloseable {
     final Counters counters = new Counters();
     final EarlyRetractions earlyRetractions = new EarlyRetractions();
 
+    final SpareGiant spareGiant;
     /** Never stored: the event must be finished before the home is scanned. */
     @Nullable
     Rules paused;
@@ -39,6 +40,7 @@ public final class Home implements AutoCloseable {
     public Home(Keys keys, Memory memory) {
         giants = new Slice(keys, memory);
         blocklist = new Blocklist(keys);
+        spareGiant = new SpareGiant(keys);
     }
 
     public Keys keys() {
@@ -165,7 +167,7 @@ public final class Home implements AutoCloseable {
     }
 
     public long bytes() {
-        return giants.bytes() + blocklist.bytes() + repairs.bytes();
+        return giants.bytes() + spareGiant.bytes() + blocklist.bytes() + repairs.bytes();
     }
 
     @Override

@@ -134,6 +134,9 @@ final class Linker {
         if (!guest.isUnborn()) {
             profiles.dissolve(guest, host.handle);
             work.addEdgesSeen(guest.profile.linkedPairs());
+            if (guest.isLive()) {
+                home.spareGiant.offer(guest.profile);
+            }
         }
         workspace.pour(guest, host);
     }

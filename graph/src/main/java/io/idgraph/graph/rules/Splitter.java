@@ -62,7 +62,7 @@ final class Splitter {
     private void splitOff(Draft draft, Pieces pieces, IntList members, long ownerRank) {
         leaving.openEmpty();
         if (members.size() > Profile.GIANT_ABOVE) {
-            leaving.profile = new Profile(home.keys()); // Spares a giant the copy out of the spare.
+            leaving.profile = home.spareGiant.take(members.size());
         }
         pieces.move(members, leaving.profile);
         work.addEdgesSeen(pieces.takeEdgesSeen());

@@ -66,9 +66,10 @@ final class Workspace {
 
     /** Moves all of one draft's members into another, and drops the emptied one. */
     void pour(Draft guest, Draft host) {
+        boolean renumbered = host.profile.makeRoomFor(guest.profile);
         host.profile.absorb(guest.profile);
         for (int i = 0; i < endCount; i++) {
-            if (guest.equals(ends[i].draft)) {
+            if (guest.equals(ends[i].draft) || (renumbered && host.equals(ends[i].draft))) {
                 placeIfMember(ends[i], host);
             }
         }

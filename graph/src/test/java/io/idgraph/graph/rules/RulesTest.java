@@ -50,6 +50,27 @@ class RulesTest {
     }
 
     @Test
+    void blockingTheCentreOfAStarTakesManyShortSteps() {
+        tenant.home.changePolicy(new PolicyChange(2 * BIG, null, null, false, null, null));
+        tenant.apply(EventBatch.of(IntStream.range(0, BIG)
+                .mapToObj(i -> link(1, "device:hub", member(i)))
+                .toList()));
+        EventBatch block = EventBatch.of(List.of(event(Op.BLOCK, "block", 0, "device:hub")));
+
+        Decided step;
+        do {
+            step = Rules.decide(tenant.home, tenant.slice, block, 0, null, 100);
+            assertThat(step.work()).isLessThan(110);
+            assertThat(step.eventCount()).isEqualTo(tenant.home.isMidEvent() ? 0 : 1);
+        } while (tenant.home.isMidEvent());
+
+        assertThat(tenant.home.counts()).isEqualTo(new Counts(BIG + 1, BIG + 1, BIG));
+        assertThat(Changes.decode(tenant.keys, step.changes()))
+                .singleElement()
+                .satisfies(split -> assertThat(split.moved()).hasSize(BIG));
+    }
+
+    @Test
     void aFullProfileHoldsWhatIsThrownAtIt() {
         tenant.home.changePolicy(new PolicyChange(null, null, null, false, null, null));
 
