@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.idgraph.cluster.call.Failure;
 import io.idgraph.cluster.call.ServiceException;
+import io.idgraph.cluster.control.Administration;
 import io.idgraph.cluster.control.ControlSettings;
 import io.idgraph.cluster.control.NodeInfo;
 import io.idgraph.cluster.control.TenantEntry;
@@ -70,8 +71,16 @@ final class TestCluster {
         return Stream.of(texts).map(Identifier::of).toList();
     }
 
+    List<Machine> nodeMachines() {
+        return seeds.keySet().stream().map(world::machine).toList();
+    }
+
+    Administration administration(String node) {
+        return nodes.get(node).administration();
+    }
+
     void startStopped() {
-        for (Machine machine : world.machines()) {
+        for (Machine machine : nodeMachines()) {
             if (!machine.isRunning()) {
                 var self =
                         new NodeInfo(machine.name(), machine.address(), "http://" + machine.name(), "", 1, memoryBytes);

@@ -43,6 +43,15 @@ public final class ByteReader {
         return constants[ordinal];
     }
 
+    /** Reads the byte with which a stored format names its version. */
+    public void requireVersion(String format, int known) {
+        int version = u8();
+        if (version != known) {
+            throw new MalformedException(
+                    format + " has format version " + version + ", but this release reads only " + known);
+        }
+    }
+
     public int i32() {
         return LittleEndian.getInt(bytes, skip(Integer.BYTES));
     }

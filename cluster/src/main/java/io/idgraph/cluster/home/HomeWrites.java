@@ -3,6 +3,7 @@ package io.idgraph.cluster.home;
 import io.idgraph.cluster.call.Calls;
 import io.idgraph.cluster.call.Method;
 import io.idgraph.cluster.read.Address;
+import io.idgraph.cluster.shard.Chunk;
 import io.idgraph.cluster.shard.Command;
 import io.idgraph.cluster.shard.Shard;
 import io.idgraph.cluster.shard.Shards;
@@ -28,17 +29,21 @@ public final class HomeWrites {
     }
 
     public void serve(Calls calls) {
-        calls.serve(Method.WRITE_EVENTS, (_, in) -> writeEvents(in));
+        calls.serve(Method.WRITE_EVENTS, (from, in) -> writeEvents(in, !from.equals(calls.localNode())));
         calls.serve(Method.CHANGE_POLICY, (_, in) -> changePolicy(in));
         calls.serve(Method.DELIVER_WRITE_SET, (_, in) -> commit(Command.Kind.WRITE_SET, in));
         calls.serve(Method.ADOPT_HOME, (_, in) -> commit(Command.Kind.ADOPT, in));
     }
 
-    private CompletableFuture<ByteWriter> writeEvents(ByteReader in) {
+    private CompletableFuture<ByteWriter> writeEvents(ByteReader in, boolean fromPeer) {
         var address = Address.read(in);
         Shard shard = shards.leader(address.shard());
         String phoneRegion = in.string();
         var batch = EventBatch.of(in);
+        if (fromPeer) {
+            // Once committed, a batch that the rules cannot run would stop every replica, and again at each start.
+            batch.check();
+        }
         return sequencer(shard, address.tenant())
                 .thenCompose(sequencer -> sequencer.write(batch, phoneRegion))
                 .thenApply(outcomes -> new ByteWriter().add(outcomes::writeTo));
@@ -60,8 +65,9 @@ public final class HomeWrites {
 
     private CompletableFuture<ByteWriter> commit(Command.Kind kind, ByteReader in) {
         Shard shard = shards.leader(in.smallVarint());
-        return shard.propose(Command.of(kind, TenantRef.read(in), in))
-                .thenApply(_ -> new ByteWriter().bool(capacity.isFull(shard.id())));
+        var command = Command.of(kind, TenantRef.read(in), in);
+        Chunk.read(in); // Throws here, in place of on every replica.
+        return shard.propose(command).thenApply(_ -> new ByteWriter().bool(capacity.isFull(shard.id())));
     }
 
     private static @Nullable TenantReplica withHomeHere(Shard shard, int tenantId) {

@@ -36,6 +36,13 @@ final class Arrival {
         return true;
     }
 
+    /** Takes back the attempt under way, whose content could not be used. Any sender may start afresh. */
+    ServiceException reject(long completedBefore) {
+        completedSerial = completedBefore;
+        nextIndex = 0;
+        return new ServiceException(Failure.INVALID, "a transfer between shards is malformed");
+    }
+
     void writeTo(ByteWriter out) {
         out.varint(completedSerial).i64(attempt).varint(nextIndex);
     }

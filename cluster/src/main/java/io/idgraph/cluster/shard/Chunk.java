@@ -10,7 +10,7 @@ import io.idgraph.wire.ByteWriter;
  * @param attempt tells one sender's chunks from another's, which may be cut differently
  */
 public record Chunk(long serial, long attempt, int index, boolean last, byte[] bytes) {
-    static Chunk read(ByteReader in) {
+    public static Chunk read(ByteReader in) {
         return new Chunk(in.varint(), in.i64(), in.smallVarint(), in.bool(), in.blob());
     }
 

@@ -3,8 +3,11 @@ package io.idgraph.cluster.shard;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 
-/** One order for one tenant. An entry of a shard's log is a row of these. */
+/** One order for one tenant. An entry of a shard's log is {@link #FORMAT_VERSION} and a row of these. */
 public record Command(Kind kind, TenantRef tenant, byte[] array, int offset, int length) {
+    /** Entries travel between nodes, so the version of the file that one lies in says nothing about it. */
+    static final int FORMAT_VERSION = 1;
+
     private static final Kind[] KINDS = Kind.values();
 
     /** Takes the rest of the reader, without copying. */

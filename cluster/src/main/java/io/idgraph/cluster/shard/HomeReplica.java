@@ -97,7 +97,7 @@ public final class HomeReplica {
         });
         byte[] ownPart = outbox.remove(shard);
         if (ownPart != null) {
-            own.receive(new Chunk(epoch, 0, 0, true, ownPart));
+            own.take(epoch, WriteSet.read(new ByteReader(ownPart)));
         }
         previousView = movesRange ? null : view.at(header.afterPosition());
         previousViewFreshAt = freshAt;

@@ -50,7 +50,7 @@ final class Proposer {
             proposals.add(waiting.removeFirst());
             bytes += proposals.getLast().command().byteSize();
         }
-        var entry = new ByteWriter(bytes);
+        var entry = new ByteWriter(1 + bytes).u8(Command.FORMAT_VERSION);
         proposals.forEach(proposal -> proposal.command().writeTo(entry));
         entriesInFlight++;
         group.propose(entry.array()).whenComplete((applied, thrown) -> {

@@ -8,7 +8,6 @@ import io.idgraph.replication.Group;
 import io.idgraph.replication.StateMachine;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
-import io.idgraph.wire.MalformedException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -94,7 +93,9 @@ public final class Shard implements StateMachine {
     public Object apply(byte[] entry) {
         long freshAt = logFreshAt();
         List<CompletableFuture<List<Outcomes>>> results = new ArrayList<>();
-        for (var in = new ByteReader(entry); in.hasMore(); ) {
+        var in = new ByteReader(entry);
+        in.requireVersion("an entry of a shard's log", Command.FORMAT_VERSION);
+        while (in.hasMore()) {
             var command = Command.read(in);
             results.add(tenantFor(command.tenant()).accept(command, freshAt));
         }
@@ -116,10 +117,7 @@ public final class Shard implements StateMachine {
     @Override
     public void restore(byte[] chunk) {
         var in = new ByteReader(chunk);
-        int version = in.u8();
-        if (version != FORMAT_VERSION) {
-            throw new MalformedException("shard checkpoint format " + version + " is not known to this release");
-        }
+        in.requireVersion("a shard's checkpoint", FORMAT_VERSION);
         switch (in.constant(SECTIONS)) {
             case TENANT -> tenantFor(TenantRef.read(in)).restore(in);
             case LOG -> histories.log().restore(in);

@@ -1,8 +1,10 @@
 package io.idgraph.cluster.shard;
 
+import io.idgraph.graph.slice.Mutations;
 import io.idgraph.graph.slice.Slice;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
+import io.idgraph.wire.MalformedException;
 
 /** A tenant's records on one shard, and how far they have got. */
 public final class SliceReplica {
@@ -38,6 +40,7 @@ public final class SliceReplica {
 
     /** Takes a chunk of the {@link WriteSet} of an epoch. After the last, it waits for {@link #applySome}. */
     void receive(Chunk chunk) {
+        long epochBefore = epoch();
         if (!writeSets.admit(chunk)) {
             return;
         }
@@ -46,13 +49,17 @@ public final class SliceReplica {
         }
         arriving.raw(chunk.bytes());
         if (chunk.last()) {
-            var writeSet = WriteSet.read(arriving.reader());
-            arriving = new ByteWriter(0);
-            unapplied = writeSet.mutations();
-            position = writeSet.position();
-            if (writeSet.losesRange()) {
-                lostRangeEpoch = epoch();
-            }
+            take(epoch(), checkArrived(epochBefore));
+        }
+    }
+
+    /** The same for a whole write set that this replica made itself. */
+    void take(long epoch, WriteSet writeSet) {
+        writeSets.skipTo(epoch);
+        unapplied = writeSet.mutations();
+        position = writeSet.position();
+        if (writeSet.losesRange()) {
+            lostRangeEpoch = epoch;
         }
     }
 
@@ -75,6 +82,18 @@ public final class SliceReplica {
     /** The rules have run on the records in place. */
     void changedInPlace(long newPosition) {
         position = newPosition;
+    }
+
+    /** Chunks are cut anywhere, so a write set can be checked only here, once it is whole. */
+    private WriteSet checkArrived(long epochBefore) {
+        ByteWriter whole = arriving;
+        arriving = new ByteWriter(0);
+        try {
+            Mutations.checkWriteSet(WriteSet.read(whole.reader()).mutations());
+        } catch (MalformedException flaw) {
+            throw writeSets.reject(epochBefore);
+        }
+        return WriteSet.read(whole.reader());
     }
 
     void writeProgress(ByteWriter out) {

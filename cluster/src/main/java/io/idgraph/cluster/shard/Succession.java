@@ -93,13 +93,26 @@ public final class Succession {
     }
 
     void adopt(Chunk chunk) {
+        long movesBefore = moves.completedSerial();
+        if (phase == Phase.ACTIVE && chunk.serial() > movesBefore) {
+            throw new ServiceException(Failure.INVALID, "the tenant's home is already here");
+        }
         if (!moves.admit(chunk)) {
             return;
         }
-        if (chunk.index() == 0) {
-            enter(Phase.ARRIVING, emptyHome.get());
+        HomeReplica arriving = chunk.index() == 0 ? emptyHome.get() : Objects.requireNonNull(home);
+        try {
+            arriving.restore(chunk.bytes());
+        } catch (RuntimeException flaw) {
+            // Only the unfinished home was touched, and the next attempt replaces that.
+            if (chunk.index() == 0) {
+                arriving.release();
+            }
+            throw moves.reject(movesBefore);
         }
-        restoreHome(chunk.bytes());
+        if (chunk.index() == 0) {
+            enter(Phase.ARRIVING, arriving);
+        }
         if (chunk.last()) {
             phase = Phase.ACTIVE;
         }

@@ -68,6 +68,11 @@ public final class EventBatch {
         return Arrays.copyOfRange(bytes, offset, offset + length);
     }
 
+    /** Throws a {@code MalformedException} unless the rules can run this batch. It is for bytes from another node. */
+    public void check() {
+        BatchCheck.run(new ByteReader(bytes, offset, length));
+    }
+
     public int count() {
         return LittleEndian.getInt(bytes, offset) >>> 1;
     }
@@ -118,7 +123,7 @@ public final class EventBatch {
         return events;
     }
 
-    private static int header(int count, boolean hasLinks) {
+    static int header(int count, boolean hasLinks) {
         return count << 1 | (hasLinks ? 1 : 0);
     }
 

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
-import io.idgraph.wire.MalformedException;
 import java.util.Arrays;
 
 /** One normalised identifier, as a value. The natural order is strongest first. */
@@ -34,11 +33,9 @@ public final class Identifier implements Comparable<Identifier> {
     }
 
     public static Identifier read(ByteReader in) {
-        try {
-            return new Identifier(in.raw(PackedIdentifier.length(in.array(), in.position())));
-        } catch (IndexOutOfBoundsException e) {
-            throw new MalformedException("identifier is cut short");
-        }
+        int start = in.position();
+        PackedIdentifier.skipChecked(in);
+        return at(in.array(), start);
     }
 
     /** Writes the packed bytes alone, since they tell their own length. */

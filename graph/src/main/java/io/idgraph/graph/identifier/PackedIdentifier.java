@@ -2,7 +2,9 @@ package io.idgraph.graph.identifier;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
+import io.idgraph.wire.MalformedException;
 import java.util.Arrays;
 
 /**
@@ -45,6 +47,23 @@ public final class PackedIdentifier {
     public static int length(byte[] bytes, int offset) {
         int value = valueOffset(bytes, offset);
         return value - offset + PackedText.length(encoding(bytes, offset), bytes, value);
+    }
+
+    /** Passes over an identifier from another node, making sure that every other method here can work on it. */
+    public static void skipChecked(ByteReader in) {
+        int header = in.u8();
+        int rank = header >> KIND_SHIFT;
+        if (rank > Kind.COOKIE.ordinal()) {
+            throw new MalformedException("an identifier is of an unknown kind");
+        }
+        if (rank == OTHER) {
+            int typeLength = in.u8();
+            if (typeLength < 1 || typeLength > MAX_TYPE_LENGTH) {
+                throw new MalformedException("an identifier's type is empty or too long");
+            }
+            in.skip(typeLength);
+        }
+        PackedText.skipChecked(header & ENCODING_MASK, in);
     }
 
     public static Kind kind(byte[] bytes, int offset) {

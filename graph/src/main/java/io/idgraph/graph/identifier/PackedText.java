@@ -3,7 +3,9 @@ package io.idgraph.graph.identifier;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
+import io.idgraph.wire.MalformedException;
 import java.util.Arrays;
 
 /**
@@ -89,6 +91,32 @@ public final class PackedText {
                     case BASE_40 -> (2 * length + 2) / 3;
                     default -> length;
                 };
+    }
+
+    /** Passes over a packed form, making sure that every other method here can work on it. */
+    public static void skipChecked(int encoding, ByteReader in) {
+        if (encoding == UUID) {
+            in.skip(UUID_BYTES);
+            return;
+        }
+        int start = in.position();
+        int length = in.smallVarint();
+        if (encoding > BASE_40 || length < 1 || length > MAX_BYTES || in.position() != start + lengthBytes(length)) {
+            throw new MalformedException("a text has an unknown encoding or length");
+        }
+        int payload = in.skip(packedLength(encoding, length) - lengthBytes(length));
+        if (encoding == BASE_40 && !isBase40(in.array(), payload, in.position())) {
+            throw new MalformedException("a text has an unknown character");
+        }
+    }
+
+    private static boolean isBase40(byte[] bytes, int start, int end) {
+        int room = 0;
+        int at = start;
+        for (; at + 1 < end; at += 2) {
+            room |= 40 * 40 * 40 - 1 - ((bytes[at] & 0xFF) << 8 | (bytes[at + 1] & 0xFF));
+        }
+        return room >= 0 && (at == end || (bytes[at] & 0xFF) < 40);
     }
 
     public static String read(int encoding, byte[] bytes, int offset) {

@@ -3,6 +3,7 @@ package io.idgraph.graph.rules;
 import com.google.i18n.phonenumbers.PhoneNumberUtil;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
+import io.idgraph.wire.MalformedException;
 import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
@@ -67,13 +68,17 @@ public record PolicyChange(
     }
 
     public static PolicyChange read(ByteReader in) {
-        return new PolicyChange(
-                in.optional(ByteReader::smallVarint),
-                in.optional(PolicyChange::readLimits),
-                in.optional(from -> from.list(ByteReader::string)),
-                in.optional(ByteReader::bool),
-                in.optional(ByteReader::string),
-                in.optional(ByteReader::smallVarint));
+        try {
+            return new PolicyChange(
+                    in.optional(ByteReader::smallVarint),
+                    in.optional(PolicyChange::readLimits),
+                    in.optional(from -> from.list(ByteReader::string)),
+                    in.optional(ByteReader::bool),
+                    in.optional(ByteReader::string),
+                    in.optional(ByteReader::smallVarint));
+        } catch (IllegalArgumentException badValue) {
+            throw new MalformedException(String.valueOf(badValue.getMessage()));
+        }
     }
 
     public void writeTo(ByteWriter out) {

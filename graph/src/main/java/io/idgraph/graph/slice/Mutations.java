@@ -1,5 +1,6 @@
 package io.idgraph.graph.slice;
 
+import io.idgraph.graph.table.SlotTable;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import io.idgraph.wire.LittleEndian;
@@ -81,6 +82,31 @@ public final class Mutations {
         start(out, Kind.RAISE_MARKS, Table.PROFILES, profileKey)
                 .varint(marks.size())
                 .raw(marks.array(), 0, marks.size());
+    }
+
+    /** Throws a {@link MalformedException} unless this is a write set in form. It does not look inside records. */
+    public static void checkWriteSet(ByteReader in) {
+        while (in.hasMore()) {
+            int head = in.u8();
+            Kind kind = kindOf(head);
+            Table table = tableOf(head);
+            long key = readKey(in);
+            boolean sound = switch (kind) {
+                case ADD_TO_INDEX, REMOVE_FROM_INDEX -> SlotTable.isValue(in.varint());
+                case DROP_RANGE -> {
+                    long end = in.varint();
+                    yield end >= key && end <= 1L << (KEY_BYTES * Byte.SIZE);
+                }
+                case PUT, DELETE, PUT_ENTRY, DELETE_ENTRY, RAISE_MARKS -> {
+                    skipBody(kind, in);
+                    yield table != Table.INDEX;
+                }
+                case EXPECT -> false;
+            };
+            if (!sound) {
+                throw new MalformedException("a mutation is out of range");
+            }
+        }
     }
 
     /** Stops at the end, or soon after {@code aboutBytes}. */

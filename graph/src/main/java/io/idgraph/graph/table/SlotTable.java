@@ -200,8 +200,12 @@ public final class SlotTable {
         return Keys.END >>> segment.depth;
     }
 
+    public static boolean isValue(long value) {
+        return value >= 0 && value < VALUE_END;
+    }
+
     private static void checkValue(long value) {
-        if (value < 0 || value >= VALUE_END) {
+        if (!isValue(value)) {
             throw new IllegalArgumentException("a table value must fit in 46 bits");
         }
     }

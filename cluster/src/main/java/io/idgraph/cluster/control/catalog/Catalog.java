@@ -6,7 +6,6 @@ import io.idgraph.cluster.control.TenantEntry;
 import io.idgraph.cluster.control.catalog.NodeEntry.Standing;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
-import io.idgraph.wire.MalformedException;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Collections;
@@ -37,10 +36,7 @@ public final class Catalog {
     private long version;
 
     public static Catalog read(ByteReader in) {
-        int format = in.u8();
-        if (format != FORMAT) {
-            throw new MalformedException("catalog format " + format + " is not known to this version");
-        }
+        in.requireVersion("the directory", FORMAT);
         var catalog = new Catalog();
         catalog.version = in.varint();
         in.list(NodeEntry::read).forEach(node -> catalog.nodes.put(node.id(), node));

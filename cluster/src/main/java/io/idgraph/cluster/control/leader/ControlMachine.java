@@ -8,12 +8,14 @@ import io.idgraph.replication.Group;
 import io.idgraph.replication.StateMachine;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The control group's state machine. An entry is a list of changes to the catalog. */
 public final class ControlMachine implements StateMachine {
+    private static final int ENTRY_FORMAT_VERSION = 1;
     private static final int CHUNK_BYTES = 1 << 20;
 
     private final Loop loop;
@@ -31,9 +33,18 @@ public final class ControlMachine implements StateMachine {
         this.onElected = onElected;
     }
 
+    static byte[] entryOf(List<Change> changes) {
+        return new ByteWriter()
+                .u8(ENTRY_FORMAT_VERSION)
+                .list(changes, Change::write)
+                .toBytes();
+    }
+
     @Override
     public @Nullable Object apply(byte[] entry) {
-        new ByteReader(entry).list(Change::read).forEach(catalog::apply);
+        var in = new ByteReader(entry);
+        in.requireVersion("an entry of the control log", ENTRY_FORMAT_VERSION);
+        in.list(Change::read).forEach(catalog::apply);
         return null;
     }
 

@@ -13,7 +13,6 @@ import io.idgraph.cluster.control.placement.Plan;
 import io.idgraph.cluster.control.placement.Planner;
 import io.idgraph.platform.Loop;
 import io.idgraph.replication.Group;
-import io.idgraph.wire.ByteWriter;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -81,8 +80,7 @@ public final class Coordinator {
     }
 
     CompletableFuture<Void> commit(List<Change> changes) {
-        return group.propose(new ByteWriter().list(changes, Change::write).toBytes())
-                .thenAccept(_ -> {});
+        return group.propose(ControlMachine.entryOf(changes)).thenAccept(_ -> {});
     }
 
     /** Takes a heartbeat, and gives the handovers that its sender is to make. */

@@ -1,0 +1,242 @@
+package io.idgraph.cluster;
+
+import static io.idgraph.cluster.IdentityService.LATEST;
+import static io.idgraph.cluster.TestCluster.identifiers;
+import static io.idgraph.cluster.TestCluster.link;
+import static io.idgraph.cluster.TestCluster.operator;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sun.management.ThreadMXBean;
+import io.idgraph.cluster.call.Method;
+import io.idgraph.cluster.control.KeyHash;
+import io.idgraph.cluster.control.KeyScope;
+import io.idgraph.cluster.control.TenantEntry;
+import io.idgraph.cluster.history.HistoryRequest;
+import io.idgraph.cluster.read.Address;
+import io.idgraph.cluster.read.Query;
+import io.idgraph.cluster.shard.Chunk;
+import io.idgraph.graph.event.EventBatch;
+import io.idgraph.graph.event.Op;
+import io.idgraph.graph.identifier.Identifier;
+import io.idgraph.graph.rules.PolicyChange;
+import io.idgraph.platform.Network;
+import io.idgraph.simulated.Machine;
+import io.idgraph.simulated.Message;
+import io.idgraph.simulated.Mutator;
+import io.idgraph.wire.ByteReader;
+import io.idgraph.wire.ByteWriter;
+import java.lang.management.ManagementFactory;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.HashSet;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * Sends damaged copies of real calls to a live cluster. A copy may well be a sound request that changes a tenant, so
+ * the test asks only that no node stops, hangs or fills its memory, then or on replay.
+ */
+@Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class CallFuzzTest {
+    private static final int MUTANTS_PER_METHOD = 100;
+    private static final long ALLOCATED_BYTES_MAX = 64 << 20;
+    private static final int HEADER_BYTES = 10;
+    private static final Set<Method> ANSWERS_FOR_CLIENTS = Set.of(
+            Method.WRITE_EVENTS,
+            Method.DESCRIBE_TENANT,
+            Method.READ,
+            Method.READ_HISTORY,
+            Method.ASK_HOME,
+            Method.OPEN_EXPORT,
+            Method.PULL_EXPORT,
+            Method.REFUSALS);
+
+    private final ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
+    private final TestCluster cluster = new TestCluster(NodeSettings.defaults());
+    private final Map<Method, List<byte[]>> samples = new EnumMap<>(Method.class);
+    private long clock;
+
+    static LongStream seeds() {
+        return LongStream.range(0, Mutator.EFFORT);
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void noRequestStopsANode(long seed) {
+        collectSamples();
+        assertThat(samples).containsOnlyKeys(Method.values());
+        var peer = new FaultyPeer(cluster.world);
+        var random = new SplittableRandom(seed);
+        var mutator = new Mutator(random);
+
+        for (int i = 0; i < MUTANTS_PER_METHOD; i++) {
+            samples.forEach((method, bodies) -> {
+                byte[] mutant = mutator.mutate(bodies.get(random.nextInt(bodies.size())));
+                withinMemory(
+                        method + " " + HexFormat.of().formatHex(mutant),
+                        () -> peer.send(method, new ByteWriter().raw(mutant)));
+            });
+        }
+
+        assertStillServesAfterARestart();
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void noAnswerToAGatewayStopsIt(long seed) {
+        List<TenantEntry> tenants = List.of(cluster.put("whole", 1), cluster.put("spread", 4));
+        var mutator = new Mutator(new SplittableRandom(seed));
+        Set<Long> calls = new HashSet<>();
+        int[] damaged = {0};
+        cluster.world.network().setFilter(sent -> {
+            if (sent.lane() == Network.Lane.CALLS) {
+                long call = new ByteReader(sent.bytes(), 1, Long.BYTES).i64();
+                if (isRequest(sent) && ANSWERS_FOR_CLIENTS.contains(methodOf(sent))) {
+                    calls.add(call);
+                } else if (calls.remove(call) && sent.bytes()[0] == 1 && sent.bytes().length > HEADER_BYTES) {
+                    mutator.changeOneByte(sent.bytes(), HEADER_BYTES);
+                    damaged[0]++;
+                }
+            }
+            return true;
+        });
+
+        for (int round = 0; round < 3; round++) {
+            tenants.forEach(this::useEveryCall);
+        }
+
+        cluster.world.network().setFilter(_ -> true);
+        assertThat(damaged[0]).isGreaterThan(100);
+        assertStillServesAfterARestart();
+    }
+
+    private void collectSamples() {
+        cluster.world.network().setFilter(sent -> {
+            if (sent.lane() == Network.Lane.CALLS && isRequest(sent)) {
+                add(
+                        methodOf(sent),
+                        new ByteWriter().raw(sent.bytes(), HEADER_BYTES, sent.bytes().length - HEADER_BYTES));
+            }
+            return true;
+        });
+        TenantEntry whole = cluster.put("whole", 1);
+        TenantEntry spread = cluster.put("spread", 4);
+        useEveryCall(whole);
+        useEveryCall(spread);
+        cluster.world.network().setFilter(_ -> true);
+        addRareCalls(spread);
+    }
+
+    private void addRareCalls(TenantEntry tenant) {
+        var home = new Address(tenant.home(), tenant.id());
+        var resolve = Query.resolve(identifiers("cookie:1"), true);
+        add(Method.NAME_LEADER, new ByteWriter().varint(tenant.home()));
+        add(Method.READ_WHILE_STILL, home.request().add(resolve::writeTo));
+        add(
+                Method.READ_FORMER_HISTORY,
+                new HistoryRequest(false, 0, 10).writeTo(home.request()).varint(5));
+        add(Method.ASK_HOME, home.request().varint(1).blob(new byte[] {3, 0, 1, 2}));
+        add(Method.ASK_SLICE, home.request().varint(0).varint(99).blob(new byte[] {0, 1, 0, 1, 'A'}));
+        add(Method.CLOSE_EXPORT, new ByteWriter().i64(1));
+        add(Method.SHARD_FULL, new ByteWriter().varint(tenant.home()).bool(false));
+        add(Method.PING, new ByteWriter().u8(0));
+        add(
+                Method.RELAY,
+                new ByteWriter()
+                        .string("n1")
+                        .constant(Method.NAME_LEADER)
+                        .zigzag(100)
+                        .varint(1));
+        List<byte[]> chunks = FaultyPeer.homeFrom(tenant.home());
+        for (int stranger = 100; stranger < 110; stranger++) {
+            add(Method.ADOPT_HOME, FaultyPeer.transfer(1, stranger, new Chunk(1, 1, 0, false, chunks.get(0))));
+            add(Method.ADOPT_HOME, FaultyPeer.transfer(1, stranger, new Chunk(1, 1, 1, true, chunks.get(1))));
+        }
+    }
+
+    /** No link is repeated, since the marks that it raises in another shard's records are taken on trust. */
+    private void useEveryCall(TenantEntry tenant) {
+        for (String node : List.of("n0", "n1", "n2")) {
+            IdentityService service = cluster.service(node);
+            String n = Long.toString(++clock);
+            Identifier cookie = Identifier.of("cookie:" + n);
+            var batch = EventBatch.of(List.of(
+                    link(clock, "login:" + n, "email:ada" + n + "@example.com", "phone:+1415555" + n, "cookie:" + n),
+                    link(clock, "login:Zoë" + n, "crm_id:00000000-0000-4000-8000-00000000000a", "cookie:" + n),
+                    operator(Op.UNLINK, "u", clock, "login:" + n, "cookie:" + n),
+                    operator(Op.BLOCK, "b", clock, "phone:+1415555" + n)));
+            var change = new PolicyChange(500, Map.of("crm_id", 2), List.of("cookie"), false, "", null);
+            await(() -> service.putTenant(tenant.name(), change));
+            await(() -> service.write(tenant, "", batch));
+            for (Query<?> query : List.of(
+                    Query.resolve(List.of(cookie), true),
+                    Query.profile("p", true),
+                    Query.explain(cookie, Identifier.of("login:" + n)),
+                    Query.links(cookie),
+                    Query.held(cookie, null, 10),
+                    Query.blocked(null, 10),
+                    Query.hotspots())) {
+                await(() -> service.read(tenant, query, LATEST));
+            }
+            await(() -> service.log(tenant, 0, 10));
+            await(() -> service.changes(tenant, 0, 10, 0));
+            await(() -> service.export(tenant)
+                    .thenCompose(export ->
+                            export.next().thenCompose(_ -> export.next()).whenComplete((_, _) -> export.close())));
+            service.noteRefusal(tenant, new Refusal(clock, "source", "e-1", "reason", "cookie:1"));
+            await(() -> service.refusals(tenant));
+            var administration = cluster.administration(node);
+            await(() -> administration.createKey(tenant.name(), KeyHash.of(n), KeyScope.READ));
+            await(() -> administration.revokeKey(tenant.name(), KeyHash.of(n).id()));
+            await(administration::cluster);
+        }
+    }
+
+    private void assertStillServesAfterARestart() {
+        cluster.world.runFor(30_000);
+        cluster.nodeMachines().forEach(Machine::kill);
+        cluster.startStopped();
+        cluster.world.runFor(30_000);
+        assertThat(cluster.world
+                        .await(cluster.administration("n1").cluster(), TestCluster.CALL_MILLIS)
+                        .shards())
+                .filteredOn(shard -> shard.id() <= 4)
+                .hasSize(4)
+                .allMatch(shard -> shard.leader() != null);
+    }
+
+    private void await(Supplier<CompletableFuture<?>> call) {
+        withinMemory("a client's call", () -> cluster.world.await(call.get().handle((_, _) -> 0), 20_000));
+    }
+
+    private void withinMemory(String input, Runnable work) {
+        long before = threads.getCurrentThreadAllocatedBytes();
+        try {
+            work.run();
+        } catch (AssertionError stopped) {
+            throw new AssertionError("after " + input, stopped);
+        }
+        assertThat(threads.getCurrentThreadAllocatedBytes() - before).as(input).isLessThan(ALLOCATED_BYTES_MAX);
+    }
+
+    private void add(Method method, ByteWriter body) {
+        samples.computeIfAbsent(method, _ -> new ArrayList<>()).add(body.toBytes());
+    }
+
+    private static boolean isRequest(Message sent) {
+        return sent.bytes()[0] == 0;
+    }
+
+    private static Method methodOf(Message sent) {
+        return Method.values()[sent.bytes()[HEADER_BYTES - 1]];
+    }
+}

@@ -1,0 +1,111 @@
+package io.idgraph.cluster;
+
+import static io.idgraph.cluster.IdentityService.LATEST;
+import static io.idgraph.cluster.TestCluster.link;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.idgraph.cluster.call.Failure;
+import io.idgraph.cluster.call.Method;
+import io.idgraph.cluster.control.TenantEntry;
+import io.idgraph.cluster.read.Address;
+import io.idgraph.cluster.shard.Chunk;
+import io.idgraph.simulated.Machine;
+import io.idgraph.wire.ByteWriter;
+import java.util.HexFormat;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Requests that, if they were applied, would stop every replica of a shard, and again at each start. */
+class MalformedRequestTest {
+    private final TestCluster cluster = new TestCluster(TestCluster.TINY);
+    private final TenantEntry tenant = cluster.put("shop", 1);
+    private final FaultyPeer peer = new FaultyPeer(cluster.world);
+
+    @AfterEach
+    void theTenantIsUnharmedEvenAfterReplay() {
+        cluster.world.runFor(1_000);
+        cluster.write("n0", tenant, link(1, "login:a", "cookie:1"));
+        cluster.nodeMachines().forEach(Machine::kill);
+        cluster.startStopped();
+        assertThat(cluster.resolve("n1", tenant, LATEST, "cookie:1")
+                        .profiles()
+                        .getFirst()
+                        .size())
+                .isEqualTo(2);
+        assertThat(cluster.call("n2", service -> service.describe(tenant)).position())
+                .isEqualTo(2);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "no header,             ''",
+        "no events,             00000000",
+        "a count too high,      05000000 00 02 000141",
+        "a count too low,       03000000 00 02 000141 00 02 000142",
+        "an unknown op,         02000000 f0 02 000141 000141",
+        "a block with no ID,    02000000 40 02 000141",
+        "an unknown kind,       03000000 00 02 380141",
+        "a value cut short,     03000000 00 02 000541",
+        "a character past 40,   03000000 00 02 0403ffff",
+        "an identifier twice,   03000000 01 02 000141 000141"
+    })
+    void aBatchIsRefused(String flaw, String hex) {
+        var request =
+                new Address(tenant.home(), tenant.id()).request().string("").blob(bytes(hex));
+        assertThat(peer.send(Method.WRITE_EVENTS, request)).as(flaw).contains(Failure.INVALID);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "nothing,                 ''",
+        "an unknown mutation,     0500 ff 000000000000",
+        "a record cut short,      0500 11 000000000000 7f00",
+        "a record in the index,   0500 10 000000000000 0100",
+        "a handle out of range,   0500 00 000000000000 ffffffffffffffff7f",
+        "a range without end,     0500 30 000000000000 ffffffffffffffff7f"
+    })
+    void aWriteSetIsRefused(String flaw, String hex) {
+        var request = FaultyPeer.transfer(tenant.home(), tenant.id(), new Chunk(1, 1, 0, true, bytes(hex)));
+        assertThat(peer.send(Method.DELIVER_WRITE_SET, request)).as(flaw).contains(Failure.INVALID);
+    }
+
+    @Test
+    void aTransferWithNoChunkIsRefused() {
+        var request = new ByteWriter().varint(tenant.home()).i32(tenant.id()).i64(0);
+        assertThat(peer.send(Method.DELIVER_WRITE_SET, request)).contains(Failure.INVALID);
+        assertThat(peer.send(Method.ADOPT_HOME, request)).contains(Failure.INVALID);
+    }
+
+    @Test
+    void aSecondHomeDoesNotReplaceTheOneInOffice() {
+        var ledger = new Chunk(1, 1, 0, false, FaultyPeer.homeFrom(9).getFirst());
+        assertThat(peer.send(Method.ADOPT_HOME, FaultyPeer.transfer(tenant.home(), tenant.id(), ledger)))
+                .contains(Failure.INVALID);
+    }
+
+    @Test
+    void aHomeThatCannotBeReadIsRefusedAndMayBeSentAgain() {
+        assertThat(adopt(new Chunk(1, 1, 0, true, bytes("ff")))).isEqualTo(Failure.INVALID);
+        assertThat(adopt(new Chunk(1, 2, 0, false, FaultyPeer.homeFrom(9).getFirst())))
+                .isNull();
+        assertThat(adopt(new Chunk(1, 2, 1, true, bytes("00ff")))).isEqualTo(Failure.INVALID);
+        assertThat(adopt(new Chunk(1, 3, 0, false, FaultyPeer.homeFrom(9).getFirst())))
+                .isNull();
+        assertThat(adopt(new Chunk(1, 3, 1, true, FaultyPeer.homeFrom(9).getLast())))
+                .isNull();
+    }
+
+    /** The leader's answer, for a tenant that is new to the shard. */
+    private Failure adopt(Chunk chunk) {
+        return peer.send(Method.ADOPT_HOME, FaultyPeer.transfer(tenant.home(), tenant.id() + 1, chunk)).stream()
+                .filter(failure -> failure != Failure.TRY_OTHER_NODE)
+                .toList()
+                .getFirst();
+    }
+
+    private static byte[] bytes(String hex) {
+        return HexFormat.of().parseHex(hex.replace(" ", ""));
+    }
+}

@@ -1,0 +1,59 @@
+package io.idgraph.graph.event;
+
+import io.idgraph.graph.identifier.PackedIdentifier;
+import io.idgraph.graph.identifier.PackedText;
+import io.idgraph.wire.ByteReader;
+import io.idgraph.wire.MalformedException;
+
+/** Tests all that {@link EventCursor} and the rules take for granted of an {@link EventBatch}. */
+final class BatchCheck {
+    private static final Op[] OPS = Op.values();
+
+    private BatchCheck() {}
+
+    static void run(ByteReader in) {
+        int header = in.i32();
+        int count = 0;
+        boolean hasLinks = false;
+        for (; in.hasMore(); count++) {
+            hasLinks |= skipEvent(in) == Op.LINK;
+        }
+        require(count > 0, "a batch is empty");
+        require(header == EventBatch.header(count, hasLinks), "a batch's header disagrees with its events");
+    }
+
+    private static Op skipEvent(ByteReader in) {
+        int header = in.u8();
+        int code = header >> EventBatch.OP_SHIFT & EventBatch.OP_MASK;
+        require(code < OPS.length, "an event has an unknown op");
+        Op op = OPS[code];
+        in.zigzag();
+        if ((header & EventBatch.HAS_ID) != 0) {
+            PackedText.skipChecked(in.u8(), in);
+        } else {
+            require(op == Op.LINK, "an event lacks its ID");
+        }
+        int identifiers = (header & EventBatch.COUNT_MASK) + 1;
+        require(identifiers >= op.fewestIdentifiers(), "an event has too few identifiers");
+        skipIdentifiers(identifiers, in);
+        return op;
+    }
+
+    private static void skipIdentifiers(int count, ByteReader in) {
+        int previous = 0;
+        for (int i = 0; i < count; i++) {
+            int start = in.position();
+            PackedIdentifier.skipChecked(in);
+            require(
+                    i == 0 || PackedIdentifier.compare(in.array(), previous, in.array(), start) < 0,
+                    "an event's identifiers repeat or are out of order");
+            previous = start;
+        }
+    }
+
+    private static void require(boolean holds, String otherwise) {
+        if (!holds) {
+            throw new MalformedException(otherwise);
+        }
+    }
+}
