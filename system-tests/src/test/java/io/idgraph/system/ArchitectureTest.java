@@ -59,7 +59,7 @@ class ArchitectureTest {
         "cluster,     wire platform replication graph",
         "server,      wire platform replication graph cluster",
         "client,      ''",
-        "connectors,  client",
+        "connectors,  graph client",
         "testkit,     ''",
         "cli,         platform replication cluster server client connectors testkit"
     })

@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
@@ -69,12 +70,32 @@ class ImportTest {
     }
 
     @Test
+    void sendsNothingOfAFileWithAColumnThatWouldMergeStrangers() throws IOException {
+        Tenant tenant = SharedCluster.newTenant("plans", Map.of());
+        String sheet = "email,crm_id,Plan\na@x.org,1,free\nb@x.org,1,\nc@x.org,2,free\n";
+
+        Run refused = importing("plans", sheet);
+        assertThat(refused.exitCode()).isEqualTo(Exit.FAILED);
+        assertThat(refused.err())
+                .contains("lines 2, 4", "--ignore \"Plan\"", "--accept \"Plan\"")
+                .doesNotContain("\"crm_id\"");
+        assertThat(tenant.info().identifiers()).isZero();
+
+        importing("plans", sheet, "--ignore", "plan").succeeded();
+        assertThat(tenant.resolve("email:a@x.org").orElseThrow().size()).isEqualTo(3);
+        importing("plans", sheet, "--accept", "plan").succeeded();
+        assertThat(tenant.info().profiles()).isEqualTo(1);
+    }
+
+    @Test
     void saysHowToMakeAMissingTenant() throws IOException {
         assertThat(importing("nobody", "login\na\n").err()).contains("idgraph tenant create nobody");
     }
 
-    private Run importing(String tenant, String content) throws IOException {
+    private Run importing(String tenant, String content, String... options) throws IOException {
         Path file = Files.writeString(directory.resolve("file"), content);
-        return Run.onSharedCluster("import", file.toString(), "--tenant", tenant);
+        return Run.onSharedCluster(
+                Stream.concat(Stream.of("import", file.toString(), "--tenant", tenant), Stream.of(options))
+                        .toArray(String[]::new));
     }
 }

@@ -9,24 +9,23 @@ import io.idgraph.client.EventWriter;
 import io.idgraph.client.IdgraphException;
 import io.idgraph.connectors.file.CsvOptions;
 import io.idgraph.connectors.file.CsvRows;
+import io.idgraph.connectors.file.ImportSource;
 import io.idgraph.connectors.file.Importer;
 import io.idgraph.connectors.file.JsonLines;
 import io.idgraph.connectors.file.Rows;
+import io.idgraph.connectors.file.SharedValues;
 import io.idgraph.connectors.file.TextFile;
 import io.idgraph.connectors.file.Times;
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.charset.Charset;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.zip.GZIPInputStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -51,6 +50,13 @@ public final class ImportCommand extends TenantScoped {
     @Option(names = "--ignore", split = ",", paramLabel = "NAME", description = "Columns that identify nobody.")
     private Set<String> ignored = new LinkedHashSet<>();
 
+    @Option(
+            names = "--accept",
+            split = ",",
+            paramLabel = "NAME",
+            description = "Columns that identify people, even if rows of different people seem to share their values.")
+    private Set<String> accepted = new LinkedHashSet<>();
+
     @Option(names = "--delimiter", paramLabel = "CHAR", description = "Default: the header's , ; | or tab.")
     private @Nullable Character delimiter;
 
@@ -71,11 +77,30 @@ public final class ImportCommand extends TenantScoped {
 
     @Override
     public Integer call() throws IOException {
-        try (InputStream bytes = open()) {
-            TextFile text = new TextFile(bytes, encoding);
-            boolean json = text.looksLikeJson();
-            Rows rows = json ? new JsonLines(text) : csv(text);
-            return load(rows, json ? format : EventFormat.NATIVE);
+        try (ImportSource source = new ImportSource(file)) {
+            TextFile text = new TextFile(source.open(), encoding);
+            if (text.looksLikeJson()) {
+                source.readOnlyOnce();
+                return load(new JsonLines(text), format);
+            }
+            CsvRows rows = csv(text);
+            terminal.remark("Columns, from line " + rows.header().line() + ": "
+                    + String.join(", ", rows.header().usedTypes()));
+            SharedValues sharedValues = new SharedValues(rows.header(), accepted);
+            if (sharedValues.hasColumnsToCheck()) {
+                refuseIfAny(sharedValues.findIn(rows));
+                rows = csv(new TextFile(source.reopen(), encoding));
+            } else {
+                source.readOnlyOnce();
+            }
+            return load(rows, EventFormat.NATIVE);
+        }
+    }
+
+    private void refuseIfAny(List<String> objections) throws IOException {
+        if (!objections.isEmpty()) {
+            objections.forEach(terminal::remark);
+            throw new IOException("nothing was imported, because the file would merge different people");
         }
     }
 
@@ -94,22 +119,7 @@ public final class ImportCommand extends TenantScoped {
         return report.done() ? Exit.OK : Exit.REFUSED;
     }
 
-    private Rows csv(TextFile text) throws IOException {
-        CsvRows rows = new CsvRows(text, new CsvOptions(delimiter, renames, ignored, new Times(timeFormat, timeZone)));
-        terminal.remark("Columns, from line " + rows.header().line() + ": "
-                + String.join(", ", rows.header().usedTypes()));
-        for (String type : rows.header().customTypes()) {
-            terminal.remark(
-                    "Rows with the same " + type + " will be taken for one person. If that is wrong, give --ignore.");
-        }
-        return rows;
-    }
-
-    private InputStream open() throws IOException {
-        if (file.equals("-")) {
-            return System.in;
-        }
-        InputStream bytes = Files.newInputStream(Path.of(file));
-        return file.endsWith(".gz") ? new GZIPInputStream(bytes, 1 << 16) : bytes;
+    private CsvRows csv(TextFile text) throws IOException {
+        return new CsvRows(text, new CsvOptions(delimiter, renames, ignored, new Times(timeFormat, timeZone)));
     }
 }

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVParser;
@@ -68,7 +69,26 @@ public record CsvHeader(int line, char delimiter, List<String> names, List<Strin
 
     /** The types that are not built in, which is what a column of names or countries would be. */
     public List<String> customTypes() {
-        return usedTypes().stream().filter(type -> !WELL_KNOWN.contains(type)).toList();
+        return usedTypes().stream()
+                .filter(type -> !WELL_KNOWN.contains(type))
+                .distinct()
+                .toList();
+    }
+
+    /** The name of the first column of this type, as the file spells it. */
+    String nameOf(String type) {
+        return names.get(types.indexOf(type));
+    }
+
+    String typeOfColumn(String name) throws BadFileException {
+        return types.get(columnNamed(name));
+    }
+
+    private int columnNamed(String name) throws BadFileException {
+        return IntStream.range(0, names.size())
+                .filter(column -> names.get(column).equalsIgnoreCase(name))
+                .findFirst()
+                .orElseThrow(() -> new BadFileException(line, "no column is named \"" + name + "\""));
     }
 
     private static Optional<CsvHeader> read(int line, String text, CsvOptions options) {
@@ -124,9 +144,7 @@ public record CsvHeader(int line, char delimiter, List<String> names, List<Strin
         }
         for (String name : Stream.concat(options.renames().keySet().stream(), options.ignored().stream())
                 .toList()) {
-            if (names.stream().noneMatch(name::equalsIgnoreCase)) {
-                throw new BadFileException(line, "no column is named \"" + name + "\"");
-            }
+            columnNamed(name);
         }
         int timeColumns = Collections.frequency(types, TIME);
         if (timeColumns > 1 || usedTypes().size() == timeColumns) {
