@@ -1,5 +1,7 @@
 package io.idgraph.platform;
 
+import java.util.function.Consumer;
+
 /**
  * Messages between authenticated nodes, named by node ID. A message may be lost, late, repeated or out of order, but
  * never altered, and never taken by two processes. Used from the {@link Loop} only.
@@ -18,7 +20,7 @@ public interface Network {
     void learn(String node, String address);
 
     /** Calls back when a connection to a node breaks or is refused: a hint, for retrying sooner than a timeout. */
-    void onUnreachable(java.util.function.Consumer<String> listener);
+    void onUnreachable(Consumer<String> listener);
 
     /** Which layer a message is for. */
     enum Lane {

@@ -1,2 +1,2 @@
-/** The commands that put a cluster to the test: bench, check and faults. */
+/** The commands that put a cluster to the test: bench, check, faults and storms. */
 package io.idgraph.cli.testing;

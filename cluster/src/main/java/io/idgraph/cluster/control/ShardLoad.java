@@ -8,7 +8,7 @@ public record ShardLoad(int shard, long bytes, List<TenantLoad> tenants) {
      * One tenant's part.
      *
      * @param homeMoves how often the tenant's home has moved, or -1 if this shard is not its home
-     * @param events events ordered here since the replica started; it only rises
+     * @param events the tenant's position, if this is its home
      * @param slices the shards that hold the tenant's data now, if this is its home
      */
     public record TenantLoad(int tenant, long bytes, int homeMoves, long events, List<Integer> slices) {}

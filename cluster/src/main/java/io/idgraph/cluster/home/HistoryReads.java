@@ -30,7 +30,7 @@ public final class HistoryReads {
                 (_, in) -> fromFormerHome(Address.read(in), HistoryRequest.read(in), in.varint()));
     }
 
-    /** The reply names the former home that has these positions, or else gives the tenant's position and a page. */
+    /** The reply names the former home that has these positions, or else is a page. */
     private CompletableFuture<ByteWriter> fromHome(Address address, HistoryRequest request, long waitMillis) {
         Shard shard = shards.leader(address.shard());
         return shard.latest(address.tenant())

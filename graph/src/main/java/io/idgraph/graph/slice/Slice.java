@@ -90,20 +90,12 @@ public class Slice implements AutoCloseable {
     }
 
     /** Replaces the buffer's content with the profile's record. Returns false if there is none. */
-    public boolean readProfile(long handle, ByteWriter into) {
-        return readProfileAt(keys.profile(handle), into);
-    }
-
     public boolean readProfileAt(long profileKey, ByteWriter into) {
         into.resize(0);
         return profiles.read(profileKey, into);
     }
 
     /** The profile as an object, if it is kept as one. */
-    public @Nullable LargeRecord liveProfile(long handle) {
-        return liveProfileAt(keys.profile(handle));
-    }
-
     public @Nullable LargeRecord liveProfileAt(long profileKey) {
         return profiles.live(profileKey);
     }

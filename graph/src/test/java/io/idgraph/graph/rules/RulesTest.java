@@ -33,7 +33,8 @@ class RulesTest {
 
         ByteWriter record = new ByteWriter();
         tenant.slice.candidates(tenant.keys.identifier(Identifier.of(login).packed()));
-        assertThat(tenant.slice.readProfile(tenant.slice.candidate(0), record)).isTrue();
+        assertThat(tenant.slice.readProfileAt(tenant.slice.keys().profile(tenant.slice.candidate(0)), record))
+                .isTrue();
         assertThat(record.size()).isLessThan(5 * 50);
     }
 

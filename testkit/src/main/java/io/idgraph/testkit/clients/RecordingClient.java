@@ -21,7 +21,7 @@ import java.util.function.Function;
 
 /**
  * Makes one attempt at a call through a chosen node, and notes it in the tenant's history. An empty
- * answer means that the node was unavailable; one that the contract does not allow is an exception.
+ * answer means that the node was unavailable; one that the API does not allow is an exception.
  */
 public final class RecordingClient {
     private record Attempt(Span span, Response response) {}

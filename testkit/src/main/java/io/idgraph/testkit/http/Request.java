@@ -8,7 +8,7 @@ import java.net.URLEncoder;
 import java.util.List;
 import java.util.Map;
 
-/** The calls of the contract. */
+/** The calls of the API. */
 public record Request(String method, String target, byte[] body) {
     public static Request get(String target) {
         return new Request("GET", target, new byte[0]);

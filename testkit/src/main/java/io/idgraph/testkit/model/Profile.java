@@ -30,10 +30,6 @@ public final class Profile {
         return version;
     }
 
-    public String owner() {
-        return owner;
-    }
-
     /** In no particular order. */
     public List<String> members() {
         return Collections.unmodifiableList(members);

@@ -60,7 +60,7 @@ final class Loads {
     }
 
     private record HomeSample(String node, int shard, TenantLoad load, long millis, double rate) {
-        /** Each replica counts from its own start, so only two samples of the same one give a rate. */
+        /** Replicas lag by different amounts, so only two samples of the same one give a rate. */
         double rateWith(String nextNode, TenantLoad next, long now) {
             boolean comparable =
                     nextNode.equals(node) && next.homeMoves() == load.homeMoves() && next.events() >= load.events();

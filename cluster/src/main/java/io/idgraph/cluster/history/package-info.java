@@ -1,0 +1,2 @@
+/** The newest part of the tenants' logs and changes, kept for consumers to read. */
+package io.idgraph.cluster.history;

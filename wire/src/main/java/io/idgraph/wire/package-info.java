@@ -1,0 +1,2 @@
+/** The byte encoding of everything that is stored or sent. */
+package io.idgraph.wire;
