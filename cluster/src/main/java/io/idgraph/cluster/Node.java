@@ -54,7 +54,7 @@ public final class Node {
                 group -> group == Control.GROUP ? control.newMachine() : shards.create(group));
 
         var groups = new GroupCalls(loop, calls, replicas, control.directory()::nodesOf);
-        var questions = new Questions(shards, calls, groups);
+        var questions = new Questions(shards, calls, groups, settings.shards().localQuestionBytes());
         var capacity = new Capacity(context, shards, calls, groups, replicas, self.memoryBytes());
         var homes = new HomeContext(loop, settings.shards(), groups, questions, control.directory(), capacity);
         var sequencers = new Sequencers(homes);

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
 import io.idgraph.cluster.call.Method;
+import io.idgraph.cluster.control.ControlSettings;
 import io.idgraph.cluster.control.KeyHash;
 import io.idgraph.cluster.control.KeyScope;
 import io.idgraph.cluster.control.TenantEntry;
@@ -15,11 +16,13 @@ import io.idgraph.cluster.history.HistoryRequest;
 import io.idgraph.cluster.read.Address;
 import io.idgraph.cluster.read.Query;
 import io.idgraph.cluster.shard.Chunk;
+import io.idgraph.cluster.shard.ShardSettings;
 import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.event.Op;
 import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.rules.PolicyChange;
 import io.idgraph.platform.Network;
+import io.idgraph.replication.ReplicationSettings;
 import io.idgraph.simulated.Machine;
 import io.idgraph.simulated.Message;
 import io.idgraph.simulated.Mutator;
@@ -61,7 +64,13 @@ class CallFuzzTest {
             Method.REFUSALS);
 
     private final ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
-    private final TestCluster cluster = new TestCluster(NodeSettings.defaults());
+
+    /** Every question of an epoch is sent, so that there are samples of them. */
+    private final TestCluster cluster = new TestCluster(new NodeSettings(
+            ReplicationSettings.defaults(),
+            ControlSettings.defaults(),
+            ShardSettings.defaults().withLocalQuestionBytes(0)));
+
     private final Map<Method, List<byte[]>> samples = new EnumMap<>(Method.class);
     private long clock;
 

@@ -50,6 +50,9 @@ public final class BenchCommand implements Callable<Integer> {
     @Option(names = "--at-least", description = "Single lookups carry at_least and go to a random node.")
     private boolean atLeast;
 
+    @Option(names = "--members", description = "Lookups ask for each profile's members.")
+    private boolean members;
+
     @Option(
             names = "--check",
             paramLabel = "HOW",
@@ -82,7 +85,7 @@ public final class BenchCommand implements Callable<Integer> {
         return target.run(terminal, (api, ownPids, _) -> {
             Bench.Report report = new Bench(api, plan, ownPids.isEmpty() ? pids : ownPids, terminal::remark)
                     .run(
-                            new Driver.Settings(lanes, !anyNode, atLeast),
+                            new Driver.Settings(lanes, !anyNode, atLeast, members),
                             new Bench.Partitions(partitions, peoplePerPartition),
                             how);
             if (!report.violations().isEmpty())

@@ -8,6 +8,7 @@ import io.idgraph.cluster.call.ServiceException;
 import io.idgraph.cluster.read.Rounds.Answer;
 import io.idgraph.cluster.read.Rounds.Asker;
 import io.idgraph.cluster.shard.HomeReplica;
+import io.idgraph.cluster.shard.Shard;
 import io.idgraph.cluster.shard.Shards;
 import io.idgraph.cluster.shard.SliceReplica;
 import io.idgraph.cluster.shard.TenantReplica;
@@ -23,10 +24,12 @@ import java.util.concurrent.CompletableFuture;
 public final class Questions {
     private final Shards shards;
     private final GroupCalls groups;
+    private final int localQuestionBytes;
 
-    public Questions(Shards shards, Calls calls, GroupCalls groups) {
+    public Questions(Shards shards, Calls calls, GroupCalls groups, int localQuestionBytes) {
         this.shards = shards;
         this.groups = groups;
+        this.localQuestionBytes = localQuestionBytes;
         calls.serve(Method.ASK_SLICE, (_, in) -> answerForSlice(in));
         calls.serve(Method.ASK_HOME, (_, in) -> answerForHome(in));
         calls.serve(Method.PLAN_EPOCH, (_, in) -> answerPlanner(in));
@@ -52,16 +55,17 @@ public final class Questions {
         };
     }
 
-    /** Asks leaders, since they are the first to apply the epoch before. */
+    /** Asks leaders, since they are the first to apply the epoch before, unless the question costs less to answer here than to send. */
     public Asker forPlanner(int homeShard, TenantReplica tenant, View view, long deadline) {
         return (shard, question) -> {
             if (shard == homeShard) {
                 return tenant.untilSliceHas(0).thenApply(_ -> plan(tenant.slice(), question));
             }
-            var request = new Address(shard, tenant.ref().id())
-                    .request()
-                    .varint(view.epochOf(shard))
-                    .blob(question);
+            var address = new Address(shard, tenant.ref().id());
+            if (question.length <= localQuestionBytes && isHereAt(address, view.epochOf(shard))) {
+                return sliceAtExactly(address, view.epochOf(shard)).thenApply(here -> plan(here.slice(), question));
+            }
+            var request = address.request().varint(view.epochOf(shard)).blob(question);
             return groups.toLeader(shard, Method.PLAN_EPOCH, request, deadline).thenApply(Answer::read);
         };
     }
@@ -74,6 +78,12 @@ public final class Questions {
             }
             return tenant;
         });
+    }
+
+    private boolean isHereAt(Address address, long epoch) {
+        Shard shard = shards.replicaIfAny(address.shard());
+        TenantReplica tenant = shard == null ? null : shard.tenant(address.tenant());
+        return tenant != null && !tenant.hasWork() && tenant.slice().epoch() == epoch;
     }
 
     private CompletableFuture<ByteWriter> answerPlanner(ByteReader in) {

@@ -8,8 +8,16 @@ package io.idgraph.cluster.shard;
  * @param epochEventsMax the most events in one epoch of a spread tenant
  * @param chunkBytes the most of a write set in one log entry; a step of a range move carries about half this
  * @param heapBytesMax how much of the Java heap large profiles may take before links are refused
+ * @param localQuestionBytes the largest question of an epoch that a replica on the home's node answers. Larger ones go
+ *     to the slice's leader, to spare the home's thread
  */
-public record ShardSettings(long eventsKept, long workPerTurn, int epochEventsMax, int chunkBytes, long heapBytesMax) {
+public record ShardSettings(
+        long eventsKept,
+        long workPerTurn,
+        int epochEventsMax,
+        int chunkBytes,
+        long heapBytesMax,
+        int localQuestionBytes) {
     public ShardSettings {
         if (eventsKept < 1 || workPerTurn < 1 || epochEventsMax < 1 || chunkBytes < 1) {
             throw new IllegalArgumentException("every shard setting must be positive");
@@ -18,15 +26,19 @@ public record ShardSettings(long eventsKept, long workPerTurn, int epochEventsMa
 
     public static ShardSettings defaults() {
         return new ShardSettings(
-                1_000_000, 1_000, 30_000, 2 << 20, Runtime.getRuntime().maxMemory() / 2);
+                1_000_000, 1_000, 30_000, 2 << 20, Runtime.getRuntime().maxMemory() / 2, 16 << 10);
     }
 
     /** So small that a short test meets half-run batches, split requests and moves of many steps. */
     public static ShardSettings tiny() {
-        return new ShardSettings(1_000_000, 5, 12, 400, Long.MAX_VALUE);
+        return new ShardSettings(1_000_000, 5, 12, 400, Long.MAX_VALUE, 24);
     }
 
     public ShardSettings withEventsKept(long events) {
-        return new ShardSettings(events, workPerTurn, epochEventsMax, chunkBytes, heapBytesMax);
+        return new ShardSettings(events, workPerTurn, epochEventsMax, chunkBytes, heapBytesMax, localQuestionBytes);
+    }
+
+    public ShardSettings withLocalQuestionBytes(int bytes) {
+        return new ShardSettings(eventsKept, workPerTurn, epochEventsMax, chunkBytes, heapBytesMax, bytes);
     }
 }

@@ -12,6 +12,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 
 /** The shard replicas on this node. */
 public final class Shards {
@@ -54,10 +55,14 @@ public final class Shards {
         return running.values();
     }
 
+    public @Nullable Shard replicaIfAny(int id) {
+        return mayAnswer.test(id) ? running.get(id) : null;
+    }
+
     /** For handlers: the replica here, or else the failure that sends the caller to another node. */
     public Shard replica(int id) {
-        Shard shard = running.get(id);
-        if (shard == null || !mayAnswer.test(id)) {
+        Shard shard = replicaIfAny(id);
+        if (shard == null) {
             throw new ServiceException(Failure.TRY_OTHER_NODE, "");
         }
         return shard;

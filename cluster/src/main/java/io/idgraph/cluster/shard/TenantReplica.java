@@ -23,6 +23,7 @@ import java.util.function.BooleanSupplier;
 public final class TenantReplica implements WorkScheduler.Worker {
     private static final Part[] PARTS = Part.values();
     private static final long WAIT_MILLIS_MAX = 3_000;
+    private static final long UNCOUNTED = -1;
 
     private final TenantRef ref;
     private final Keys keys;
@@ -33,6 +34,7 @@ public final class TenantReplica implements WorkScheduler.Worker {
     private final Waiters waiters;
     private final Deque<Job> jobs = new ArrayDeque<>();
     private long jobsDone;
+    private long bytes = UNCOUNTED;
 
     TenantReplica(int shard, TenantRef ref, ShardContext context, Histories histories) {
         this.ref = ref;
@@ -60,8 +62,12 @@ public final class TenantReplica implements WorkScheduler.Worker {
         return succession;
     }
 
+    /** Asked often, and of thousands of idle tenants, so it is counted again only after a change. */
     public long bytes() {
-        return slice.records().bytes() + succession.bytes();
+        if (bytes == UNCOUNTED) {
+            bytes = slice.records().bytes() + succession.bytes();
+        }
+        return bytes;
     }
 
     /** Completes, between epochs, with whether the condition came true in time. */
@@ -116,6 +122,7 @@ public final class TenantReplica implements WorkScheduler.Worker {
             }
             done += runner.takeWork();
         }
+        bytes = UNCOUNTED;
         return done;
     }
 
@@ -154,6 +161,7 @@ public final class TenantReplica implements WorkScheduler.Worker {
     }
 
     void restore(ByteReader in) {
+        bytes = UNCOUNTED;
         switch (in.constant(PARTS)) {
             case PROGRESS -> {
                 slice.readProgress(in);

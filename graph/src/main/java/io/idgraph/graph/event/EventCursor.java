@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 public final class EventCursor {
     private static final Op[] OPS = Op.values();
 
+    private final Walk walk;
     private final ByteReader in;
     private final int[] offsets = new int[Event.MAX_IDENTIFIERS + 1];
     private int index = -1;
@@ -19,8 +20,22 @@ public final class EventCursor {
     private long ts;
     private int idOffset;
 
+    private static final class Walk {
+        final ByteReader in;
+        int taken;
+
+        Walk(ByteReader in) {
+            this.in = in;
+        }
+    }
+
     EventCursor(ByteReader in) {
-        this.in = in;
+        this(new Walk(in));
+    }
+
+    private EventCursor(Walk walk) {
+        this.walk = walk;
+        this.in = walk.in;
     }
 
     public boolean next() {
@@ -28,7 +43,7 @@ public final class EventCursor {
             return false;
         }
         byte[] bytes = in.array();
-        index++;
+        index = walk.taken++;
         header = in.u8();
         ts = in.zigzag();
         idOffset = in.position();
@@ -45,6 +60,11 @@ public final class EventCursor {
         offsets[count] = at;
         in.skip(at - offsets[0]);
         return true;
+    }
+
+    /** Another cursor on the same walk: each {@link #next} takes the event after the last that either has taken. */
+    public EventCursor sibling() {
+        return new EventCursor(walk);
     }
 
     /** The event's place in its batch, from 0. */

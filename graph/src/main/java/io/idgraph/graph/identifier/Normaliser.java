@@ -39,11 +39,11 @@ public final class Normaliser {
 
     /** Throws {@link InvalidIdentifierException} if the text is invalid or a placeholder. */
     public Identifier parse(String text) {
-        // getBytes would turn a lone surrogate into a question mark, and so two texts into one.
-        if (!UTF_8.newEncoder().canEncode(text)) {
+        byte[] bytes = text.getBytes(UTF_8);
+        // getBytes turns a lone surrogate into a question mark, and so two texts into one.
+        if (!text.equals(new String(bytes, UTF_8))) {
             throw new InvalidIdentifierException(Flaw.INVALID_UNICODE);
         }
-        byte[] bytes = text.getBytes(UTF_8);
         return parse(bytes, 0, bytes.length);
     }
 

@@ -6,9 +6,9 @@ import io.idgraph.graph.spread.Placement;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.function.Function;
 
 /** Finds identifiers in two rounds, the index and then the profiles, and fetches one detail of each profile. */
@@ -21,7 +21,7 @@ final class Finder<D> {
     private final Detail detail;
     private final byte[] arguments;
     private final Function<ByteReader, D> readDetail;
-    private final Map<Long, List<Seeker<D>>> seekersByHandle = new TreeMap<>();
+    private final Map<Long, List<Seeker<D>>> seekersByHandle = new LinkedHashMap<>();
 
     Finder(Rounds rounds, Detail detail, Function<ByteReader, D> readDetail) {
         this(rounds, detail, NO_ARGUMENTS, readDetail);

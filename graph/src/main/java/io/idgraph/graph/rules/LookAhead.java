@@ -1,10 +1,12 @@
 package io.idgraph.graph.rules;
 
 import io.idgraph.graph.event.Event;
+import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.event.EventCursor;
 import io.idgraph.graph.slice.Slice;
 import io.idgraph.graph.slice.Table;
 import io.idgraph.graph.table.Keys;
+import java.util.Arrays;
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
@@ -17,43 +19,60 @@ import org.jspecify.annotations.Nullable;
  */
 final class LookAhead {
     private static final int MOST_EVENTS = 32;
-    private static final int ROW = Event.MAX_IDENTIFIERS + 1;
 
     private final Counters counters;
     private final Slice slice;
     private final Keys keys;
-    private final EventCursor scout;
     private final @Nullable BitSet settled;
 
-    /** For each event, a row of the offsets of its identifiers. */
-    private final int[] offsets = new int[MOST_EVENTS * ROW];
+    /** The events scouted last, parsed once for both this class and the rules. */
+    private final EventCursor[] events;
 
-    private final int[] weakest = new int[MOST_EVENTS];
-    private final long[] weakestKeys = new long[MOST_EVENTS];
-    private final long[] handles = new long[MOST_EVENTS];
-    private final long[] keysToTouch = new long[Slice.TOUCH_KEYS];
+    /** For those that are not settled. */
+    private final long[] weakestKeys;
+
+    private final long[] handles;
+    private final long[] keysToTouch;
+
     private int gathered;
-    private int events;
+    private int scouted;
     private int next;
+    private int unsettled;
+    private int nextUnsettled;
     private int fullEvents;
 
-    LookAhead(Counters counters, Slice slice, EventCursor scout, @Nullable BitSet settled) {
+    LookAhead(Counters counters, Slice slice, EventBatch batch, int firstEvent, @Nullable BitSet settled) {
         this.counters = counters;
         this.slice = slice;
         this.keys = slice.keys();
-        this.scout = scout;
         this.settled = settled;
+        EventCursor first = batch.cursor(firstEvent);
+        events = new EventCursor[Math.clamp(batch.count() - firstEvent, 1, MOST_EVENTS)];
+        Arrays.setAll(events, i -> i == 0 ? first : first.sibling());
+        weakestKeys = new long[events.length];
+        handles = new long[events.length];
+        keysToTouch = new long[Math.min(Slice.TOUCH_KEYS, events.length * Event.MAX_IDENTIFIERS)];
+    }
+
+    /** Null after the last event. */
+    @Nullable
+    EventCursor nextEvent() {
+        if (next == scouted) {
+            scoutMore();
+        }
+        return next < scouted ? events[next++] : null;
+    }
+
+    boolean isSettled(EventCursor event) {
+        return settled != null && settled.get(event.index());
     }
 
     /**
-     * A profile that held the next event's weakest identifier a moment ago, or {@link Slice#NO_HANDLE}. Call it once for
-     * each event that is not settled, in order.
+     * A profile that held the event's weakest identifier a moment ago, or {@link Slice#NO_HANDLE}. Call it once for each
+     * event that is not settled.
      */
-    long nextLikelyProfile() {
-        if (next == events) {
-            scoutMore();
-        }
-        return handles[next++];
+    long likelyProfile() {
+        return handles[nextUnsettled++];
     }
 
     /** Notes that an event was no repeat. While most are not, everything is fetched for every event. */
@@ -62,41 +81,44 @@ final class LookAhead {
     }
 
     private void scoutMore() {
-        boolean everything = fullEvents * 2 > events;
-        events = 0;
+        boolean everything = fullEvents * 2 > unsettled;
         next = 0;
+        nextUnsettled = 0;
+        unsettled = 0;
         fullEvents = 0;
-        while (events < MOST_EVENTS && scout.next()) {
-            if (settled == null || !settled.get(scout.index())) {
-                noteEvent(events++);
+        for (scouted = 0; scouted < events.length && events[scouted].next(); scouted++) {
+            EventCursor event = events[scouted];
+            if (!isSettled(event)) {
+                weakestKeys[unsettled++] = keyOf(event, event.identifierCount() - 1);
             }
         }
-        slice.touch(weakestKeys, events, handles);
+        if (unsettled > 0) {
+            slice.touch(weakestKeys, unsettled, handles);
+            touchTheRest(everything);
+        }
+    }
+
+    private void touchTheRest(boolean ofEveryEvent) {
         int unknown = 0;
-        for (int event = 0; event < events; event++) {
-            if (handles[event] == Slice.NO_HANDLE || everything) {
-                gatherKeysOf(event);
-                unknown += handles[event] == Slice.NO_HANDLE ? 1 : 0;
+        for (int i = 0, place = 0; i < scouted; i++) {
+            if (!isSettled(events[i])) {
+                boolean isNew = handles[place++] == Slice.NO_HANDLE;
+                if (isNew || ofEveryEvent) {
+                    gatherKeysOf(events[i]);
+                    unknown += isNew ? 1 : 0;
+                }
             }
         }
         touchGathered();
         touchPlacesOfNewProfiles(unknown);
     }
 
-    private void noteEvent(int event) {
-        int count = scout.identifierCount();
-        for (int i = 0; i <= count; i++) {
-            offsets[event * ROW + i] = scout.identifierOffset(i);
-        }
-        weakest[event] = count - 1;
-        weakestKeys[event] = keyOf(event, count - 1);
-    }
-
-    private void gatherKeysOf(int event) {
-        if (gathered + weakest[event] > keysToTouch.length) {
+    private void gatherKeysOf(EventCursor event) {
+        int stronger = event.identifierCount() - 1;
+        if (gathered + stronger > keysToTouch.length) {
             touchGathered();
         }
-        for (int i = 0; i < weakest[event]; i++) {
+        for (int i = 0; i < stronger; i++) {
             keysToTouch[gathered++] = keyOf(event, i);
         }
     }
@@ -117,8 +139,7 @@ final class LookAhead {
         slice.touch(Table.IDS, keysToTouch, count);
     }
 
-    private long keyOf(int event, int identifier) {
-        int start = offsets[event * ROW + identifier];
-        return keys.identifier(scout.array(), start, offsets[event * ROW + identifier + 1] - start);
+    private long keyOf(EventCursor event, int identifier) {
+        return keys.identifier(event.array(), event.identifierOffset(identifier), event.identifierLength(identifier));
     }
 }

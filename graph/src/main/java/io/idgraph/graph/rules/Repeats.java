@@ -65,6 +65,10 @@ public final class Repeats {
             }
             packedMembers |= 1L << members[i];
         }
+        if (count == 1) {
+            marksRise = false;
+            return true;
+        }
         Profile live = reader.live();
         return live == null ? allLinkedInRecord(count, link.ts()) : allLinked(live.edges(), count, link.ts());
     }

@@ -74,12 +74,10 @@ public final class Rules {
 
     private Decided run(EventBatch batch, int firstEvent, @Nullable BitSet settledRepeats, long workBudget) {
         outcomes.start(firstPosition);
-        EventCursor event = batch.cursor(firstEvent);
-        LookAhead lookAhead = new LookAhead(home.counters, slice, batch.cursor(firstEvent), settledRepeats);
-        while (event.next()) {
+        LookAhead lookAhead = new LookAhead(home.counters, slice, batch, firstEvent, settledRepeats);
+        for (EventCursor event = lookAhead.nextEvent(); event != null; event = lookAhead.nextEvent()) {
             home.counters.position++;
-            if ((settledRepeats != null && settledRepeats.get(event.index()))
-                    || applyRepeat(event, lookAhead.nextLikelyProfile())) {
+            if (lookAhead.isSettled(event) || applyRepeat(event, lookAhead.likelyProfile())) {
                 outcomes.add(Status.APPLIED);
                 work.addRepeat();
             } else {

@@ -32,8 +32,13 @@ public final class Driver {
      *
      * @param toLeaders whether to go straight to each tenant's leader, rather than to any node
      * @param atLeast whether single lookups carry the tenant's newest acknowledged position and go to any node
+     * @param members whether lookups ask for each profile's members
      */
-    public record Settings(int lanes, boolean toLeaders, boolean atLeast) {}
+    public record Settings(int lanes, boolean toLeaders, boolean atLeast, boolean members) {
+        public Settings(int lanes, boolean toLeaders, boolean atLeast) {
+            this(lanes, toLeaders, atLeast, false);
+        }
+    }
 
     private record Answered(Span span, Response response) {}
 
@@ -120,7 +125,8 @@ public final class Driver {
             if (batch.lookups().isEmpty()) return;
             long sent = System.nanoTime();
             var lookup = new Observer.Lookup(batch.tenant(), () -> again.get().lookups(), false, Read.LATEST);
-            Answered answered = lookUp(lookup, Request.resolveAll(batch.tenant(), batch.lookups(), false, Read.LATEST));
+            Answered answered = lookUp(
+                    lookup, Request.resolveAll(batch.tenant(), batch.lookups(), settings.members(), Read.LATEST));
             measurement.batchLookups.recordValue(answered.span().endNanos() - sent);
             measurement.lookups.add(batch.lookups().size());
         }
@@ -142,7 +148,8 @@ public final class Driver {
                 Traffic.Probe probe = load.traffic().probe(nextProbe.getAndIncrement());
                 long atLeast = settings.atLeast() ? positions.getOrDefault(probe.tenant(), 1L) : Read.LATEST;
                 var lookup = new Observer.Lookup(probe.tenant(), () -> List.of(probe.identifier()), true, atLeast);
-                Answered answered = lookUp(lookup, Request.resolve(probe.tenant(), probe.identifier(), false, atLeast));
+                Answered answered = lookUp(
+                        lookup, Request.resolve(probe.tenant(), probe.identifier(), settings.members(), atLeast));
                 measurement.singleLookups.recordValue(answered.span().endNanos() - due);
                 measurement.lookups.increment();
             }
