@@ -200,6 +200,25 @@ class NodeTest {
 
     @ParameterizedTest
     @ValueSource(ints = {1, 4})
+    void aTenantThatFillsTheNodesLeavesRoomForItsNeighbour(int partitions) {
+        var cluster = new TestCluster(NodeSettings.defaults(), 4_000_000);
+        TenantEntry greedy = cluster.put("greedy", partitions);
+        TenantEntry modest = cluster.put("modest", 1);
+        int sent = 0;
+        boolean refused = false;
+        for (; !refused && sent < 100_000; sent += 100) {
+            var batch = EventBatch.of(List.of(people(sent, 100)));
+            refused = cluster.call(
+                    "n0", service -> service.write(greedy, "", batch).handle((_, thrown) -> thrown != null));
+            cluster.world.runFor(300);
+        }
+
+        assertThat(refused).isTrue();
+        assertThat(cluster.write("n1", modest, link(1, "cookie:new")).status(0)).isEqualTo(Status.APPLIED);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 4})
     void blocksAHubByItselfEvenIfTheLeaderDies(int partitions) {
         var cluster = new TestCluster(TestCluster.TINY);
         TenantEntry tenant = cluster.put("shop", partitions);

@@ -38,7 +38,7 @@ class StormsTest {
     @EnumSource
     void aSmallStormGetsRightAnswersOnOneShardAndSpread(Storm storm) throws IOException {
         for (int partitions : List.of(1, 4)) {
-            StormRunner.Report report = runner.run(storm, partitions);
+            StormRunner.Report report = runner.run(storm, partitions, _ -> {});
 
             assertThat(report.violations().broken())
                     .as("%s", report.violations())

@@ -79,8 +79,7 @@ public final class StormsCommand implements Callable<Integer> {
         for (int count : partitions) {
             double load = ManagementFactory.getOperatingSystemMXBean().getSystemLoadAverage();
             terminal.say("%s, partitions=%d, this machine's load %.1f".formatted(storm, count, load));
-            StormRunner.Report report = runner.run(storm, count);
-            report.figures().forEach(figure -> terminal.say("  " + figure));
+            StormRunner.Report report = runner.run(storm, count, figure -> terminal.say("  " + figure));
             ("  " + report.violations()).lines().forEach(terminal::say);
             passed &= report.passed();
         }

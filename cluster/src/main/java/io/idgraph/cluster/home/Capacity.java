@@ -6,22 +6,26 @@ import io.idgraph.cluster.call.Method;
 import io.idgraph.cluster.shard.Shard;
 import io.idgraph.cluster.shard.ShardContext;
 import io.idgraph.cluster.shard.Shards;
-import io.idgraph.cluster.shard.TenantReplica;
 import io.idgraph.platform.Loop;
 import io.idgraph.replication.Replicas;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
 /**
  * Knows when a shard must take no more links. Every replica has to hold whatever is committed, so a node that runs
- * short of memory tells the leaders of all its shards, while there is still room for what is on its way.
+ * short of memory tells the leaders of all its shards, while there is still room for what is on its way. A tenant that takes
+ * most of a node is refused a little sooner, so that it cannot use up its neighbours' last room.
  */
 public final class Capacity {
     private static final long CHECK_MILLIS = 250;
     private static final long REPORT_LASTS_MILLIS = 2_000;
+    private static final int MARGINS_PER_LIMIT = 16;
+    private static final long MARGIN_BYTES_OF_CURES_MIN = 16 << 20;
+    private static final int NO_TENANT = -1;
 
     private final Loop loop;
     private final ShardContext context;
@@ -31,6 +35,8 @@ public final class Capacity {
     private final long tableBytesMax;
     private final Map<Integer, Long> fullUntil = new HashMap<>();
     private boolean nodeIsFull;
+    private boolean reserveIsSpent;
+    private int crowdingTenant = NO_TENANT;
 
     /** A fifth of the memory is left for the heap, buffers and writes under way. */
     public Capacity(
@@ -56,6 +62,11 @@ public final class Capacity {
         return nodeIsFull || loop.millis() < fullUntil.getOrDefault(shard, Long.MIN_VALUE);
     }
 
+    /** Retractions and blocks are taken a little past the limit, but they need memory too. */
+    boolean hasRoom(int shard, int tenant, boolean forLinks) {
+        return forLinks ? !isFull(shard) && tenant != crowdingTenant : !reserveIsSpent;
+    }
+
     boolean diskTakesWrites() {
         return replicas.canWrite();
     }
@@ -68,12 +79,26 @@ public final class Capacity {
     }
 
     private void check() {
-        long bytes = shards.all().stream()
-                .flatMap(shard -> shard.tenants().stream())
-                .mapToLong(TenantReplica::bytes)
-                .sum();
-        long heapBytes = bytes - context.memory().usedBytes();
-        nodeIsFull = bytes > tableBytesMax || heapBytes > context.settings().heapBytesMax();
+        var bytesByTenant = new TreeMap<Integer, Long>();
+        shards.all()
+                .forEach(shard -> shard.tenants()
+                        .forEach(tenant -> bytesByTenant.merge(tenant.ref().id(), tenant.bytes(), Long::sum)));
+        long graphBytes =
+                bytesByTenant.values().stream().mapToLong(Long::longValue).sum();
+        long heapBytes = graphBytes - context.memory().usedBytes();
+        // The collector needs as much again as the heap holds. Open scans are in the tables' memory, but in no tenant.
+        long bytes = context.memory().usedBytes() + 2 * Math.max(0, heapBytes);
+        long margin = tableBytesMax / MARGINS_PER_LIMIT;
+        long heapRoom = context.settings().heapBytesMax() - Math.max(0, heapBytes);
+        nodeIsFull = bytes > tableBytesMax || heapRoom < 0;
+        reserveIsSpent = bytes > tableBytesMax + Math.max(margin, MARGIN_BYTES_OF_CURES_MIN);
+        boolean nearlyFull =
+                bytes > tableBytesMax - margin || heapRoom < context.settings().heapBytesMax() / MARGINS_PER_LIMIT;
+        crowdingTenant = bytesByTenant.entrySet().stream()
+                .filter(tenant -> nearlyFull && tenant.getValue() > graphBytes / 2)
+                .mapToInt(Map.Entry::getKey)
+                .findFirst()
+                .orElse(NO_TENANT);
         if (nodeIsFull) {
             shards.all().stream().map(Shard::id).toList().forEach(shard -> exchange(shard, true));
         }

@@ -66,7 +66,8 @@ final class Sequencer {
             throw new ServiceException(Failure.TRY_OTHER_NODE, "");
         }
         HomeReplica home = tenant.succession().require();
-        if (batch.hasLinks() && (context.capacity().isFull(shard.id()) || epochs.anySliceIsFull(home))) {
+        if (!context.capacity().hasRoom(shard.id(), tenant.ref().id(), batch.hasLinks())
+                || (batch.hasLinks() && epochs.anySliceIsFull(home))) {
             throw new ServiceException(Failure.OVERLOADED, "a shard of this tenant is out of memory; add nodes");
         }
         var write = new Write(batch, phoneRegion, context.loop().millis());

@@ -31,6 +31,8 @@ final class IntakeCalls {
     /** A body this small is parsed even under overload, since it may hold the unlink or block that ends it. */
     private static final int CURE_BYTES = 4096;
 
+    private static final int LONG_BODY_BYTES = 256 << 10;
+    private static final long LONG_BODY_WAIT_MILLIS = 500;
     private static final int NOTES_PER_REQUEST = 20;
     private static final int LONGEST_NOTED_TEXT = 100;
     private static final List<String> SEGMENT_BATCH_PATHS = List.of("batch", "import");
@@ -41,6 +43,7 @@ final class IntakeCalls {
     private final IdentityService service;
     private final Authenticator authenticator;
     private final Metrics metrics;
+    private final LongParses longParses = new LongParses(LONG_BODY_WAIT_MILLIS);
 
     IntakeCalls(Tenants tenants, Authenticator authenticator, Metrics metrics) {
         this.tenants = tenants;
@@ -107,23 +110,31 @@ final class IntakeCalls {
         shed(call, body.length());
         return tenants.withRegion(call, tenant -> {
             long now = System.currentTimeMillis();
-            Submission submission =
-                    parse.apply(new EventParser(body.array(), body.length(), tenant.regionOrNull(), now));
-            body.replaceWith(submission.bytes());
-            CompletableFuture<@Nullable Outcomes> written = submission.batch().count() == 0
-                    ? completedFuture(null)
-                    : call.onLoop(() -> service.write(tenant.entry(), tenant.phoneRegion(), submission.batch()));
-            return written.thenApply(outcomes -> {
-                if (outcomes != null) {
-                    metrics.saved(outcomes);
-                }
-                if (!submission.remarks().isEmpty()) {
-                    metrics.remarked(submission.remarks());
-                    note(call, tenant.entry(), notesOf(submission.remarks(), source, now));
-                }
-                return answer.of(submission, outcomes);
-            });
+            var parser = new EventParser(body.array(), body.length(), tenant.regionOrNull(), now);
+            CompletableFuture<Submission> parsed = body.length() < LONG_BODY_BYTES
+                    ? completedFuture(parse.apply(parser))
+                    : call.request().onOwnThread(longParses.run(call.tenant(), () -> parse.apply(parser)));
+            return parsed.thenCompose(submission -> write(call, tenant, submission)
+                    .thenApply(outcomes -> {
+                        if (!submission.remarks().isEmpty()) {
+                            metrics.remarked(submission.remarks());
+                            note(call, tenant.entry(), notesOf(submission.remarks(), source, now));
+                        }
+                        return answer.of(submission, outcomes);
+                    }));
         });
+    }
+
+    private CompletableFuture<@Nullable Outcomes> write(Call call, Tenants.Tenant tenant, Submission submission) {
+        call.request().body().replaceWith(submission.bytes());
+        if (submission.batch().count() == 0) {
+            return completedFuture(null);
+        }
+        return call.onLoop(() -> service.write(tenant.entry(), tenant.phoneRegion(), submission.batch()))
+                .thenApply(outcomes -> {
+                    metrics.saved(outcomes);
+                    return outcomes;
+                });
     }
 
     private void shed(Call call, long bodyBytes) {

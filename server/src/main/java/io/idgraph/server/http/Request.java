@@ -73,6 +73,11 @@ public final class Request {
         return bridge.call(call);
     }
 
+    /** The result of work on another thread, brought back to this request's. */
+    public <T> CompletableFuture<T> onOwnThread(CompletableFuture<T> elsewhere) {
+        return elsewhere.whenCompleteAsync((_, _) -> {}, channel.eventLoop());
+    }
+
     /** The same future, which now fails with a 503 if it takes longer. */
     public <T> CompletableFuture<T> within(long millis, CompletableFuture<T> result) {
         Future<?> timer = channel.eventLoop()

@@ -16,11 +16,13 @@ import org.jspecify.annotations.Nullable;
 /** The linked pairs and their components, with owners, IDs, redirects and versions. It judges nothing. */
 final class Profiles {
     private static final class Vertex {
+        final String name;
         final long age;
         final List<String> neighbours = new ArrayList<>(2);
         Profile profile;
 
-        Vertex(long age, Profile profile) {
+        Vertex(String name, long age, Profile profile) {
+            this.name = name;
             this.age = age;
             this.profile = profile;
         }
@@ -80,13 +82,14 @@ final class Profiles {
         var profile = new Profile(nextId++, identifier, position);
         profile.add(identifier);
         live.put(profile.id, profile);
-        vertices.put(identifier, new Vertex(vertices.size(), profile));
+        vertices.put(identifier, new Vertex(identifier, vertices.size(), profile));
         effect.created(identifier, profile.id);
     }
 
     void connect(Pair pair) {
-        vertex(pair.stronger()).neighbours.add(pair.weaker());
-        vertex(pair.weaker()).neighbours.add(pair.stronger());
+        // One copy of each name spares the flood fill from comparing them letter by letter.
+        vertex(pair.stronger()).neighbours.add(vertex(pair.weaker()).name);
+        vertex(pair.weaker()).neighbours.add(vertex(pair.stronger()).name);
         Profile a = of(pair.stronger());
         Profile b = of(pair.weaker());
         a.linkedPairs++;

@@ -18,6 +18,18 @@ public record Figure(String name, double value, double least, double most) {
         return new Figure(name, value, least, Double.POSITIVE_INFINITY);
     }
 
+    static Figure of(String name, long count) {
+        return of(name, (double) count);
+    }
+
+    static Figure atMost(String name, long count, double most) {
+        return atMost(name, (double) count, most);
+    }
+
+    static Figure atLeast(String name, long count, double least) {
+        return atLeast(name, (double) count, least);
+    }
+
     public boolean isMet() {
         return value >= least && value <= most;
     }

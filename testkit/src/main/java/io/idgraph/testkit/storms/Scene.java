@@ -21,11 +21,11 @@ import io.idgraph.testkit.traffic.Tenant;
 import io.idgraph.testkit.traffic.Traffic;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One storm's new tenant. All that is sent through here goes to any node, and is kept for the checker. */
@@ -40,7 +40,7 @@ final class Scene {
     private final Neighbours neighbours;
     private final Violations violations;
     private final TenantRecord record;
-    private final List<Figure> figures = new ArrayList<>();
+    private final Consumer<Figure> figures;
 
     Scene(
             Api api,
@@ -50,7 +50,8 @@ final class Scene {
             Policy policy,
             int partitions,
             Neighbours neighbours,
-            Violations violations)
+            Violations violations,
+            Consumer<Figure> figures)
             throws IOException {
         this.api = api;
         this.strength = strength;
@@ -58,6 +59,7 @@ final class Scene {
         this.partitions = partitions;
         this.neighbours = neighbours;
         this.violations = violations;
+        this.figures = figures;
         Response created = api.require(Request.putTenant(tenant().name(), policy, partitions));
         this.record = new TenantRecord(
                 api, tenant().name(), policy, Answers.counts(created).asOf(), violations);
@@ -88,11 +90,7 @@ final class Scene {
     }
 
     void report(Figure figure) {
-        figures.add(figure);
-    }
-
-    List<Figure> figures() {
-        return figures;
+        figures.accept(figure);
     }
 
     Driver driver(int senders) {
@@ -137,7 +135,7 @@ final class Scene {
         });
         try {
             ClusterView before = ClusterView.of(api.require(Request.cluster()));
-            figures.addAll(neighbours.during(storm, violations));
+            neighbours.during(storm, violations).forEach(figures);
             ClusterView after = ClusterView.of(api.require(Request.cluster()));
             long changed = before.shards().keySet().stream()
                     .filter(shard -> !Objects.equals(leader(before, shard), leader(after, shard)))

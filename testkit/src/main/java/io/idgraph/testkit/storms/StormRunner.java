@@ -6,6 +6,7 @@ import io.idgraph.testkit.http.Api;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 
 /** Runs storms on one cluster, each in a new tenant and beside the same calm neighbours. */
 public final class StormRunner {
@@ -34,14 +35,24 @@ public final class StormRunner {
         this.neighbours = new Neighbours(api, strength, seed);
     }
 
-    public Report run(Storm storm, int partitions) throws IOException {
+    /** The listener hears of each figure at once, since checking can take longer than the storm. */
+    public Report run(Storm storm, int partitions, Consumer<Figure> listener) throws IOException {
         var violations = new Violations();
+        var figures = new ArrayList<Figure>();
         String prefix = "%s-%d-on-%d-".formatted(storm, seed, partitions);
-        var scene = new Scene(api, strength, prefix, seed, storm.policy(), partitions, neighbours, violations);
+        var scene = new Scene(
+                api,
+                strength,
+                prefix,
+                seed,
+                storm.policy(),
+                partitions,
+                neighbours,
+                violations,
+                listener.andThen(figures::add));
         storm.play(scene);
-        var figures = new ArrayList<>(scene.figures());
         if (!servers.pids().isEmpty()) {
-            figures.add(Figure.atMost("node_peak_resident_mib", servers.peakResidentBytes() >> 20, NODE_MEBIBYTES));
+            scene.report(Figure.atMost("node_peak_resident_mib", servers.peakResidentBytes() >> 20, NODE_MEBIBYTES));
         }
         return new Report(figures, violations);
     }

@@ -1,0 +1,53 @@
+package io.idgraph.server.api;
+
+import io.idgraph.server.http.HttpError;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+
+/**
+ * Parses large bodies on a thread of their own, with tenants taking turns. One that is full of national phone numbers
+ * can take a second, and an HTTP thread has everybody's requests to serve. The bodies that wait are within the memory
+ * budget of requests.
+ */
+final class LongParses {
+    private static final long IDLE_SECONDS = 60;
+
+    private final long waitNanosMax;
+    private final Executor thread = new ThreadPoolExecutor(
+            0,
+            1,
+            IDLE_SECONDS,
+            TimeUnit.SECONDS,
+            new LinkedBlockingQueue<>(),
+            Thread.ofPlatform().name("parser").daemon().factory());
+    private final Map<String, CompletableFuture<?>> lastOfTenant = new ConcurrentHashMap<>();
+
+    LongParses(long waitMillisMax) {
+        this.waitNanosMax = TimeUnit.MILLISECONDS.toNanos(waitMillisMax);
+    }
+
+    /** Completes on the parser's thread. A body that has waited too long is refused with 429. */
+    <T> CompletableFuture<T> run(String tenant, Supplier<T> parse) {
+        long queuedAt = System.nanoTime();
+        CompletableFuture<T> result = new CompletableFuture<>();
+        CompletableFuture<?> before = lastOfTenant.put(tenant, result);
+        Supplier<T> unlessLate = () -> {
+            if (System.nanoTime() - queuedAt > waitNanosMax) {
+                throw HttpError.overloaded("too many large requests are waiting; nothing in this one was saved");
+            }
+            return parse.get();
+        };
+        if (before == null) {
+            result.completeAsync(unlessLate, thread);
+        } else {
+            before.whenComplete((_, _) -> result.completeAsync(unlessLate, thread));
+        }
+        return result.whenComplete((_, _) -> lastOfTenant.remove(tenant, result));
+    }
+}
