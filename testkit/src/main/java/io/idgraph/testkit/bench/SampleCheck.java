@@ -58,7 +58,7 @@ public final class SampleCheck implements AnswerCheck {
             violations.add(Promise.EXPLICIT, "not all of " + batch.eventCount() + " events were saved: " + response);
             return;
         }
-        if (events.addAndGet(batch.eventCount()) % EVENTS_BETWEEN_SAMPLES >= batch.eventCount()) return;
+        if (events.getAndAdd(batch.eventCount()) % EVENTS_BETWEEN_SAMPLES >= batch.eventCount()) return;
         Sample sample = draw(batch, Answers.results(response));
         if (sample.links().isEmpty()) return;
         verify(sample);

@@ -15,7 +15,7 @@ import java.time.Duration;
 public record Strength(
         int flood, int people, int merges, int members, int cuts, Duration calm, Duration overload, int sendersMax) {
     public static final Strength FULL = new Strength(
-            5_000_000, 100_000, 1_000_000, 50_000, 200, Duration.ofSeconds(5), Duration.ofSeconds(12), 400);
+            5_000_000, 100_000, 1_000_000, 50_000, 150, Duration.ofSeconds(5), Duration.ofSeconds(12), 400);
 
     /** Still past the cap, the hubs' thresholds and the size at which a profile stays at its home. */
     public static final Strength SMALL =
