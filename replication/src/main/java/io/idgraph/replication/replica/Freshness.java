@@ -29,9 +29,13 @@ final class Freshness {
     }
 
     void learn(Stamp at, long commitIndex, long appliedIndex) {
-        if (at.clockId() == clockId && at.millis() > newestMillis && pending.size() < PENDING_MAX) {
-            newestMillis = at.millis();
-            pending.add(new Bound(at.millis(), commitIndex));
+        if (at.clockId() == clockId && at.millis() > newestMillis) {
+            // A new leader's bound is its last index, which its successor may cut off and an idle group never reach.
+            pending.removeIf(older -> older.index() > commitIndex);
+            if (pending.size() < PENDING_MAX) {
+                newestMillis = at.millis();
+                pending.add(new Bound(at.millis(), commitIndex));
+            }
         }
         applied(appliedIndex);
     }

@@ -30,7 +30,7 @@ public final class LocalReplicas {
         this.loads = loads;
     }
 
-    /** Founds the groups that name this node and its present disk as a founder. */
+    /** Founds the groups that name this node and its present disk as a founder, even those about to leave it: until then it is one of their three voters. */
     void foundGroups(Catalog catalog) {
         Member member = replicas.self();
         List<ShardEntry> groups = assigned(catalog);
@@ -48,8 +48,8 @@ public final class LocalReplicas {
 
     Report report(Catalog catalog) {
         Member member = replicas.self();
-        boolean complete =
-                assigned(catalog).stream().allMatch(shard -> !shard.open() || replicas.group(shard.id()) != null);
+        boolean complete = assigned(catalog).stream()
+                .allMatch(shard -> !shard.open() || !shard.staysOn(self.id()) || replicas.group(shard.id()) != null);
         return new Report(
                 self,
                 member == null ? OptionalLong.empty() : OptionalLong.of(member.incarnation()),
@@ -89,7 +89,7 @@ public final class LocalReplicas {
         if (assignedAtVersion != catalog.version()) {
             assignedAtVersion = catalog.version();
             assigned = catalog.groups().stream()
-                    .filter(group -> group.staysOn(self.id()))
+                    .filter(group -> group.replicas().contains(self.id()))
                     .toList();
         }
         return assigned;
