@@ -1,5 +1,6 @@
 package io.idgraph.client;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.MappingIterator;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -35,10 +36,10 @@ public final class Export implements AutoCloseable {
     }
 
     public void forEach(Consumer<Profile> action) {
-        try (MappingIterator<Profile> profiles =
-                Json.MAPPER.readerFor(Profile.class).readValues(stream)) {
-            while (profiles.hasNextValue()) {
-                action.accept(profiles.nextValue());
+        try (MappingIterator<JsonNode> lines =
+                Json.MAPPER.readerFor(JsonNode.class).readValues(stream)) {
+            while (lines.hasNextValue()) {
+                action.accept(profileOf(lines.nextValue()));
             }
         } catch (IOException e) {
             throw IdgraphException.unreadable(e);
@@ -58,5 +59,17 @@ public final class Export implements AutoCloseable {
         } catch (IOException e) {
             throw IdgraphException.unreadable(e);
         }
+    }
+
+    /** A node that cannot finish an export says why in a last line. */
+    private static Profile profileOf(JsonNode line) throws IOException {
+        if (line.has("error")) {
+            throw new IdgraphException(
+                    IdgraphException.NO_ANSWER,
+                    line.path("error").asText(),
+                    line.path("message").asText(),
+                    null);
+        }
+        return Json.MAPPER.treeToValue(line, Profile.class);
     }
 }

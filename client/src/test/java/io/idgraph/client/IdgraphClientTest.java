@@ -8,6 +8,7 @@ import io.idgraph.client.FakeNode.Call;
 import io.idgraph.client.FakeNode.Reply;
 import java.net.URI;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import org.junit.jupiter.api.AutoClose;
@@ -112,6 +113,20 @@ class IdgraphClientTest {
                     }
                 })
                 .isInstanceOf(IdgraphException.class);
+    }
+
+    @Test
+    void anExportThatEndsInAnErrorThrowsItAndGivesOnlyProfiles() {
+        seed.behaviour =
+                call -> Reply.ok("{'as_of':3}\n{'profile_id':'p'}\n{'error':'gone','message':'start again'}\n");
+        List<String> seen = new ArrayList<>();
+
+        try (Export export = seed.client().build().tenant("shop").export()) {
+            assertThatThrownBy(() -> export.forEach(profile -> seen.add(profile.profileId())))
+                    .isInstanceOf(IdgraphException.class)
+                    .hasMessage("start again");
+        }
+        assertThat(seen).containsExactly("p");
     }
 
     @Test
