@@ -183,6 +183,14 @@
   </build>
 
   <profiles>
+    <!-- The alternatives that the journal compares. They are no part of the product. -->
+    <profile>
+      <id>experiments</id>
+      <modules>
+        <module>experiments/cross-shard</module>
+        <module>experiments/rocksdb</module>
+      </modules>
+    </profile>
     <!-- Error Prone on all code and NullAway on the source. Any warning fails the build. -->
     <profile>
       <id>lint</id>

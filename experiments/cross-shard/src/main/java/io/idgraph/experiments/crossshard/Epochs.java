@@ -1,3 +1,5 @@
+package io.idgraph.experiments.crossshard;
+
 import io.idgraph.cluster.Node;
 import io.idgraph.cluster.NodeSettings;
 import io.idgraph.cluster.control.NodeInfo;
@@ -26,7 +28,8 @@ final class Epochs implements Protocol {
 
     Epochs(World world) throws IOException {
         this.world = world;
-        Map<String, String> seeds = world.machines().stream().collect(Collectors.toMap(Machine::name, Machine::address));
+        Map<String, String> seeds =
+                world.machines().stream().collect(Collectors.toMap(Machine::name, Machine::address));
         for (Machine machine : world.machines()) {
             world.await(ReplicaHost.format(machine.start().disk()), 1_000);
             machine.kill();
@@ -44,13 +47,16 @@ final class Epochs implements Protocol {
     @Override
     public CompletableFuture<?> link(int client, List<List<String>> events, long ts) {
         List<Event> links = events.stream()
-                .map(link -> new Event(Op.LINK, null, ts, link.stream().map(Identifier::of).toList()))
+                .map(link -> new Event(
+                        Op.LINK, null, ts, link.stream().map(Identifier::of).toList()))
                 .toList();
         return nodes.get(client % nodes.size()).service().write(tenant, "", EventBatch.of(links));
     }
 
     @Override
     public long profiles() {
-        return world.await(nodes.getFirst().service().describe(tenant), 8_000).counts().profiles();
+        return world.await(nodes.getFirst().service().describe(tenant), 8_000)
+                .counts()
+                .profiles();
     }
 }

@@ -1,3 +1,5 @@
+package io.idgraph.experiments.crossshard;
+
 import io.idgraph.simulated.World;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -34,12 +36,18 @@ final class TwoPhaseCommit implements Protocol {
 
     /** Keys: "i" and an identifier gives its profile's key; "p" and a number gives members; "m" and a pair, its mark. */
     private CompletableFuture<?> link(LockingNode node, List<String> identifiers, long ts) {
-        List<String> indexKeys = identifiers.stream().map(identifier -> "i" + identifier).toList();
-        List<CompletableFuture<String>> reads = indexKeys.stream().map(key -> node.ask(LockingNode.Verb.READ, key, "")).toList();
+        List<String> indexKeys =
+                identifiers.stream().map(identifier -> "i" + identifier).toList();
+        List<CompletableFuture<String>> reads = indexKeys.stream()
+                .map(key -> node.ask(LockingNode.Verb.READ, key, ""))
+                .toList();
         return all(reads).thenCompose(_ -> {
             var lockKeys = new TreeSet<String>();
             for (int i = 0; i < indexKeys.size(); i++) {
-                lockKeys.add(reads.get(i).join().isEmpty() ? indexKeys.get(i) : reads.get(i).join());
+                lockKeys.add(
+                        reads.get(i).join().isEmpty()
+                                ? indexKeys.get(i)
+                                : reads.get(i).join());
             }
             Map<String, String> marks = marks(identifiers, ts);
             if (lockKeys.size() == 1 && lockKeys.first().startsWith("p")) {
@@ -48,15 +56,23 @@ final class TwoPhaseCommit implements Protocol {
             Map<String, String> locked = new HashMap<>();
             CompletableFuture<?> locking = CompletableFuture.completedFuture(null);
             for (String key : lockKeys) {
-                locking = locking.thenCompose(_ -> node.ask(LockingNode.Verb.LOCK, key, "").thenAccept(value -> locked.put(key, value)));
+                locking = locking.thenCompose(
+                        _ -> node.ask(LockingNode.Verb.LOCK, key, "").thenAccept(value -> locked.put(key, value)));
             }
             return locking.thenCompose(_ -> decide(node, identifiers, ts, locked, marks));
         });
     }
 
-    private CompletableFuture<Void> decide(LockingNode node, List<String> identifiers, long ts, Map<String, String> locked, Map<String, String> marks) {
+    private CompletableFuture<Void> decide(
+            LockingNode node,
+            List<String> identifiers,
+            long ts,
+            Map<String, String> locked,
+            Map<String, String> marks) {
         // A profile that is gone, or a new identifier that has appeared, means that the locks are the wrong ones.
-        if (locked.entrySet().stream().anyMatch(entry -> entry.getKey().startsWith("p") == entry.getValue().isEmpty())) {
+        if (locked.entrySet().stream()
+                .anyMatch(entry ->
+                        entry.getKey().startsWith("p") == entry.getValue().isEmpty())) {
             unlock(node, locked);
             return link(node, identifiers, ts).thenAccept(_ -> {});
         }
@@ -72,7 +88,7 @@ final class TwoPhaseCommit implements Protocol {
     private Map<String, String> merge(Map<String, String> locked) {
         String survivor = locked.keySet().stream()
                 .filter(key -> key.startsWith("p"))
-                .max(Comparator.comparingInt(key -> locked.get(key).length()))
+                .max(Comparator.comparingInt(key -> locked.getOrDefault(key, "").length()))
                 .orElseGet(() -> "p" + ++transactions);
         Map<String, String> writes = new HashMap<>();
         var members = new LinkedHashSet<String>();
@@ -91,13 +107,17 @@ final class TwoPhaseCommit implements Protocol {
     private static Map<String, String> marks(List<String> identifiers, long ts) {
         Map<String, String> marks = new HashMap<>();
         for (String a : identifiers) {
-            identifiers.stream().filter(b -> a.compareTo(b) < 0).forEach(b -> marks.put("m" + a + b, Long.toString(ts)));
+            identifiers.stream()
+                    .filter(b -> a.compareTo(b) < 0)
+                    .forEach(b -> marks.put("m" + a + b, Long.toString(ts)));
         }
         return marks;
     }
 
     private static CompletableFuture<Void> write(LockingNode node, LockingNode.Verb verb, Map<String, String> writes) {
-        return all(writes.entrySet().stream().map(write -> node.ask(verb, write.getKey(), write.getValue())).toList());
+        return all(writes.entrySet().stream()
+                .map(write -> node.ask(verb, write.getKey(), write.getValue()))
+                .toList());
     }
 
     private static void unlock(LockingNode node, Map<String, String> locked) {

@@ -1,3 +1,5 @@
+package io.idgraph.experiments.rocksdb;
+
 import com.sun.management.OperatingSystemMXBean;
 import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.table.Keys;
@@ -28,8 +30,9 @@ final class Compare {
         try (Engine engine = switch (args[0]) {
             case "packed" -> new PackedEngine(keys);
             case "spread" -> new SpreadEngine(keys, Integer.parseInt(args[2]));
-            case "rocksdb", "rocksdb-direct" -> new RocksEngine(
-                    keys, Path.of(System.getProperty("data")), Long.parseLong(args[2]), args[0].endsWith("direct"));
+            case "rocksdb", "rocksdb-direct" ->
+                new RocksEngine(
+                        keys, Path.of(System.getProperty("data")), Long.parseLong(args[2]), args[0].endsWith("direct"));
             default -> throw new IllegalArgumentException("the engines are packed, spread, rocksdb and rocksdb-direct");
         }) {
             Traffic backfill = new Backfill(population, BATCH_EVENTS);
@@ -62,7 +65,13 @@ final class Compare {
         cpu += SYSTEM.getProcessCpuTime();
         System.out.printf(
                 "%s: %,d events; ns each: %,d of thread CPU, %,d of process CPU, %,d elapsed; %s; %s%n",
-                name, events, ownCpu / events, cpu / events, wall / events, engine.home().counts(), resident());
+                name,
+                events,
+                ownCpu / events,
+                cpu / events,
+                wall / events,
+                engine.home().counts(),
+                resident());
         engine.report(events);
     }
 

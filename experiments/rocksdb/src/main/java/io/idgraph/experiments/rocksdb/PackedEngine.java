@@ -1,3 +1,5 @@
+package io.idgraph.experiments.rocksdb;
+
 import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.rules.Home;
 import io.idgraph.graph.rules.Rules;

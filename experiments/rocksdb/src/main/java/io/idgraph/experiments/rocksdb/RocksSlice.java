@@ -1,3 +1,5 @@
+package io.idgraph.experiments.rocksdb;
+
 import io.idgraph.graph.slice.Mutations;
 import io.idgraph.graph.slice.Slice;
 import io.idgraph.graph.slice.Table;
@@ -10,6 +12,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
@@ -90,7 +93,9 @@ final class RocksSlice extends Slice {
 
     @Override
     public void touch(long[] indexKeys, int count, long[] handles) {
-        load(Arrays.stream(indexKeys, 0, count).map(key -> row(Table.INDEX, key)).toArray());
+        load(Arrays.stream(indexKeys, 0, count)
+                .map(key -> row(Table.INDEX, key))
+                .toArray());
         load(Arrays.stream(indexKeys, 0, count)
                 .flatMap(key -> handlesOf(key).longStream())
                 .map(this::profileRow)
@@ -132,13 +137,16 @@ final class RocksSlice extends Slice {
     }
 
     private void load(long... rows) {
-        long[] missing = Arrays.stream(rows).filter(row -> !seen.containsKey(row)).toArray();
+        long[] missing =
+                Arrays.stream(rows).filter(row -> !seen.containsKey(row)).toArray();
         if (missing.length == 0) {
             return;
         }
         try {
-            List<byte[]> names = Arrays.stream(missing).mapToObj(RocksSlice::bytesOf).toList();
-            List<byte[]> values = names.size() == 1 ? Arrays.asList(db.get(names.getFirst())) : db.multiGetAsList(names);
+            List<byte[]> names =
+                    Arrays.stream(missing).mapToObj(RocksSlice::bytesOf).toList();
+            List<byte[]> values =
+                    names.size() == 1 ? Collections.singletonList(db.get(names.getFirst())) : db.multiGetAsList(names);
             for (int i = 0; i < missing.length; i++) {
                 seen.put(missing[i], values.get(i) == null ? ABSENT : values.get(i));
             }

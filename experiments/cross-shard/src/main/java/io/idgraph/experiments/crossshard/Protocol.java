@@ -1,3 +1,5 @@
+package io.idgraph.experiments.crossshard;
+
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 

@@ -1,3 +1,7 @@
+package io.idgraph.experiments.crossshard;
+
+import static java.util.Objects.requireNonNull;
+
 import io.idgraph.platform.Network;
 import io.idgraph.platform.Platform;
 import io.idgraph.replication.Group;
@@ -18,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A replicated key-value store with locks at the leaders. All that one turn of the loop has for a node travels as one
@@ -64,12 +69,15 @@ final class LockingNode {
     CompletableFuture<String> ask(Verb verb, String key, String value) {
         var reply = new CompletableFuture<String>();
         asked.put(++nextId, reply);
-        send(host.group(shardOf(key)).leader(), verb, nextId, key, value);
+        send(requireNonNull(group(shardOf(key)).leader()), verb, nextId, key, value);
         return reply;
     }
 
     long countKeys(String prefix) {
-        return values.entrySet().stream().filter(entry -> entry.getKey().startsWith(prefix) && !entry.getValue().isEmpty()).count();
+        return values.entrySet().stream()
+                .filter(entry ->
+                        entry.getKey().startsWith(prefix) && !entry.getValue().isEmpty())
+                .count();
     }
 
     private void receive(String from, byte[] message) {
@@ -80,12 +88,13 @@ final class LockingNode {
             String value = in.string();
             Runnable replyWithValue = () -> send(from, Verb.REPLY, id, "", values.getOrDefault(key, ""));
             switch (verb) {
-                case REPLY -> asked.remove(id).complete(value);
+                case REPLY -> requireNonNull(asked.remove(id)).complete(value);
                 case READ -> replyWithValue.run();
                 case LOCK -> lock(key, replyWithValue);
                 case UNLOCK -> unlock(key);
                 case PREPARE, WRITE -> {
-                    Entry entry = entries.computeIfAbsent(shardOf(key), _ -> new Entry(new ByteWriter(), new ArrayList<>()));
+                    Entry entry =
+                            entries.computeIfAbsent(shardOf(key), _ -> new Entry(new ByteWriter(), new ArrayList<>()));
                     entry.bytes().constant(verb).string(key).string(value);
                     entry.replies().add(() -> send(from, Verb.REPLY, id, "", ""));
                     flushSoon();
@@ -103,7 +112,7 @@ final class LockingNode {
     }
 
     private void unlock(String key) {
-        Deque<Runnable> queue = lockQueues.get(key);
+        Deque<Runnable> queue = requireNonNull(lockQueues.get(key));
         queue.removeFirst();
         if (queue.isEmpty()) {
             lockQueues.remove(key);
@@ -113,7 +122,11 @@ final class LockingNode {
     }
 
     private void send(String node, Verb verb, long id, String key, String value) {
-        messages.computeIfAbsent(node, _ -> new ByteWriter()).constant(verb).varint(id).string(key).string(value);
+        messages.computeIfAbsent(node, _ -> new ByteWriter())
+                .constant(verb)
+                .varint(id)
+                .string(key)
+                .string(value);
         flushSoon();
     }
 
@@ -128,12 +141,18 @@ final class LockingNode {
         flushScheduled = false;
         messages.forEach((node, message) -> platform.network().send(node, Network.Lane.CALLS, message.toBytes()));
         messages = new TreeMap<>();
-        entries.forEach((shard, entry) -> host.group(shard).propose(entry.bytes().toBytes()).thenRun(() -> entry.replies().forEach(Runnable::run)));
+        entries.forEach((shard, entry) -> group(shard)
+                .propose(entry.bytes().toBytes())
+                .thenRun(() -> entry.replies().forEach(Runnable::run)));
         entries = new TreeMap<>();
     }
 
+    private Group group(int shard) {
+        return requireNonNull(host.group(shard));
+    }
+
     private static int shardOf(String key) {
-        return 1 + Math.floorMod(key.hashCode() * 0x9E3779B9 >> 8, Protocol.SHARDS);
+        return 1 + Math.floorMod((key.hashCode() * 0x9E3779B9) >> 8, Protocol.SHARDS);
     }
 
     private record Entry(ByteWriter bytes, List<Runnable> replies) {}
@@ -141,7 +160,7 @@ final class LockingNode {
     /** A prepared write only has to be durable. Runs are too short to need a real checkpoint. */
     private final class Writes implements StateMachine {
         @Override
-        public Object apply(byte[] entry) {
+        public @Nullable Object apply(byte[] entry) {
             for (var in = new ByteReader(entry); in.hasMore(); ) {
                 Verb verb = in.constant(Verb.values());
                 String key = in.string();
@@ -157,7 +176,7 @@ final class LockingNode {
         public Snapshot snapshot() {
             return new Snapshot() {
                 @Override
-                public byte[] next() {
+                public byte @Nullable [] next() {
                     return null;
                 }
 

@@ -1,3 +1,5 @@
+package io.idgraph.experiments.crossshard;
+
 import io.idgraph.simulated.Machine;
 import io.idgraph.simulated.NetworkConditions;
 import io.idgraph.simulated.World;
@@ -109,12 +111,17 @@ final class Compare {
     }
 
     private long syncs() {
-        return world.machines().stream().map(Machine::drive).mapToLong(drive -> drive.syncs()).sum();
+        return world.machines().stream()
+                .map(Machine::drive)
+                .mapToLong(drive -> drive.syncs())
+                .sum();
     }
 
     private void check() {
         world.runFor(1_000);
-        long expected = parents.entrySet().stream().filter(entry -> entry.getKey().equals(entry.getValue())).count();
+        long expected = parents.entrySet().stream()
+                .filter(entry -> entry.getKey().equals(entry.getValue()))
+                .count();
         if (protocol.profiles() != expected) {
             throw new IllegalStateException(protocol.profiles() + " profiles, not " + expected);
         }

@@ -1,3 +1,5 @@
+package io.idgraph.experiments.rocksdb;
+
 import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.rules.Home;
 import io.idgraph.graph.slice.Slice;
@@ -29,7 +31,8 @@ final class SpreadEngine implements Engine {
 
     SpreadEngine(Keys keys, int sliceCount) {
         home = new Home(keys, memory);
-        slices = Stream.generate(() -> new Slice(keys, memory)).limit(sliceCount).toList();
+        slices =
+                Stream.generate(() -> new Slice(keys, memory)).limit(sliceCount).toList();
         List<Integer> shards = IntStream.range(0, sliceCount).boxed().toList();
         for (RangeMove move = placement.nextMove(shards); move != null; move = placement.nextMove(shards)) {
             placement = placement.after(move);

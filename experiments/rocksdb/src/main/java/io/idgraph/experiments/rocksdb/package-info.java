@@ -1,0 +1,2 @@
+/** Compares the packed tables with RocksDB, under the same rules. */
+package io.idgraph.experiments.rocksdb;
