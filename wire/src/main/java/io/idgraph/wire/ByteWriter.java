@@ -88,6 +88,14 @@ public final class ByteWriter {
         return blob(value.getBytes(UTF_8));
     }
 
+    public ByteWriter strings(Collection<String> values) {
+        return list(values, (value, _) -> string(value));
+    }
+
+    public ByteWriter optionalString(@Nullable String value) {
+        return optional(value, (present, _) -> string(present));
+    }
+
     public <T> ByteWriter list(Collection<T> items, BiConsumer<T, ByteWriter> writeItem) {
         varint(items.size());
         items.forEach(item -> writeItem.accept(item, this));

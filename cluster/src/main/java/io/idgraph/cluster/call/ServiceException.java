@@ -18,6 +18,11 @@ public final class ServiceException extends RuntimeException {
         this.failure = failure;
     }
 
+    /** This node did nothing, and knows of no better one. */
+    public static ServiceException tryOtherNode() {
+        return new ServiceException(Failure.TRY_OTHER_NODE, "");
+    }
+
     public static <T> CompletableFuture<T> failed(Failure failure, String message) {
         return CompletableFuture.failedFuture(new ServiceException(failure, message));
     }

@@ -1,7 +1,6 @@
 package io.idgraph.cluster.control;
 
 import io.idgraph.cluster.call.Calls;
-import io.idgraph.cluster.call.Failure;
 import io.idgraph.cluster.call.GroupCalls;
 import io.idgraph.cluster.call.Method;
 import io.idgraph.cluster.call.ServiceException;
@@ -121,7 +120,7 @@ public final class Control {
     private Coordinator requireLeading() {
         GroupCalls.requireLeader(replicas == null ? null : replicas.group(GROUP));
         if (coordinator == null || !coordinator.isLeading()) {
-            throw new ServiceException(Failure.TRY_OTHER_NODE, "");
+            throw ServiceException.tryOtherNode();
         }
         return coordinator;
     }

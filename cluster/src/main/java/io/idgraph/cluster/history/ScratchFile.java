@@ -2,11 +2,11 @@ package io.idgraph.cluster.history;
 
 import io.idgraph.platform.Disk;
 import io.idgraph.platform.DiskFile;
+import io.idgraph.wire.Checksum;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.function.Consumer;
-import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,7 +36,7 @@ public final class ScratchFile {
         for (int i = 0; i < slots.length; i++) {
             slots[i] = freeSlots.isEmpty() ? slotCount++ : freeSlots.popInt();
         }
-        var extent = new Extent(slots, length, checksum(bytes, length));
+        var extent = new Extent(slots, length, Checksum.of(bytes, 0, length));
         try {
             transfer(extent, bytes, file::write);
             return extent;
@@ -50,7 +50,7 @@ public final class ScratchFile {
         byte[] bytes = new byte[extent.length()];
         try {
             transfer(extent, bytes, file::read);
-            if (checksum(bytes, bytes.length) != extent.checksum()) {
+            if (Checksum.of(bytes, 0, bytes.length) != extent.checksum()) {
                 throw new IOException(NAME + " is damaged");
             }
             return bytes;
@@ -71,12 +71,6 @@ public final class ScratchFile {
             int length = Math.min(SLOT_BYTES, extent.length() - offset);
             transfer.run((long) extent.slots()[i] * SLOT_BYTES, bytes, offset, length);
         }
-    }
-
-    private static int checksum(byte[] bytes, int length) {
-        var crc = new CRC32C();
-        crc.update(bytes, 0, length);
-        return (int) crc.getValue();
     }
 
     /** Where some bytes went. */

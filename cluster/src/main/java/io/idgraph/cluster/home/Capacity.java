@@ -17,8 +17,8 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * Knows when a shard must take no more links. Every replica has to hold whatever is committed, so a node that runs
- * short of memory tells the leaders of all its shards, while there is still room for what is on its way. A tenant that takes
- * most of a node is refused a little sooner, so that it cannot use up its neighbours' last room.
+ * short of memory tells the leaders of all its shards, while there is still room for what is on its way. A tenant that
+ * takes most of a node is refused a little sooner, so that it cannot use up its neighbours' last room.
  */
 public final class Capacity {
     private static final long CHECK_MILLIS = 250;

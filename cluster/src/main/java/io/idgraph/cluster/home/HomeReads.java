@@ -3,7 +3,6 @@ package io.idgraph.cluster.home;
 import io.idgraph.cluster.IdentityService;
 import io.idgraph.cluster.TenantInfo;
 import io.idgraph.cluster.call.Calls;
-import io.idgraph.cluster.call.Failure;
 import io.idgraph.cluster.call.Method;
 import io.idgraph.cluster.call.ServiceException;
 import io.idgraph.cluster.read.Address;
@@ -127,7 +126,7 @@ public final class HomeReads {
         }
         TenantReplica tenant = shard.requireTenant(address.tenant());
         if (tenant.freshAt(shard.logFreshAt()) < freshnessRequired()) {
-            throw new ServiceException(Failure.TRY_OTHER_NODE, "");
+            throw ServiceException.tryOtherNode();
         }
         return tenant.homeAtLeast(atLeast).thenCompose(home -> read.apply(tenant, home));
     }

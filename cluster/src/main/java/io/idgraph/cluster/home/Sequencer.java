@@ -63,7 +63,7 @@ final class Sequencer {
 
     CompletableFuture<Outcomes> write(EventBatch batch, String phoneRegion) {
         if (!context.capacity().diskTakesWrites()) {
-            throw new ServiceException(Failure.TRY_OTHER_NODE, "");
+            throw ServiceException.tryOtherNode();
         }
         HomeReplica home = tenant.succession().require();
         if (!context.capacity().hasRoom(shard.id(), tenant.ref().id(), batch.hasLinks())

@@ -1,6 +1,5 @@
 package io.idgraph.cluster.home;
 
-import io.idgraph.cluster.call.Failure;
 import io.idgraph.cluster.call.ServiceException;
 import io.idgraph.cluster.shard.Shard;
 import io.idgraph.cluster.shard.TenantReplica;
@@ -40,7 +39,7 @@ public final class Sequencers {
     Sequencer of(Shard shard, TenantReplica tenant) {
         Term term = terms.get(shard.id());
         if (term == null || !term.shard().equals(shard)) {
-            throw new ServiceException(Failure.TRY_OTHER_NODE, "");
+            throw ServiceException.tryOtherNode();
         }
         return term.sequencers().computeIfAbsent(tenant.ref().id(), _ -> new Sequencer(context, shard, tenant, budget));
     }

@@ -34,7 +34,7 @@ final class StillTasks {
     }
 
     void close() {
-        var notRun = new ServiceException(Failure.TRY_OTHER_NODE, "");
+        var notRun = ServiceException.tryOtherNode();
         drain(reads).forEach(task -> task.result().completeExceptionally(notRun));
         drain(changes).forEach(task -> task.result().completeExceptionally(notRun));
     }

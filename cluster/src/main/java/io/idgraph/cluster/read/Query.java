@@ -64,13 +64,13 @@ public final class Query<R> {
         var encoded = Kind.HELD
                 .start()
                 .optional(identifier, Identifier::writeTo)
-                .optional(cursor, Query::writeCursor)
+                .optionalString(cursor)
                 .varint(limit);
         return new Query<>(encoded, ask -> ask.held(identifier, cursor, limit), HeldPage::writeTo, HeldPage::read);
     }
 
     public static Query<BlockedPage> blocked(@Nullable String cursor, int limit) {
-        var encoded = Kind.BLOCKED.start().optional(cursor, Query::writeCursor).varint(limit);
+        var encoded = Kind.BLOCKED.start().optionalString(cursor).varint(limit);
         return new Query<>(encoded, ask -> ask.blocked(cursor, limit), BlockedPage::writeTo, BlockedPage::read);
     }
 
@@ -109,10 +109,6 @@ public final class Query<R> {
 
     public R readResult(ByteReader in) {
         return resultReader.apply(in);
-    }
-
-    private static void writeCursor(String cursor, ByteWriter out) {
-        out.string(cursor);
     }
 
     private enum Kind {

@@ -55,7 +55,10 @@ public final class Questions {
         };
     }
 
-    /** Asks leaders, since they are the first to apply the epoch before, unless the question costs less to answer here than to send. */
+    /**
+     * Asks leaders, since they are the first to apply the epoch before, unless the question costs less to answer here
+     * than to send.
+     */
     public Asker forPlanner(int homeShard, TenantReplica tenant, View view, long deadline) {
         return (shard, question) -> {
             if (shard == homeShard) {

@@ -1,6 +1,5 @@
 package io.idgraph.cluster.shard;
 
-import io.idgraph.cluster.call.Failure;
 import io.idgraph.cluster.call.GroupCalls;
 import io.idgraph.cluster.call.ServiceException;
 import io.idgraph.graph.rules.Outcomes;
@@ -63,7 +62,7 @@ public final class Shard implements StateMachine {
         if (tenant != null) {
             return tenant;
         }
-        throw new ServiceException(Failure.TRY_OTHER_NODE, "");
+        throw ServiceException.tryOtherNode();
     }
 
     /** Completes once the command has run here, with the outcomes of any events in it. */

@@ -1,6 +1,5 @@
 package io.idgraph.cluster.shard;
 
-import io.idgraph.cluster.call.Failure;
 import io.idgraph.cluster.call.GroupCalls;
 import io.idgraph.cluster.call.ServiceException;
 import io.idgraph.cluster.control.ShardLoad;
@@ -63,7 +62,7 @@ public final class Shards {
     public Shard replica(int id) {
         Shard shard = replicaIfAny(id);
         if (shard == null) {
-            throw new ServiceException(Failure.TRY_OTHER_NODE, "");
+            throw ServiceException.tryOtherNode();
         }
         return shard;
     }

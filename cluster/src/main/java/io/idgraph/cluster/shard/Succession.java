@@ -48,7 +48,7 @@ public final class Succession {
             return here;
         }
         if (phase == Phase.ARRIVING) {
-            throw new ServiceException(Failure.TRY_OTHER_NODE, "");
+            throw ServiceException.tryOtherNode();
         }
         throw successor == EpochHeader.NO_SHARD
                 ? unknownTenant()

@@ -177,7 +177,7 @@ public final class TenantReplica implements WorkScheduler.Worker {
     private static CompletableFuture<Void> orTryElsewhere(CompletableFuture<Boolean> inTime) {
         return inTime.thenAccept(met -> {
             if (!met) {
-                throw new ServiceException(Failure.TRY_OTHER_NODE, "");
+                throw ServiceException.tryOtherNode();
             }
         });
     }

@@ -1,6 +1,5 @@
 package io.idgraph.cluster.shard;
 
-import io.idgraph.cluster.call.Failure;
 import io.idgraph.cluster.call.ServiceException;
 import io.idgraph.platform.Loop;
 import java.util.ArrayList;
@@ -46,7 +45,7 @@ final class Waiters {
     }
 
     void close() {
-        var closed = new ServiceException(Failure.TRY_OTHER_NODE, "");
+        var closed = ServiceException.tryOtherNode();
         List.copyOf(waiting).forEach(waiter -> waiter.met().completeExceptionally(closed));
     }
 

@@ -19,8 +19,6 @@ import java.util.Arrays;
  */
 public final class PackedIdentifier {
     static final int MAX_TYPE_LENGTH = 32;
-    /** The most bytes that one packed identifier can take. */
-    public static final int MAX_LENGTH = 2 + MAX_TYPE_LENGTH + 2 + PackedText.MAX_BYTES;
 
     private static final int KIND_SHIFT = 3;
     private static final int ENCODING_MASK = 7;
@@ -83,10 +81,6 @@ public final class PackedIdentifier {
     /** The identifier as {@code type:value}. */
     public static String text(byte[] bytes, int offset) {
         return type(bytes, offset) + ':' + value(bytes, offset);
-    }
-
-    public static boolean sameType(byte[] a, int offsetA, byte[] b, int offsetB) {
-        return compareTypes(a, offsetA, b, offsetB) == 0;
     }
 
     public static boolean equal(byte[] a, int offsetA, byte[] b, int offsetB) {

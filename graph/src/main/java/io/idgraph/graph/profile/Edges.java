@@ -6,8 +6,8 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A profile's linked pairs and their marks, numbered in the order in which they were linked. Ends are member numbers.
- * A short list is searched from the start; {@link Neighbours} are built for a long one, and for any search of the graph.
+ * A profile's linked pairs and their marks, numbered in the order in which they were linked. Ends are member numbers. A
+ * short list is searched from the start; {@link Neighbours} are built for a long one, and for any search of the graph.
  */
 public final class Edges {
     public static final int ABSENT = -1;

@@ -187,8 +187,9 @@ public final class Profile implements LargeRecord, Tally {
     }
 
     /**
-     * Closes the holes in place, so that a large profile can use their room. Returns whether it did, which renumbers the members. Growing or copying
-     * instead would, in a storm of cuts and joins, make enough long-lived garbage to stop the node for full collections.
+     * Closes the holes in place, so that a large profile can use their room. Returns whether it did, which renumbers
+     * the members. Growing or copying instead would, in a storm of cuts and joins, make enough long-lived garbage to
+     * stop the node for full collections.
      */
     public boolean makeRoomFor(Profile guest) {
         if (!hasHoles() || guest.size() < size() / COMPACT_FOR_GUESTS_OF_ONE_IN) {

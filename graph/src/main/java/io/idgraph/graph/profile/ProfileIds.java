@@ -7,8 +7,8 @@ import java.util.HexFormat;
 import java.util.regex.Pattern;
 
 /**
- * Turns a tenant's ID counter into public text and back. The counter is scrambled one to one, by a Feistel network under
- * the tenant's key, so an ID tells nothing of how many there are and a mistyped one is almost never another's.
+ * Turns a tenant's ID counter into public text and back. The counter is scrambled one to one, by a Feistel network
+ * under the tenant's key, so an ID tells nothing of how many there are and a mistyped one is almost never another's.
  */
 public final class ProfileIds {
     /** No profile has this counter. */

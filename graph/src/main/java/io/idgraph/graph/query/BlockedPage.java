@@ -18,6 +18,6 @@ public record BlockedPage(
     }
 
     public void writeTo(ByteWriter out) {
-        out.list(blocked, Identifier::writeTo).optional(cursor, (text, to) -> to.string(text));
+        out.list(blocked, Identifier::writeTo).optionalString(cursor);
     }
 }

@@ -17,6 +17,6 @@ public record HeldPage(List<HeldPair> held, @Nullable String cursor) {
     }
 
     public void writeTo(ByteWriter out) {
-        out.list(held, HeldPair::writeTo).optional(cursor, (text, to) -> to.string(text));
+        out.list(held, HeldPair::writeTo).optionalString(cursor);
     }
 }

@@ -18,8 +18,6 @@ public record ProfileAnswer(
     }
 
     public void writeTo(ByteWriter out) {
-        out.varint(asOf)
-                .optional(profile, ProfileView::writeTo)
-                .optional(redirectedFrom, (text, to) -> to.string(text));
+        out.varint(asOf).optional(profile, ProfileView::writeTo).optionalString(redirectedFrom);
     }
 }

@@ -51,8 +51,7 @@ final class RetryCandidates {
                 candidates.keySet().stream().filter(this::couldLink).toList()));
         List<String> types = new ArrayList<>(List.of(Kind.LOGIN.type(), Kind.EMAIL.type()));
         types.addAll(policy.limits().keySet());
-        byte[] arguments =
-                new ByteWriter().list(types, (type, out) -> out.string(type)).toBytes();
+        byte[] arguments = new ByteWriter().strings(types).toBytes();
         Finder<ProfileTally> finder = new Finder<>(rounds, Detail.TALLY, arguments, in -> ProfileTally.read(in, types));
         for (Pair pair : candidates.keySet()) {
             profiles.computeIfAbsent(pair.a(), end -> lookUp(finder, end));

@@ -19,7 +19,9 @@ import java.util.function.Supplier;
 final class Rounds {
     /** Takes the reply to one question. */
     interface Reply {
-        /** The reply shows its slice exactly as it was at {@code exactAt}, which is never before the read's position. */
+        /**
+         * The reply shows its slice exactly as it was at {@code exactAt}, which is never before the read's position.
+         */
         void take(ByteReader in, long exactAt);
     }
 

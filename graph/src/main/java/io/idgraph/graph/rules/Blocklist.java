@@ -9,9 +9,9 @@ import java.util.BitSet;
 import java.util.List;
 
 /**
- * The identifiers that are blocked, that were ever unblocked, or that automatic repair is about to block. Each keeps its
- * number for ever, which serves as a cursor. A suspect takes the very entry that its block will need, so the suspects
- * need no queue that could overflow.
+ * The identifiers that are blocked, that were ever unblocked, or that automatic repair is about to block. Each keeps
+ * its number for ever, which serves as a cursor. A suspect takes the very entry that its block will need, so the
+ * suspects need no queue that could overflow.
  */
 public final class Blocklist {
     private final IdentifierList identifiers;

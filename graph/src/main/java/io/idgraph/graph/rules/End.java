@@ -7,7 +7,9 @@ import io.idgraph.graph.profile.Profile;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** One end of a pair: where its packed identifier lies and, if it exists, which member of which profile it is. Reused. */
+/**
+ * One end of a pair: where its packed identifier lies and, if it exists, which member of which profile it is. Reused.
+ */
 final class End {
     private static final byte[] NOWHERE = {};
 

@@ -68,8 +68,8 @@ final class LookAhead {
     }
 
     /**
-     * A profile that held the event's weakest identifier a moment ago, or {@link Slice#NO_HANDLE}. Call it once for each
-     * event that is not settled.
+     * A profile that held the event's weakest identifier a moment ago, or {@link Slice#NO_HANDLE}. Call it once for
+     * each event that is not settled.
      */
     long likelyProfile() {
         return handles[nextUnsettled++];

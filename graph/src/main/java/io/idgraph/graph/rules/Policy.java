@@ -38,10 +38,8 @@ public record Policy(
     public void writeTo(ByteWriter out) {
         out.varint(maxProfileSize).varint(limits.size());
         limits.forEach((type, limit) -> out.string(type).varint(limit));
-        out.list(weakTypes, (type, writer) -> writer.string(type));
-        out.bool(autoRepair)
-                .optional(phoneRegion, (text, to) -> to.string(text))
-                .varint(partitions);
+        out.strings(weakTypes);
+        out.bool(autoRepair).optionalString(phoneRegion).varint(partitions);
     }
 
     private static Map<String, Integer> readLimits(ByteReader in) {

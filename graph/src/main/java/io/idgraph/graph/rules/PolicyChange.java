@@ -84,9 +84,9 @@ public record PolicyChange(
     public void writeTo(ByteWriter out) {
         out.optional(maxProfileSize, (size, to) -> to.varint(size))
                 .optional(limits, PolicyChange::writeLimits)
-                .optional(weakTypes, (types, to) -> to.list(types, (type, _) -> to.string(type)))
+                .optional(weakTypes, (types, to) -> to.strings(types))
                 .optional(autoRepair, (on, to) -> to.bool(on))
-                .optional(phoneRegion, (region, to) -> to.string(region))
+                .optionalString(phoneRegion)
                 .optional(partitions, (count, to) -> to.varint(count));
     }
 

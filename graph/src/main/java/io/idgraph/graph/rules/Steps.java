@@ -5,8 +5,8 @@ import java.util.Deque;
 import java.util.function.IntConsumer;
 
 /**
- * What is left to do of one event, in steps between which it can pause. Steps run in the order in which plain code would:
- * those added by a step come before those that were waiting already.
+ * What is left to do of one event, in steps between which it can pause. Steps run in the order in which plain code
+ * would: those added by a step come before those that were waiting already.
  */
 final class Steps {
     private final Work work;

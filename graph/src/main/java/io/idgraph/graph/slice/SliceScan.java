@@ -13,8 +13,8 @@ import org.jspecify.annotations.Nullable;
  * Walks the tables one after another, each in ranges of keys. A write ahead of the cursor first hands over the old
  * record and notes its key as done, so the scan shows one moment without a copy of the tables.
  *
- * <p>A scan may wait a long time for its reader. What it holds meanwhile is at most one copy of each record, and is kept
- * in the pool, where it counts against the node's memory like any other data.
+ * <p>A scan may wait a long time for its reader. What it holds meanwhile is at most one copy of each record, and is
+ * kept in the pool, where it counts against the node's memory like any other data.
  */
 final class SliceScan implements Scan, WriteWatcher {
     private static final int CHUNK_BYTES = 256 << 10;

@@ -70,10 +70,7 @@ public final class EpochPlan {
         out.list(batches, EventBatch::writeTo).blob(settled.toByteArray());
         out.list(readSet, (part, to) -> to.blob(part));
         out.list(marks, (part, to) -> to.varint(part.shard()).blob(part.mutations()));
-        out.bool(move != null);
-        if (move != null) {
-            move.writeTo(out);
-        }
+        out.optional(move, RangeMove::writeTo);
     }
 
     public static EpochPlan read(ByteReader in) {
@@ -82,7 +79,7 @@ public final class EpochPlan {
                 BitSet.valueOf(in.blob()),
                 in.list(ByteReader::blob),
                 in.list(from -> new ShardMarks(from.smallVarint(), from.blob())),
-                in.bool() ? RangeMove.read(in) : null);
+                in.optional(RangeMove::read));
     }
 
     int unsettledEvents() {

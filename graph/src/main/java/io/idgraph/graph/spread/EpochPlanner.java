@@ -157,7 +157,9 @@ public final class EpochPlanner implements Inquiry<EpochPlan> {
         }
     }
 
-    /** Asks for pair records even for likely repeats: a key costs far less than a third round for those that are not. */
+    /**
+     * Asks for pair records even for likely repeats: a key costs far less than a third round for those that are not.
+     */
     private void probe(EventCursor event, long[] eventKeys) {
         firstIdentifiers.add(identifierKeys.size());
         for (int i = 0; i < event.identifierCount(); i++) {

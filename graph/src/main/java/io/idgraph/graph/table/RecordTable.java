@@ -9,8 +9,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * A map from hashed 48-bit keys to records of any length.
  *
- * <p>A {@link SlotTable} gives the address of a record's cell, which holds its key, its length and its bytes. The key lets
- * {@link Cells} move a record and the slot follow it. The few records too large for a cell are kept on the Java heap.
+ * <p>A {@link SlotTable} gives the address of a record's cell, which holds its key, its length and its bytes. The key
+ * lets {@link Cells} move a record and the slot follow it. The few records too large for a cell are kept on the Java
+ * heap.
  */
 public final class RecordTable {
     private static final int HEADER_BYTES = Long.BYTES;

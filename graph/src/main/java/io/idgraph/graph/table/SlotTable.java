@@ -7,8 +7,8 @@ import java.util.Arrays;
  * A multimap from hashed 48-bit keys to 46-bit values, in which an entry may occur more than once.
  *
  * <p>The top bits of a key choose its {@link Segment}. A segment grows by a quarter at a time and splits in half at
- * about 16 pages, so no step copies more than some 300 KB, and the table is equally full at every size. Segments cover ranges
- * of keys, which is what lets a cursor walk the table while it changes.
+ * about 16 pages, so no step copies more than some 300 KB, and the table is equally full at every size. Segments cover
+ * ranges of keys, which is what lets a cursor walk the table while it changes.
  */
 public final class SlotTable {
     public static final long ABSENT = -1;

@@ -39,7 +39,7 @@ public record Membership(List<String> voters, List<String> learners) {
     }
 
     public ByteWriter write(ByteWriter out) {
-        return out.list(voters, (node, to) -> to.string(node)).list(learners, (node, to) -> to.string(node));
+        return out.strings(voters).strings(learners);
     }
 
     public static Membership read(ByteReader in) {

@@ -13,7 +13,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Catches a disk that has gone back in time. The disk's mark rises every heartbeat, and the nodes that share a group with it keep the mark on their own disks. It rises when idle too, so that an old copy differs from what a peer last heard even if all the writes came after that peer left.
+ * Catches a disk that has gone back in time. The disk's mark rises every heartbeat, and the nodes that share a group
+ * with it keep the mark on their own disks. It rises when idle too, so that an old copy differs from what a peer last
+ * heard even if all the writes came after that peer left.
  */
 public final class DiskWitness {
     private static final Logger LOG = LoggerFactory.getLogger(DiskWitness.class);

@@ -3,10 +3,10 @@ package io.idgraph.replication.storage;
 import io.idgraph.platform.Disk;
 import io.idgraph.platform.DiskFile;
 import io.idgraph.wire.ByteWriter;
+import io.idgraph.wire.Checksum;
 import io.idgraph.wire.LittleEndian;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
-import java.util.zip.CRC32C;
 
 /**
  * The container of the log and of checkpoints: a versioned header, then checksummed frames. Each frame starts with a
@@ -34,7 +34,7 @@ final class FrameFile {
         disk.delete(name);
         DiskFile file = disk.open(name);
         ByteWriter header = new ByteWriter().i32(MAGIC).i32(VERSION).i64(salt);
-        header.i32(checksum(header.array(), 0, header.size()));
+        header.i32(Checksum.of(header.array(), 0, header.size()));
         try {
             file.write(0, header.array(), 0, header.size());
         } catch (IOException e) {
@@ -48,7 +48,8 @@ final class FrameFile {
         DiskFile file = disk.open(name);
         try {
             byte[] header = read(file, 0, HEADER_BYTES);
-            if (LittleEndian.getInt(header, 0) != MAGIC || LittleEndian.getInt(header, 16) != checksum(header, 0, 16)) {
+            if (LittleEndian.getInt(header, 0) != MAGIC
+                    || LittleEndian.getInt(header, 16) != Checksum.of(header, 0, 16)) {
                 throw new CorruptFileException("bad file header");
             }
             int version = LittleEndian.getInt(header, 4);
@@ -69,19 +70,13 @@ final class FrameFile {
         return new ByteWriter().i64(0).i64(0);
     }
 
-    static int checksum(byte[] bytes, int offset, int length) {
-        CRC32C crc = new CRC32C();
-        crc.update(bytes, offset, length);
-        return (int) crc.getValue();
-    }
-
     /** Writes a frame begun by {@link #newFrame} and returns the offset after it. */
     long writeFrame(long offset, ByteWriter frame) throws IOException {
         byte[] bytes = frame.array();
         int length = frame.size() - FRAME_HEADER_BYTES;
         LittleEndian.putLong(bytes, 0, seal(offset, length));
         LittleEndian.putInt(bytes, 8, length);
-        LittleEndian.putInt(bytes, 12, checksum(bytes, FRAME_HEADER_BYTES, length));
+        LittleEndian.putInt(bytes, 12, Checksum.of(bytes, FRAME_HEADER_BYTES, length));
         file.write(offset, bytes, 0, frame.size());
         return offset + frame.size();
     }
@@ -98,7 +93,7 @@ final class FrameFile {
 
     byte[] readChecked(long offset, int length, int checksum) throws IOException {
         byte[] bytes = read(file, offset, length);
-        if (checksum(bytes, 0, length) != checksum) {
+        if (Checksum.of(bytes, 0, length) != checksum) {
             throw new CorruptFileException("bad checksum at offset " + offset);
         }
         return bytes;

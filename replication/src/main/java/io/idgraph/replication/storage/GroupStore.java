@@ -204,22 +204,16 @@ public final class GroupStore {
     }
 
     void write(ByteWriter out) {
-        out.constant(RecordKind.GROUP).i32(id).varint(term).bool(votedFor != null);
-        if (votedFor != null) {
-            out.string(votedFor);
-        }
-        settled.write(out).constant(doubt).bool(floor != null);
-        if (floor != null) {
-            floor.write(out);
-        }
+        out.constant(RecordKind.GROUP).i32(id).varint(term).optionalString(votedFor);
+        settled.write(out).constant(doubt).optional(floor, Standing::write);
     }
 
     void read(ByteReader in) {
         term = in.smallVarint();
-        votedFor = in.bool() ? in.string() : null;
+        votedFor = in.optional(ByteReader::string);
         settled = Position.read(in);
         doubt = in.constant(Doubt.values());
-        floor = in.bool() ? Standing.read(in) : null;
+        floor = in.optional(Standing::read);
         saved = true;
     }
 

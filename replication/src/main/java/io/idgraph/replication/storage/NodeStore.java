@@ -59,7 +59,10 @@ public final class NodeStore {
         });
     }
 
-    /** Reads the disk without holding up the loop, and calls back once the new run is on record. A disk that cannot be read at all stops the node. */
+    /**
+     * Reads the disk without holding up the loop, and calls back once the new run is on record. A disk that cannot be
+     * read at all stops the node.
+     */
     public void recover(Runnable whenDone) {
         LogRecovery recovery = new LogRecovery(disk, history, this::group);
         try {

@@ -81,7 +81,9 @@ final class Segment {
         });
     }
 
-    /** A killed process can leave its last frame readable but not durable, even after a sync, if an earlier one failed. */
+    /**
+     * A killed process can leave its last frame readable but not durable, even after a sync, if an earlier one failed.
+     */
     CompletableFuture<Void> rewriteLastFrame() throws IOException {
         if (length > RECORDS_OFFSET) {
             file.writeFrame(lastFrameOffset, FrameFile.newFrame().raw(file.readFrame(lastFrameOffset)));

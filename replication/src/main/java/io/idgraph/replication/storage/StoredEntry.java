@@ -3,6 +3,7 @@ package io.idgraph.replication.storage;
 import io.idgraph.replication.model.Entry;
 import io.idgraph.replication.model.EntryId;
 import io.idgraph.replication.model.Membership;
+import io.idgraph.wire.Checksum;
 import java.io.IOException;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -30,7 +31,7 @@ public final class StoredEntry {
         this.kind = entry.kind();
         this.payload = entry.payload();
         this.length = entry.payload().length;
-        this.checksum = FrameFile.checksum(entry.payload(), 0, length);
+        this.checksum = Checksum.of(entry.payload(), 0, length);
         this.members = kind == Entry.Kind.MEMBERS ? entry.members() : null;
     }
 

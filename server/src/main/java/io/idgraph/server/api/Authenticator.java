@@ -89,7 +89,9 @@ final class Authenticator {
         });
     }
 
-    /** A connection tends to repeat one key. Its hash is kept but not its owner, so a revocation takes effect at once. */
+    /**
+     * A connection tends to repeat one key. Its hash is kept but not its owner, so a revocation takes effect at once.
+     */
     private static KeyHash hashOf(String key, Request request) {
         Attribute<Hashed> last = request.ofConnection(LAST_KEY);
         Hashed hashed = last.get();

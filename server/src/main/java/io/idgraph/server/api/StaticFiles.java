@@ -24,7 +24,9 @@ final class StaticFiles {
             "json", "application/json",
             "svg", "image/svg+xml",
             "png", "image/png");
-    /** Identifiers are hostile text, and the console holds a key: nothing inline runs, and nothing leaves this origin. */
+    /**
+     * Identifiers are hostile text, and the console holds a key: nothing inline runs, and nothing leaves this origin.
+     */
     private static final String CONTENT_SECURITY_POLICY = "default-src 'none'; script-src 'self'; style-src 'self'; "
             + "img-src 'self'; connect-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
 

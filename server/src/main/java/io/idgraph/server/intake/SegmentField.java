@@ -5,7 +5,9 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
-/** The parts of Segment's JSON that matter, as a tree. Fields come in any order, so they are found first and read later. */
+/**
+ * The parts of Segment's JSON that matter, as a tree. Fields come in any order, so they are found first and read later.
+ */
 enum SegmentField {
     ROOT(null, ""),
     BATCH(ROOT, "batch"),
@@ -55,7 +57,9 @@ enum SegmentField {
         this.key = key.getBytes(US_ASCII);
     }
 
-    /** Consumes this field's object, and notes by ordinal where each known field below it has a value that is not null. */
+    /**
+     * Consumes this field's object, and notes by ordinal where each known field below it has a value that is not null.
+     */
     void locateChildren(JsonScanner json, int[] positions) {
         for (boolean more = json.enterObject(); more; more = json.nextField()) {
             SegmentField child = childNamed(json);

@@ -61,8 +61,8 @@ final class SegmentFormat implements EventFormat {
     }
 
     /**
-     * The time must be the same on every delivery, or a retry could outrank its own retraction. A vendor's server, which
-     * adds receivedAt, shifts timestamp by the delay in sending. Before that, timestamp is what the caller set.
+     * The time must be the same on every delivery, or a retry could outrank its own retraction. A vendor's server,
+     * which adds receivedAt, shifts timestamp by the delay in sending. Before that, timestamp is what the caller set.
      */
     private long ownTime(JsonScanner json) {
         boolean corrected = seek(json, SegmentField.RECEIVED_AT);

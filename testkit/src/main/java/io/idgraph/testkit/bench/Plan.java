@@ -45,7 +45,9 @@ public record Plan(List<String> tenants, Policy policy, Map<String, Tenant> trut
     /** The live traffic: a warm-up half as long, then this many events, or this long if a time is given. */
     public record Live(long events, @Nullable Duration time, int round, double hotKeyShare) {}
 
-    /** A file of traffic. Each rehearsal first sends it to other tenants, so that the nodes' code is compiled by then. */
+    /**
+     * A file of traffic. Each rehearsal first sends it to other tenants, so that the nodes' code is compiled by then.
+     */
     public record Recording(Path file, int warmLines, int cap, int rehearsals) {}
 
     /** Generated traffic: a backfill, live traffic, or one after the other. */

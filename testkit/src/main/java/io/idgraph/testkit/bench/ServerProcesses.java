@@ -36,7 +36,9 @@ public record ServerProcesses(List<Long> pids) {
         return Arrays.stream(memoryBytes("VmHWM:")).max().orElse(0);
     }
 
-    /** Waits out the work that followers and checkpoints still owe, so that it is charged to the load that caused it. */
+    /**
+     * Waits out the work that followers and checkpoints still owe, so that it is charged to the load that caused it.
+     */
     void awaitQuiet() throws IOException {
         double quietSeconds = QUIET_CORES_PER_PROCESS * pids.size() * QUIET_WINDOW.toMillis() / 1e3;
         for (int window = 0; window < WINDOWS_MAX && !pids.isEmpty(); window++) {

@@ -60,7 +60,9 @@ public final class FaultRunner {
         }
     }
 
-    /** A request that a client gave up on, or a repair, may still add to an idle tenant, but nothing may take from it. */
+    /**
+     * A request that a client gave up on, or a repair, may still add to an idle tenant, but nothing may take from it.
+     */
     private void requireUnchanged(Set<String> newTenants) throws IOException {
         for (var earlier : earlierTenants.entrySet()) {
             Fingerprint before = earlier.getValue();

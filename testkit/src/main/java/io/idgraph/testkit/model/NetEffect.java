@@ -11,7 +11,9 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.ToLongFunction;
 
-/** Notes where identifiers were before one event, to sum the event up as changes. An event merges or splits, never both. */
+/**
+ * Notes where identifiers were before one event, to sum the event up as changes. An event merges or splits, never both.
+ */
 final class NetEffect {
     private static final long NO_ID = 0;
 

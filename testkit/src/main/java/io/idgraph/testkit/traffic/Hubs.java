@@ -7,8 +7,8 @@ import java.util.stream.IntStream;
 
 /**
  * Identifiers that many strangers share. Their visitors first browse there unknown, too few to pass a threshold. The
- * tenant's {@link Backfill} then gives all those cookies to whoever signs in first, and holds them from their own people.
- * Only when visitors sign in at the hub itself can the system tell.
+ * tenant's {@link Backfill} then gives all those cookies to whoever signs in first, and holds them from their own
+ * people. Only when visitors sign in at the hub itself can the system tell.
  */
 public final class Hubs {
     /** What the hubs are. */

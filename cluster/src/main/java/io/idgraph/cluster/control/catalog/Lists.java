@@ -13,7 +13,7 @@ public final class Lists {
     }
 
     public static void writeNodes(List<String> nodes, ByteWriter out) {
-        out.list(nodes, (node, item) -> item.string(node));
+        out.strings(nodes);
     }
 
     public static List<Integer> readShards(ByteReader in) {

@@ -7,7 +7,6 @@ import io.idgraph.cluster.control.ClusterView.State;
 import io.idgraph.cluster.control.catalog.Lists;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
-import org.jspecify.annotations.Nullable;
 
 /** The encoding of a {@link ClusterView}. */
 public final class Views {
@@ -17,9 +16,12 @@ public final class Views {
         return new ClusterView(
                 in.list(node -> new Node(
                         node.string(), node.string(), node.string(), node.constant(State.values()), node.varint())),
-                in.list(shard ->
-                        new Shard(shard.smallVarint(), readLeader(shard), Lists.readNodes(shard), shard.varint())),
-                readLeader(in),
+                in.list(shard -> new Shard(
+                        shard.smallVarint(),
+                        shard.optional(ByteReader::string),
+                        Lists.readNodes(shard),
+                        shard.varint())),
+                in.optional(ByteReader::string),
                 Lists.readNodes(in));
     }
 
@@ -32,19 +34,9 @@ public final class Views {
                         .constant(node.state())
                         .varint(node.bytes()));
         out.list(view.shards(), (shard, item) -> {
-            writeLeader(shard.leader(), item.varint(shard.id()));
-            Lists.writeNodes(shard.replicas(), item);
-            item.varint(shard.bytes());
+            item.varint(shard.id()).optionalString(shard.leader());
+            item.strings(shard.replicas()).varint(shard.bytes());
         });
-        Lists.writeNodes(view.controlReplicas(), writeLeader(view.controlLeader(), out));
-        return out;
-    }
-
-    private static @Nullable String readLeader(ByteReader in) {
-        return in.bool() ? in.string() : null;
-    }
-
-    private static ByteWriter writeLeader(@Nullable String leader, ByteWriter out) {
-        return leader == null ? out.bool(false) : out.bool(true).string(leader);
+        return out.optionalString(view.controlLeader()).strings(view.controlReplicas());
     }
 }

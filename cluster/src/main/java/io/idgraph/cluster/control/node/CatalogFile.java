@@ -5,11 +5,11 @@ import io.idgraph.platform.Disk;
 import io.idgraph.platform.DiskFile;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
+import io.idgraph.wire.Checksum;
 import io.idgraph.wire.MalformedException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.concurrent.CompletableFuture;
-import java.util.zip.CRC32C;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -38,7 +38,8 @@ final class CatalogFile {
     /** One at a time. */
     CompletableFuture<Void> save(Catalog catalog) {
         byte[] body = catalog.write(new ByteWriter()).toBytes();
-        ByteWriter content = new ByteWriter().i32(checksum(body, 0)).raw(body);
+        ByteWriter content =
+                new ByteWriter().i32(Checksum.of(body, 0, body.length)).raw(body);
         try {
             DiskFile draft = disk.open(DRAFT);
             try {
@@ -75,15 +76,9 @@ final class CatalogFile {
 
     private static Catalog decode(byte[] content) {
         var in = new ByteReader(content);
-        if (in.i32() != checksum(content, Integer.BYTES)) {
+        if (in.i32() != Checksum.of(content, in.position(), in.remaining())) {
             throw new MalformedException("its checksum is wrong");
         }
         return Catalog.read(in);
-    }
-
-    private static int checksum(byte[] bytes, int from) {
-        var crc = new CRC32C();
-        crc.update(bytes, from, bytes.length - from);
-        return (int) crc.getValue();
     }
 }

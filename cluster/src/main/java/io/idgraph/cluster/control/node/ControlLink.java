@@ -2,6 +2,7 @@ package io.idgraph.cluster.control.node;
 
 import io.idgraph.cluster.call.Calls;
 import io.idgraph.cluster.call.Failure;
+import io.idgraph.cluster.call.Futures;
 import io.idgraph.cluster.call.GroupCalls;
 import io.idgraph.cluster.call.Method;
 import io.idgraph.cluster.call.ServiceException;
@@ -99,8 +100,8 @@ public final class ControlLink {
 
     /** Completes once every node has saved a copy as new as this one, or has repeatedly failed to answer. */
     CompletableFuture<Void> spreadToAll() {
-        return CompletableFuture.allOf(
-                memberIds().map(node -> spreadTo(node, CATCH_UP_ATTEMPTS)).toArray(CompletableFuture<?>[]::new));
+        return Futures.all(
+                memberIds().map(node -> spreadTo(node, CATCH_UP_ATTEMPTS)).toList());
     }
 
     private CompletableFuture<Boolean> spreadTo(String node, int attempts) {

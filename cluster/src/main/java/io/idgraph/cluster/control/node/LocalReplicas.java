@@ -30,7 +30,10 @@ public final class LocalReplicas {
         this.loads = loads;
     }
 
-    /** Founds the groups that name this node and its present disk as a founder, even those about to leave it: until then it is one of their three voters. */
+    /**
+     * Founds the groups that name this node and its present disk as a founder, even those about to leave it: until then
+     * it is one of their three voters.
+     */
     void foundGroups(Catalog catalog) {
         Member member = replicas.self();
         List<ShardEntry> groups = assigned(catalog);

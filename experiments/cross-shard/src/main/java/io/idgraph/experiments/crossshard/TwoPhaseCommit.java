@@ -34,7 +34,9 @@ final class TwoPhaseCommit implements Protocol {
         return nodes.getFirst().countKeys("p");
     }
 
-    /** Keys: "i" and an identifier gives its profile's key; "p" and a number gives members; "m" and a pair, its mark. */
+    /**
+     * Keys: "i" and an identifier gives its profile's key; "p" and a number gives members; "m" and a pair, its mark.
+     */
     private CompletableFuture<?> link(LockingNode node, List<String> identifiers, long ts) {
         List<String> indexKeys =
                 identifiers.stream().map(identifier -> "i" + identifier).toList();
