@@ -11,6 +11,14 @@ public interface StateMachine {
     /** The state as of the entries applied so far. Later entries are applied while it is being read. */
     Snapshot snapshot();
 
+    /**
+     * The cost of applying all the entries since the last snapshot again, in bytes of ordinary log. Entries that are slow
+     * for their size bring on a checkpoint sooner.
+     */
+    default long replayBytes() {
+        return 0;
+    }
+
     /** Takes the next chunk of a snapshot. Called only on a new machine, before {@link #start}. */
     void restore(byte[] chunk);
 

@@ -23,6 +23,17 @@ class CheckpointTest {
     }
 
     @Test
+    void aShortLogThatIsSlowToReplayIsCheckpointed() {
+        cluster.write(3);
+        cluster.ledger("b", 0).setReplayBytes(2 * SETTINGS.checkpointLogBytes());
+
+        cluster.world.runFor(2000);
+
+        assertThat(cluster.drive("b").fileNames()).contains("checkpoint-0");
+        assertThat(cluster.drive("c").fileNames()).doesNotContain("checkpoint-0");
+    }
+
+    @Test
     void allNodesRestartFromTheirCheckpointsAndLogs() {
         cluster.write(1000);
         cluster.nodes.forEach(node -> cluster.machine(node).losePower());

@@ -18,6 +18,7 @@ final class Ledger implements StateMachine {
     private boolean closed;
     private boolean leading;
     private int restored;
+    private long replayBytes;
 
     Ledger(World world, History history) {
         this.world = world;
@@ -38,6 +39,15 @@ final class Ledger implements StateMachine {
         return restored;
     }
 
+    void setReplayBytes(long bytes) {
+        replayBytes = bytes;
+    }
+
+    @Override
+    public long replayBytes() {
+        return replayBytes;
+    }
+
     boolean isClosed() {
         return closed;
     }
@@ -54,6 +64,7 @@ final class Ledger implements StateMachine {
     @Override
     public Snapshot snapshot() {
         require(started && !closed);
+        replayBytes = 0;
         int end = values.size();
         return new Snapshot() {
             private int next;

@@ -133,6 +133,32 @@ class ReplicationTest {
     }
 
     @Test
+    void aBusyLogKeepsItsSyncsApart() {
+        TestCluster paced = TestCluster.ofThree(ReplicationSettings.defaults().withSyncIntervalMillis(20));
+        String leader = paced.awaitLeader(0);
+        long before = paced.drive(leader).syncs();
+
+        for (int millis = 0; millis < 1000; millis++) {
+            paced.propose(leader, 0, 0);
+            paced.propose(leader, 0, 0);
+            paced.world.runFor(1);
+        }
+
+        assertThat(paced.drive(leader).syncs() - before).isBetween(25L, 55L);
+    }
+
+    @Test
+    void aLoneWriterDoesNotWaitForTheSyncInterval() {
+        TestCluster paced = TestCluster.ofThree(ReplicationSettings.defaults().withSyncIntervalMillis(50));
+        paced.write(5);
+        long started = paced.world.millis();
+
+        paced.write(100);
+
+        assertThat(paced.world.millis() - started).isLessThan(100 * 50 / 4);
+    }
+
+    @Test
     void groupsShareSyncs() {
         TestCluster many = new TestCluster(1, 3, 12, ReplicationSettings.defaults());
         many.awaitAgreement();

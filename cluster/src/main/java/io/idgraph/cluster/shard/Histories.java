@@ -16,6 +16,7 @@ public final class Histories {
 
     private final History log;
     private final History changes;
+    private long work;
 
     Histories(ShardContext context) {
         long eventsKept = context.settings().eventsKept();
@@ -31,9 +32,15 @@ public final class Histories {
         return changes;
     }
 
+    /** The rules' work on all that has been recorded since the replica started. */
+    long work() {
+        return work;
+    }
+
     /** A batch may be decided in several pieces. It enters the log with the last. */
     void decided(int tenant, EventBatch batch, int firstEvent, Decided piece) {
         long lastPosition = piece.firstPosition() + piece.eventCount() - 1;
+        work += piece.work();
         byte[] effects = piece.changes();
         if (effects.length > 0) {
             changes.append(new HistoryRecord(tenant, lastPosition, effects.length, new ByteReader(effects)));

@@ -21,6 +21,9 @@ public final class Shard implements StateMachine {
     private static final int FORMAT_VERSION = 1;
     private static final Section[] SECTIONS = Section.values();
 
+    /** As in live traffic. A backfill's log takes about three times as long to replay, and a split's far longer. */
+    private static final int LOG_BYTES_PER_WORK_UNIT = 36;
+
     private final int id;
     private final ShardContext context;
     private final Listener listener;
@@ -28,6 +31,7 @@ public final class Shard implements StateMachine {
     private final SortedMap<Integer, TenantReplica> tenants = new TreeMap<>();
     private @Nullable Group group;
     private @Nullable Proposer proposer;
+    private long workAtSnapshot;
 
     Shard(int id, ShardContext context, Listener listener) {
         this.id = id;
@@ -102,7 +106,13 @@ public final class Shard implements StateMachine {
     }
 
     @Override
+    public long replayBytes() {
+        return (histories.work() - workAtSnapshot) * LOG_BYTES_PER_WORK_UNIT;
+    }
+
+    @Override
     public Snapshot snapshot() {
+        workAtSnapshot = histories.work();
         List<Snapshot> parts = new ArrayList<>();
         for (TenantReplica tenant : tenants.values()) {
             parts.add(Snapshots.labelled(tenant.ref().writeTo(Section.TENANT.label()), tenant.snapshot()));

@@ -55,9 +55,13 @@ public final class Checkpoints {
         long pinned = context.store().bytesPinnedBy(store, last);
         long pinnedMax = Math.max(settings.checkpointLogBytes(), PINNED_LOG_FACTOR * store.checkpointBytes());
         long ownMax = Math.max(settings.checkpointLogBytes(), OWN_LOG_FACTOR * store.checkpointBytes());
-        boolean isDue = pinned > Math.min(pinnedMax, context.store().logBytesMax())
-                || store.log().appendedWeight() - weightAtLastJob > ownMax;
+        boolean isDue = pinned > Math.min(pinnedMax, context.store().logBytesMax()) || ownLogWeight() > ownMax;
         return isDue ? pinned + 1 : 0;
+    }
+
+    private long ownLogWeight() {
+        StateMachine machine = applier.machine();
+        return Math.max(store.log().appendedWeight() - weightAtLastJob, machine == null ? 0 : machine.replayBytes());
     }
 
     public void write() {
