@@ -20,6 +20,9 @@ final class Peer {
     @Nullable
     String address;
 
+    /** A seed and a saved address can disagree, and either may be the stale one. */
+    private @Nullable String otherAddress;
+
     /** The newest authenticated connection. Older ones are only read from, until they fall idle. */
     @Nullable
     Connection connection;
@@ -32,6 +35,25 @@ final class Peer {
 
     Peer(String node) {
         this.node = node;
+    }
+
+    void learn(String newAddress) {
+        if (!newAddress.equals(address)) {
+            otherAddress = address;
+            address = newAddress;
+        }
+    }
+
+    /** The node itself has said where it is. */
+    void confirm(String ownAddress) {
+        address = ownAddress;
+        otherAddress = null;
+    }
+
+    void tryOtherAddress() {
+        if (otherAddress != null) {
+            learn(otherAddress);
+        }
     }
 
     boolean isConnected() {

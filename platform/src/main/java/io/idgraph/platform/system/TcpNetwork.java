@@ -110,7 +110,7 @@ public final class TcpNetwork implements Network {
 
     @Override
     public void learn(String node, String address) {
-        peer(node).address = address;
+        peer(node).learn(address);
     }
 
     @Override
@@ -167,6 +167,7 @@ public final class TcpNetwork implements Network {
             peer.dialing = false;
             return;
         }
+        peer.tryOtherAddress();
         reportUnreachable(peer);
         loop.schedule(REDIAL_MILLIS, () -> {
             peer.dialing = false;
@@ -206,7 +207,7 @@ public final class TcpNetwork implements Network {
         @Override
         public void authenticated(Connection connection, Handshake.Identity identity) {
             Peer peer = peer(identity.node());
-            peer.address = identity.address();
+            peer.confirm(identity.address());
             peer.connection = connection;
             connection.channel().closeFuture().addListener(closed -> {
                 if (connection.equals(peer.connection) && !connection.isRetiring()) {

@@ -213,6 +213,18 @@ class TcpNetworkTest {
     }
 
     @Test
+    void fallsBackOnAnAddressThatAStaleOneReplaced() throws Exception {
+        TestNode a = start("a", PATIENT);
+        TestNode b = start("b", PATIENT);
+        a.learn("b", b.port);
+        assertRefused(a, start("c", PATIENT));
+
+        a.send("b", (byte) 2);
+
+        assertThat(next(b.inbox).message()).containsExactly(2);
+    }
+
+    @Test
     void hangsUpOnALargeFrameBeforeAuthentication() throws Exception {
         TestNode a = start("a", PATIENT);
         try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), a.port)) {
