@@ -9,9 +9,12 @@ import io.idgraph.cluster.call.Method;
 import io.idgraph.cluster.control.TenantEntry;
 import io.idgraph.cluster.read.Address;
 import io.idgraph.cluster.shard.Chunk;
+import io.idgraph.graph.event.EventBatch;
 import io.idgraph.simulated.Machine;
 import io.idgraph.wire.ByteWriter;
+import java.util.Collections;
 import java.util.HexFormat;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -69,6 +72,16 @@ class MalformedRequestTest {
     void aWriteSetIsRefused(String flaw, String hex) {
         var request = FaultyPeer.transfer(tenant.home(), tenant.id(), new Chunk(1, 1, 0, true, bytes(hex)));
         assertThat(peer.send(Method.DELIVER_WRITE_SET, request)).as(flaw).contains(Failure.INVALID);
+    }
+
+    @Test
+    void aBatchTooLargeForOneEntryFails() {
+        String[] identifiers = IntStream.range(0, 16)
+                .mapToObj(i -> "crm:" + i + "X".repeat(500))
+                .toArray(String[]::new);
+        var batch = EventBatch.of(Collections.nCopies(4_500, link(1, identifiers)));
+        assertThat(cluster.failureOf(cluster.leaderOfHome(tenant), service -> service.write(tenant, "", batch)))
+                .isEqualTo(Failure.UNAVAILABLE);
     }
 
     @Test

@@ -1,6 +1,8 @@
 package io.idgraph.cluster.shard;
 
+import io.idgraph.cluster.call.Failure;
 import io.idgraph.cluster.call.Futures;
+import io.idgraph.cluster.call.ServiceException;
 import io.idgraph.graph.rules.Outcomes;
 import io.idgraph.platform.Loop;
 import io.idgraph.replication.Group;
@@ -16,6 +18,7 @@ import java.util.concurrent.CompletableFuture;
 final class Proposer {
     private static final int ENTRIES_IN_FLIGHT_MAX = 2;
     private static final int ENTRY_BYTES_WANTED = 1 << 20;
+    private static final int COMMAND_BYTES_MAX = Group.ENTRY_BYTES_MAX - ENTRY_BYTES_WANTED;
 
     private final Loop loop;
     private final Group group;
@@ -29,6 +32,9 @@ final class Proposer {
     }
 
     CompletableFuture<List<Outcomes>> propose(Command command) {
+        if (command.byteSize() > COMMAND_BYTES_MAX) {
+            return ServiceException.failed(Failure.TOO_LARGE, "the write is too large for one entry of the log");
+        }
         var proposal = new Proposal(command, new CompletableFuture<>());
         waiting.add(proposal);
         scheduleFlush();

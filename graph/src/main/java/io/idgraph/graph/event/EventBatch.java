@@ -183,6 +183,10 @@ public final class EventBatch {
             return count;
         }
 
+        public int byteSize() {
+            return out.size();
+        }
+
         /** Hands over the events added so far, and starts afresh. */
         public EventBatch build() {
             LittleEndian.putInt(out.array(), 0, header(count, hasLinks));

@@ -9,7 +9,7 @@ import io.idgraph.server.http.HttpError;
 import io.idgraph.server.http.Request;
 import io.idgraph.server.http.Response;
 import io.idgraph.server.intake.MalformedJsonException;
-import io.idgraph.server.intake.TooManyEventsException;
+import io.idgraph.server.intake.RequestTooLargeException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -118,7 +118,7 @@ public final class Api implements Application {
             case HttpError error -> error;
             case MalformedJsonException _ -> HttpError.malformed("" + thrown.getMessage());
             case InvalidIdentifierException _ -> HttpError.malformed("invalid identifier: " + thrown.getMessage());
-            case TooManyEventsException _ -> HttpError.tooLarge("" + thrown.getMessage());
+            case RequestTooLargeException _ -> HttpError.tooLarge("" + thrown.getMessage());
             default -> errorOf(ServiceException.of(thrown));
         };
     }

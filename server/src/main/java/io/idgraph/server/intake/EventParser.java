@@ -4,7 +4,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Turns a request's body into a {@link Submission}. Every method throws {@link MalformedJsonException} if the body as a
- * whole cannot be read, and {@link TooManyEventsException} past the limit on events.
+ * whole cannot be read, and {@link RequestTooLargeException} past a limit.
  */
 public final class EventParser {
     private final byte[] body;

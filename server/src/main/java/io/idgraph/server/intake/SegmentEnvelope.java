@@ -43,6 +43,19 @@ public final class SegmentEnvelope {
         return context;
     }
 
+    /** The length of the values that an event can inherit. */
+    int contextBytes() {
+        int bytes = 0;
+        for (SegmentField field : FIELDS) {
+            if (field.isWithin(SegmentField.CONTEXT) && field.isLeaf() && positions[field.ordinal()] != 0) {
+                json.seek(positions[field.ordinal()]);
+                json.readRaw();
+                bytes += json.textLength();
+            }
+        }
+        return bytes;
+    }
+
     private boolean seek(SegmentField field, char first) {
         json.seek(positions[field.ordinal()]);
         return positions[field.ordinal()] != 0 && json.peek() == first;

@@ -75,6 +75,10 @@ enum SegmentField {
         }
     }
 
+    boolean isLeaf() {
+        return CHILDREN[ordinal()].length == 0;
+    }
+
     boolean isWithin(SegmentField ancestor) {
         return parent != null && (parent == ancestor || parent.isWithin(ancestor));
     }

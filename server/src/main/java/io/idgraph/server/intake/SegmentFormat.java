@@ -20,17 +20,20 @@ final class SegmentFormat implements EventFormat {
     private static final byte[] USERS = "users".getBytes(US_ASCII);
 
     private final int[] inherited;
+    private final int inheritedBytes;
     private final boolean allAreGroups;
     /** By {@link SegmentField} ordinal. No value can be at 0, so that means absent. */
     private final int[] positions = new int[SegmentField.COUNT];
 
     SegmentFormat(@Nullable SegmentEnvelope envelope, boolean allAreGroups) {
         this.inherited = envelope == null ? new int[SegmentField.COUNT] : envelope.contextPositions();
+        this.inheritedBytes = envelope == null ? 0 : envelope.contextBytes();
         this.allAreGroups = allAreGroups;
     }
 
     @Override
     public void scan(JsonScanner json, SubmissionBuilder events) {
+        events.inherit(inheritedBytes);
         System.arraycopy(inherited, 0, positions, 0, positions.length);
         SegmentField.ROOT.locateChildren(json, positions);
     }

@@ -23,6 +23,9 @@ import org.jspecify.annotations.Nullable;
 final class SubmissionBuilder {
     static final int MAX_EVENTS = 10_000;
 
+    /** Events can outgrow their body: NFC lengthens some text, and each may inherit a Segment envelope's context. */
+    private static final int MAX_BYTES = 8 << 20;
+
     private static final long MOST_AHEAD_MILLIS = Duration.ofHours(24).toMillis();
     private static final int LONGEST_ECHO = 600;
 
@@ -31,6 +34,7 @@ final class SubmissionBuilder {
     private final EventBatch.Builder batch;
     private final List<Remark> remarks = new ArrayList<>();
     private int eventCount;
+    private long inheritedBytes;
     private boolean hasUnlinks;
 
     private final IdentifierSet identifiers = new IdentifierSet();
@@ -47,11 +51,17 @@ final class SubmissionBuilder {
 
     void begin() {
         if (eventCount == MAX_EVENTS) {
-            throw new TooManyEventsException(MAX_EVENTS);
+            throw new RequestTooLargeException("a request has at most " + MAX_EVENTS + " events");
         }
         clearIdentifiers();
         id.resize(0);
         idInvalid = false;
+    }
+
+    /** Counts JSON from outside the event that is read again for it. */
+    void inherit(int bytes) {
+        inheritedBytes += bytes;
+        checkSize(inheritedBytes);
     }
 
     /** Consumes the next value as the event's ID. A number counts as its spelling. */
@@ -114,6 +124,7 @@ final class SubmissionBuilder {
         if (refusal == null) {
             batch.add(op, id.array(), 0, id.size(), ts == Timestamps.ABSENT ? nowMillis : ts, identifiers);
             hasUnlinks |= op == Op.UNLINK;
+            checkSize(batch.byteSize());
         }
         end(refusal);
     }
@@ -182,6 +193,13 @@ final class SubmissionBuilder {
             remarks.add(new Remark(eventCount, eventId, refusal, List.copyOf(ignored)));
         }
         eventCount++;
+    }
+
+    private static void checkSize(long bytes) {
+        if (bytes > MAX_BYTES) {
+            throw new RequestTooLargeException(
+                    "written out in full, the events come to more than " + MAX_BYTES + " bytes; send fewer at a time");
+        }
     }
 
     private static String echo(byte[] text, int start, int length) {

@@ -63,6 +63,16 @@ class SegmentCallsTest {
     }
 
     @Test
+    void aSmallBodyCannotSwellByInheritingItsContext() {
+        String padding = ",0".repeat(3_500);
+        String batch =
+                "{context:{device:{id:'d'}, externalIds:[0" + padding + "]}, batch:[{}%s], writeKey:'" + key + "'}";
+
+        keyless.post("/v1/batch", batch.formatted(",{}".repeat(5_000))).fails(413, "too_large");
+        keyless.post("/v1/batch", batch.formatted(",{}".repeat(500))).ok();
+    }
+
+    @Test
     void aSingleCallsTypeComesFromItsPath() {
         String event = "{userId:'a', traits:{email:'info@acme.com'}, writeKey:'" + key + "'}";
         keyless.post("/v1/group", event).ok();

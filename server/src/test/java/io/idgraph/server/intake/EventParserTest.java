@@ -123,10 +123,19 @@ class EventParserTest {
     }
 
     @Test
+    void eventsThatNormaliseToMoreThanTheLimitAreTooLarge() {
+        String tripled = Character.toString(0x1D160).repeat(42);
+        String event = "{\"ts\":1,\"identifiers\":[\"login:%1$s\",\"cookie:%1$s\"]}\n".formatted(tripled);
+
+        assertThat(parse(event.repeat(8_000)).batch().count()).isEqualTo(8_000);
+        assertThatThrownBy(() -> parse(event.repeat(9_000))).isInstanceOf(RequestTooLargeException.class);
+    }
+
+    @Test
     void limitsEvents() {
         assertThat(parse((LINK + "\n").repeat(10_000)).eventCount()).isEqualTo(10_000);
-        assertThatThrownBy(() -> parse((LINK + "\n").repeat(10_001))).isInstanceOf(TooManyEventsException.class);
-        assertThatThrownBy(() -> parse("x\n".repeat(10_001))).isInstanceOf(TooManyEventsException.class);
+        assertThatThrownBy(() -> parse((LINK + "\n").repeat(10_001))).isInstanceOf(RequestTooLargeException.class);
+        assertThatThrownBy(() -> parse("x\n".repeat(10_001))).isInstanceOf(RequestTooLargeException.class);
     }
 
     @Test
