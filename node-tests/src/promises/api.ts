@@ -1,0 +1,69 @@
+/** The shapes of what the HTTP API takes and gives. */
+
+export type Op = "link" | "unlink" | "release" | "retry" | "block" | "unblock";
+
+export interface Event {
+  op: Op;
+  id: string;
+  ts?: number;
+  identifiers: string[];
+}
+
+export interface Policy {
+  max_profile_size: number;
+  limits: Record<string, number>;
+  weak_types: string[];
+  auto_repair: boolean;
+  phone_region: string | null;
+  partitions: number;
+}
+
+export type PolicyChange = Partial<Omit<Policy, "limits">> & { limits?: Record<string, number | null> };
+export type EventEntry = Event & { position: number; ts: number };
+export type PolicyEntry = Policy & { position: number; op: "policy" };
+export type LogEntry = EventEntry | PolicyEntry;
+
+export interface HeldPair {
+  pair: string[];
+  reason: string;
+}
+
+export interface Result {
+  status: string;
+  position?: number;
+  reason?: string;
+  held?: HeldPair[];
+  still_connected?: boolean;
+  ignored?: { identifier: string; reason: string }[];
+}
+
+export interface Profile {
+  profile_id: string;
+  version: number;
+  as_of: number;
+  size: number;
+  identifiers?: string[];
+  redirected_from?: string;
+}
+
+export interface Change<Id = string> {
+  position: number;
+  kind: string;
+  from: Id[];
+  to: Id[];
+  moved: Record<string, Id>;
+}
+
+export interface TenantInfo extends Policy {
+  position: number;
+  identifiers: number;
+  profiles: number;
+  held: number;
+  home: number;
+  shards: number[];
+}
+
+export interface ClusterInfo {
+  nodes: { id: string; url: string; state: string }[];
+  shards: { id: number; leader: string | null; replicas: string[] }[];
+}

@@ -1,0 +1,89 @@
+import { isDeepStrictEqual } from "node:util";
+import type { Event, LogEntry, Result } from "../api.js";
+import { normalise, strongestFirst } from "../model/identifiers.js";
+import { changed, DEFAULT_POLICY, policyOf } from "../model/policy.js";
+import { type History, positionOf } from "../record/history.js";
+import { PLACEHOLDER } from "../record/traffic.js";
+import { isAutomatic } from "./repair.js";
+import type { Verdict } from "./verdict.js";
+
+/** The log must hold all that was acknowledged, and nothing that was not sent or was turned away. */
+export function judgeDelivery(history: History, verdict: Verdict): void {
+  const entries = new Map(history.log.map((entry) => [entry.position, entry]));
+  const deliveriesLeft = new Map<string, number>();
+  for (const { question, reply } of history.exchanges) {
+    if (question.kind === "events" && reply.status !== 429) {
+      for (const key of question.events.map(keyOf)) {
+        deliveriesLeft.set(key, (deliveriesLeft.get(key) ?? 0) + 1);
+      }
+      if (reply.status === 200) {
+        judgeResults(question.events, JSON.parse(reply.text).results, entries, verdict);
+      }
+    }
+  }
+  history.log.forEach((entry, index) => {
+    const isInOrder = entry.position > (history.log[index - 1]?.position ?? 0);
+    verdict.require("prefix", isInOrder, () => `the log goes back at ${entry.position}`);
+    if (entry.op !== "policy" && !isAutomatic(entry)) {
+      const left = deliveriesLeft.get(keyOf(entry));
+      verdict.require("explicit", left !== undefined, () => `nobody sent ${JSON.stringify(entry)}, or got only 429`);
+      // Saving a request twice is allowed to a node that retries it, as long as the replay finds the repeat harmless.
+      verdict.count(left === 0 ? "log entries beyond the number sent" : "log entries");
+      deliveriesLeft.set(keyOf(entry), Math.max(0, (left ?? 0) - 1));
+    }
+  });
+  judgePolicies(history, verdict);
+  judgePages(history, verdict);
+}
+
+function keyOf({ op, id, ts, identifiers }: Event): string {
+  const kept = identifiers.filter((identifier) => identifier !== PLACEHOLDER);
+  return JSON.stringify([op, id, op === "link" || op === "unlink" ? ts : null, strongestFirst(kept.map(normalise))]);
+}
+
+function judgeResults(events: Event[], results: Result[], entries: Map<number, LogEntry>, verdict: Verdict): void {
+  verdict.same("explicit", "the number of results", results.length, events.length);
+  events.forEach((event, index) => {
+    const { position = 0, ignored = [] } = results[index] ?? {};
+    const entry = entries.get(position);
+    verdict.same("saved", `the entry at ${position}`, entry && entry.op !== "policy" && keyOf(entry), keyOf(event));
+    const isInOrder = position > (results[index - 1]?.position ?? 0);
+    verdict.require("prefix", isInOrder, () => `${event.id} was not saved in order: ${JSON.stringify(results[index])}`);
+    const left = event.identifiers.includes(PLACEHOLDER) ? [{ identifier: PLACEHOLDER, reason: "placeholder" }] : [];
+    verdict.same("explicit", `ignored in ${event.id}`, ignored, left);
+  });
+}
+
+function judgePolicies({ log, exchanges }: History, verdict: Verdict): void {
+  const policies = log.filter((entry) => entry.op === "policy");
+  const puts = exchanges.flatMap(({ question, reply }) =>
+    question.kind === "policy" && reply.status !== 429 ? { question, reply, node: 0 } : [],
+  );
+  policies.forEach((entry, index) => {
+    const before = policies[index - 1] ?? DEFAULT_POLICY;
+    const wasSent = puts.some(({ question }) => isDeepStrictEqual(changed(before, question.change), policyOf(entry)));
+    verdict.require("explicit", index === 0 || wasSent, () => `nobody asked for the policy at ${entry.position}`);
+  });
+  for (const put of puts.filter(({ reply }) => reply.status === 200)) {
+    const position = positionOf(put) ?? 0;
+    const isSaved = policies
+      .filter((entry) => entry.position <= position)
+      .slice(-puts.filter(({ reply }) => reply.began < put.reply.ended && reply.ended > put.reply.began).length * 2)
+      .some((entry) => isDeepStrictEqual(changed(entry, put.question.change), policyOf(entry)));
+    verdict.require("saved", isSaved, () => `the policy change acknowledged at ${position} is not in the log`);
+  }
+}
+
+/** A page that was read during the faults must be the same stretch of what is read at the end. */
+function judgePages({ exchanges, log, changes }: History, verdict: Verdict): void {
+  for (const { question, reply } of exchanges) {
+    if ((question.kind === "log" || question.kind === "changes") && reply.status === 200) {
+      const answer = JSON.parse(reply.text);
+      const page: { position: number }[] = answer.events ?? answer.changes;
+      const whole: { position: number }[] = question.kind === "log" ? log : changes;
+      const last = page.at(-1)?.position ?? 0;
+      const stretch = whole.filter(({ position }) => position > question.after && position <= last);
+      verdict.same("prefix", `${question.kind} after ${question.after}`, page, stretch);
+    }
+  }
+}

@@ -1,0 +1,28 @@
+import type { Exchange, History } from "../record/history.js";
+import type { Topic } from "./verdict.js";
+
+function editReplies(history: History, kind: Exchange["question"]["kind"], pattern: RegExp, text: string): History {
+  const exchanges = history.exchanges.map((exchange) =>
+    exchange.question.kind === kind
+      ? { ...exchange, reply: { ...exchange.reply, text: exchange.reply.text.replace(pattern, text) } }
+      : exchange,
+  );
+  return { ...history, exchanges };
+}
+
+/** Ways to falsify a real history. The judge must notice each, under the promise that it breaks. */
+export const FORGERIES: [Topic, (history: History) => History][] = [
+  ["saved", (history) => ({ ...history, log: history.log.filter((_, index) => index % 500 !== 499) })],
+  ["once", (history) => editReplies(history, "events", /"duplicate"/, '"applied"')],
+  ["prefix", (history) => editReplies(history, "resolve", /"version":\d+/, '"version":1')],
+  ["fresh", (history) => editReplies(history, "explain", /"as_of":\d+/, '"as_of":1')],
+  ["stable", (history) => editReplies(history, "profile", /"redirected_from"/, '"other"')],
+  ["explicit", (history) => ({ ...history, held: history.held.slice(1) })],
+  [
+    "repair",
+    (history) => ({
+      ...history,
+      log: history.log.filter((entry) => entry.op !== "block" || entry.id !== "auto-block"),
+    }),
+  ],
+];

@@ -1,0 +1,95 @@
+import type { HeldPair, Result } from "../api.js";
+import { Model, type Outcome } from "../model/model.js";
+import { type History, positionOf } from "../record/history.js";
+import { judgeDelivery } from "./delivery.js";
+import { judgeManners, judgeOrder, type Pauses } from "./order.js";
+import { ReadJudge } from "./reads.js";
+import { isAutomatic, RepairJudge } from "./repair.js";
+import type { Verdict } from "./verdict.js";
+
+export function judge(history: History, pauses: Pauses, verdict: Verdict): void {
+  verdict.tenant = history.tenant;
+  judgeManners(history, pauses, verdict);
+  judgeDelivery(history, verdict);
+  judgeOrder(history, verdict);
+  replay(history, verdict);
+}
+
+/** Runs the log through the model, and stops at each position to compare all that was said about it. */
+function replay({ exchanges, log, changes, held }: History, verdict: Verdict): void {
+  const model = new Model();
+  const reads = new ReadJudge(model, verdict);
+  const repair = new RepairJudge(model, verdict);
+  const writes = exchanges.filter(({ question, reply }) => question.kind === "events" && reply.status === 200);
+  const resultsAt = byPosition(writes.flatMap(({ reply }): Result[] => JSON.parse(reply.text).results));
+  const changesAt = byPosition(changes);
+  const readsAt = byPosition(
+    exchanges
+      .filter(({ question }) => question.kind !== "events")
+      .map((exchange) => ({ exchange, position: positionOf(exchange) })),
+  );
+  const entriesAt = byPosition(log);
+  const delivered = new Set<string>();
+  const positions = new Set([...entriesAt.keys(), ...readsAt.keys(), ...changesAt.keys()]);
+  for (const position of [...positions].sort((a, b) => a - b)) {
+    const [entry] = entriesAt.get(position) ?? [];
+    let effect: Outcome["changes"] = [];
+    if (entry?.op === "policy") {
+      model.policy = entry;
+      repair.dropWhatIsNoLongerDue();
+    } else if (entry) {
+      const outcome = model.apply(entry);
+      effect = outcome.changes;
+      repair.after(entry, outcome);
+      judgeResults(position, resultsAt.get(position) ?? [], outcome, verdict);
+      if (!isAutomatic(entry) && delivered.has(entry.id)) {
+        verdict.count("redeliveries");
+        verdict.same(
+          "once",
+          `the redelivery at ${position}`,
+          [changesAt.get(position), outcome.tried],
+          [undefined, []],
+        );
+      }
+      delivered.add(entry.id);
+    }
+    reads.changes(position, changesAt.get(position) ?? [], effect);
+    for (const { exchange } of readsAt.get(position) ?? []) {
+      reads.read(exchange, position);
+    }
+  }
+  const expected = [...model.held].map(({ ends, reason }) => ({ pair: ends, reason }));
+  verdict.same("explicit", "the list of held pairs", describe(held), describe(expected));
+  repair.finish();
+}
+
+function judgeResults(position: number, results: Result[], outcome: Outcome, verdict: Verdict): void {
+  verdict.require("saved", results.length <= 1, () => `two events were acknowledged at ${position}`);
+  for (const { status, held = [], still_connected = false } of results) {
+    verdict.same(
+      status === "duplicate" || outcome.status === "duplicate" ? "once" : "explicit",
+      `the result at ${position}`,
+      [status, describe(held), still_connected],
+      [outcome.status, describe(outcome.held), outcome.stillConnected],
+    );
+    for (const seen of [status, ...held.map(({ reason }) => reason), ...outcome.changes.map(({ kind }) => kind)]) {
+      verdict.count(seen);
+    }
+  }
+}
+
+function describe(held: HeldPair[]): string[] {
+  return held.map(({ pair, reason }) => `${pair.toSorted().join(" ")} ${reason}`).sort();
+}
+
+function byPosition<Item extends { position?: number }>(items: Item[]): Map<number, Item[]> {
+  const groups = new Map<number, Item[]>();
+  for (const item of items) {
+    if (item.position !== undefined) {
+      const group = groups.get(item.position) ?? [];
+      groups.set(item.position, group);
+      group.push(item);
+    }
+  }
+  return groups;
+}

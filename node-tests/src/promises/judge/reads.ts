@@ -1,0 +1,117 @@
+import type { Change, Profile, TenantInfo } from "../api.js";
+import { jsonLines } from "../http.js";
+import type { Component } from "../model/graph.js";
+import { normalise } from "../model/identifiers.js";
+import type { Model } from "../model/model.js";
+import { policyOf } from "../model/policy.js";
+import type { Exchange } from "../record/history.js";
+import type { Verdict } from "./verdict.js";
+
+/** Holds what was read against the model, which the caller has brought to the same position. */
+export class ReadJudge {
+  private readonly publicIds = new Map<number, string>();
+  private readonly modelIds = new Map<string, number>();
+
+  constructor(
+    private readonly model: Model,
+    private readonly verdict: Verdict,
+  ) {}
+
+  /** IDs are opaque, so each is learnt from the change that first shows it, and must then hold everywhere. */
+  changes(position: number, actual: Change[], expected: Change<number>[]): void {
+    const moved = Object.assign({}, ...actual.map((change) => change.moved));
+    for (const [identifier, id] of expected.flatMap((change) => Object.entries(change.moved))) {
+      if (!this.publicIds.has(id) && identifier in moved) {
+        const name: string = moved[identifier];
+        this.verdict.require("stable", !this.modelIds.has(name), () => `${name} is used again at ${position}`);
+        this.verdict.require("stable", /^[\w.~-]+$/.test(name), () => `${name} is not URL-safe`);
+        this.publicIds.set(id, name);
+        this.modelIds.set(name, id);
+      }
+    }
+    const describe = <Id>(changes: Change<Id>[], name: (id: Id) => string | undefined) =>
+      changes
+        .map(({ kind, from, to, moved }) => {
+          const moves = Object.entries(moved).map(([identifier, id]) => `${identifier}=${name(id)}`);
+          return `${kind} ${from.map(name).sort()} to ${to.map(name).sort()}: ${moves.sort()}`;
+        })
+        .sort();
+    const wanted = describe(expected, (id) => this.publicIds.get(id));
+    this.verdict.same("stable", `changes at ${position}`, describe(actual, String), wanted);
+  }
+
+  read({ question, reply }: Exchange, position: number): void {
+    const { graph } = this.model;
+    const what = `${JSON.stringify(question).slice(0, 150)} at ${position}`;
+    const [answer, ...rest] = jsonLines<Profile & { profiles?: (Profile | null)[]; path?: string[] }>(reply.text);
+    const found = reply.status === 200 ? answer : undefined;
+    this.verdict.count(`${question.kind} reads`);
+    switch (question.kind) {
+      case "resolve":
+        this.profile(what, found, graph.find(normalise(question.identifier)));
+        break;
+      case "resolve-many":
+        question.identifiers.forEach((identifier, index) => {
+          this.profile(what, answer?.profiles?.[index], graph.find(normalise(identifier)));
+        });
+        break;
+      case "profile":
+        this.redirect(what, found, question.id);
+        break;
+      case "explain":
+        this.path(what, found?.path ?? null, normalise(question.from), normalise(question.to));
+        break;
+      case "export":
+        this.export(what, rest);
+        break;
+      default:
+        this.tenant(what, JSON.parse(reply.text));
+    }
+  }
+
+  private profile(what: string, actual: Profile | null | undefined, expected: Component | undefined): void {
+    this.verdict.same(
+      "prefix",
+      what,
+      actual ? [actual.version, actual.size, actual.identifiers?.toSorted()] : null,
+      expected ? [expected.version, expected.members.length, expected.members.toSorted()] : null,
+    );
+    if (actual && expected) {
+      this.verdict.same("stable", `the ID in ${what}`, actual.profile_id, this.publicIds.get(expected.id));
+    }
+  }
+
+  private redirect(what: string, actual: Profile | undefined, id: string): void {
+    const modelId = this.modelIds.get(id);
+    const expected = modelId === undefined ? undefined : this.model.graph.follow(modelId);
+    const isMergedAway = expected !== undefined && expected.id !== modelId;
+    this.profile(what, actual, expected);
+    this.verdict.same("stable", `redirected_from in ${what}`, actual?.redirected_from, isMergedAway ? id : undefined);
+    if (isMergedAway) {
+      this.verdict.count("redirects");
+    }
+  }
+
+  private path(what: string, path: string[] | null, from: string, to: string): void {
+    const { graph } = this.model;
+    const links = graph.find(from) ? graph.distancesFrom(from).get(to) : undefined;
+    const isChain = path?.slice(1).every((step, index) => graph.neighbours(step).includes(path[index] ?? ""));
+    const expected = links === undefined ? null : [from, to, links + 1, true];
+    this.verdict.same("prefix", what, path && [path[0], path.at(-1), path.length, isChain], expected);
+  }
+
+  private export(what: string, profiles: Profile[]): void {
+    const { graph } = this.model;
+    const counts = [profiles.length, new Set(profiles.map(({ profile_id }) => profile_id)).size];
+    this.verdict.same("prefix", `profiles in ${what}`, counts, [graph.profiles.size, graph.profiles.size]);
+    for (const profile of profiles) {
+      this.profile(what, profile, graph.find(profile.identifiers?.[0] ?? ""));
+    }
+  }
+
+  private tenant(what: string, info: TenantInfo): void {
+    const { graph, held, policy } = this.model;
+    const expected = [graph.identifierCount, graph.profiles.size, held.size, policyOf(policy)];
+    this.verdict.same("prefix", what, [info.identifiers, info.profiles, info.held, policyOf(info)], expected);
+  }
+}

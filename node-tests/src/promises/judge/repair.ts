@@ -1,0 +1,91 @@
+import type { EventEntry } from "../api.js";
+import type { Edge } from "../model/graph.js";
+import { typeOf } from "../model/identifiers.js";
+import type { Model, Outcome } from "../model/model.js";
+import type { Verdict } from "./verdict.js";
+
+const HUB_PARTNERS = 20;
+
+export function isAutomatic(entry: EventEntry): boolean {
+  return entry.id.startsWith("auto-");
+}
+
+/** Automatic repair must block every hub and nothing else, and retry what a split has freed. */
+export class RepairJudge {
+  private readonly partners = new Map<string, Set<string>>();
+  private readonly hubs = new Set<string>();
+  private readonly awaitingBlock = new Set<string>();
+  private readonly awaitingRetry = new Set<Edge>();
+  private readonly pardoned = new Set<string>();
+
+  constructor(
+    private readonly model: Model,
+    private readonly verdict: Verdict,
+  ) {}
+
+  after(entry: EventEntry, outcome: Outcome): void {
+    if (isAutomatic(entry)) {
+      this.judgeAutomatic(entry);
+    }
+    for (const identifier of entry.op === "unblock" ? entry.identifiers : []) {
+      this.pardoned.add(identifier);
+    }
+    for (const { ends } of outcome.tried) {
+      this.meet(ends[0], ends[1]);
+      this.meet(ends[1], ends[0]);
+    }
+    const pieces = outcome.changes.flatMap(({ kind, to }) => (kind === "split" ? to : []));
+    const members = pieces.flatMap((id) => this.model.graph.follow(id).members);
+    for (const edge of this.model.graph.edgesAt(members, "held")) {
+      this.awaitingRetry.add(edge);
+    }
+    this.dropWhatIsNoLongerDue();
+  }
+
+  dropWhatIsNoLongerDue(): void {
+    for (const edge of this.awaitingRetry) {
+      if (edge.state !== "held" || this.model.obstacle(edge)) {
+        this.awaitingRetry.delete(edge);
+      }
+    }
+    for (const hub of this.awaitingBlock) {
+      if (this.model.blocked.has(hub) || this.pardoned.has(hub) || !this.isHub(hub)) {
+        this.awaitingBlock.delete(hub);
+      }
+    }
+  }
+
+  finish(): void {
+    const pairs = [...this.awaitingRetry].map(({ ends }) => ends);
+    this.verdict.same("repair", "hubs that were never blocked", [...this.awaitingBlock], []);
+    this.verdict.same("repair", "pairs that a split freed and nothing retried", pairs, []);
+  }
+
+  private judgeAutomatic({ op, identifiers, position }: EventEntry): void {
+    this.verdict.count(`automatic ${op}`);
+    this.verdict.require("repair", op === "block" || op === "retry", () => `an automatic ${op} at ${position}`);
+    for (const identifier of op === "block" ? identifiers : []) {
+      const blocked = `${identifier} was blocked at ${position}`;
+      this.verdict.require("repair", this.hubs.has(identifier), () => `${blocked}, but is no hub`);
+      this.verdict.require("repair", !this.pardoned.has(identifier), () => `${blocked}, after an unblock`);
+    }
+  }
+
+  private meet(identifier: string, partner: string): void {
+    const partners = this.partners.get(identifier) ?? new Set();
+    const isNew = !partners.has(partner);
+    this.partners.set(identifier, partners.add(partner));
+    if (this.isHub(identifier)) {
+      this.hubs.add(identifier);
+      if (isNew) {
+        this.awaitingBlock.add(identifier);
+      }
+    }
+  }
+
+  private isHub(identifier: string): boolean {
+    const types = [...(this.partners.get(identifier) ?? [])].map(typeOf);
+    const hasMany = (type: string) => types.filter((each) => each === type).length >= HUB_PARTNERS;
+    return hasMany("login") || hasMany("email") || types.length > this.model.policy.max_profile_size;
+  }
+}

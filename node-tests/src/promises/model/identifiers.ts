@@ -1,0 +1,32 @@
+const FIRST_TYPES = ["login", "email", "phone"];
+const LAST_TYPES = ["device", "cookie"];
+const CASELESS = /^([0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}|[0-9a-f]{32}|[0-9a-f]{40}|[0-9a-f]{64})$/i;
+
+export type Pair = [string, string];
+
+export function typeOf(identifier: string): string {
+  return identifier.slice(0, identifier.indexOf(":"));
+}
+
+/** For valid identifiers whose phones are in E.164. */
+export function normalise(identifier: string): string {
+  const trim = (text: string) => text.replace(/^\p{White_Space}+|\p{White_Space}+$/gu, "");
+  const type = trim(typeOf(identifier)).toLowerCase();
+  const value = trim(identifier.slice(identifier.indexOf(":") + 1));
+  return `${type}:${(type === "email" || CASELESS.test(value) ? value.toLowerCase() : value).normalize("NFC")}`;
+}
+
+export function strongestFirst(identifiers: readonly string[]): string[] {
+  const bytes = (a: string, b: string) => Buffer.compare(Buffer.from(a), Buffer.from(b));
+  return [...new Set(identifiers)].sort((a, b) => rank(a) - rank(b) || bytes(typeOf(a), typeOf(b)) || bytes(a, b));
+}
+
+export function pairsOf(identifiers: readonly string[]): Pair[] {
+  const sorted = strongestFirst(identifiers);
+  return sorted.flatMap((a, index) => sorted.slice(index + 1).map((b): Pair => [a, b]));
+}
+
+function rank(identifier: string): number {
+  const type = typeOf(identifier);
+  return FIRST_TYPES.includes(type) ? FIRST_TYPES.indexOf(type) : FIRST_TYPES.length + 1 + LAST_TYPES.indexOf(type);
+}

@@ -1,0 +1,155 @@
+import type { Change, EventEntry, HeldPair, Policy } from "../api.js";
+import { type Component, type Edge, Graph } from "./graph.js";
+import { pairsOf, strongestFirst, typeOf } from "./identifiers.js";
+import { DEFAULT_POLICY } from "./policy.js";
+
+export interface Outcome {
+  status: string;
+  held: HeldPair[];
+  stillConnected: boolean;
+  changes: Change<number>[];
+  tried: Edge[];
+}
+
+/** A tenant's state as a function of its log, written from the published rules with no thought for speed. */
+export class Model {
+  policy: Policy = DEFAULT_POLICY;
+  readonly graph = new Graph();
+  readonly blocked = new Set<string>();
+  readonly held = new Set<Edge>();
+  private readonly remembered = new Set<string>();
+  private readonly linkCounts = new WeakMap<Component, number>();
+  private tried: Edge[] = [];
+
+  apply({ op, id, ts, position, identifiers: given }: EventEntry): Outcome {
+    const identifiers = strongestFirst(given);
+    if (op !== "link") {
+      const key = JSON.stringify([op, id, identifiers]);
+      if (this.remembered.has(key)) {
+        return { status: "duplicate", held: [], stillConnected: false, changes: [], tried: [] };
+      }
+      this.remembered.add(key);
+    }
+    this.tried = [];
+    const before = [...new Set(identifiers.flatMap((identifier) => this.graph.find(identifier) ?? []))];
+    const edges = op === "block" || op === "unblock" ? [] : pairsOf(identifiers).map((pair) => this.graph.edge(pair));
+    this.run({ op, id, ts, position, identifiers }, edges);
+    const isSplit = op === "unlink" || op === "block";
+    for (const profile of isSplit ? before : []) {
+      this.graph.regroup(profile, position);
+    }
+    const held = edges.filter((edge) => edge.state === "held").map(({ ends, reason }) => ({ pair: ends, reason }));
+    const isStale = op !== "unlink" && edges.some((edge) => edge.state !== "linked");
+    const together = ({ ends: [a, b] }: Edge) => this.graph.find(a)?.members.includes(b) ?? false;
+    return {
+      status: held.length > 0 ? "held" : isStale ? "stale" : "applied",
+      held,
+      stillConnected: op === "unlink" && edges.some(together),
+      changes: isSplit ? this.splits(before, position) : this.joins(before, identifiers, position),
+      tried: this.tried,
+    };
+  }
+
+  /** Why the pair would be held if it were tried now. */
+  obstacle({ ends }: Edge, isRelease = false): string | undefined {
+    const [a, b] = [this.graph.profileOf(ends[0]), this.graph.profileOf(ends[1])];
+    const { max_profile_size, limits, weak_types } = this.policy;
+    const count = (profile: Component, type: string) => profile.types.get(type) ?? 0;
+    const bothHave = (type: string) => a !== b && count(a, type) > 0 && count(b, type) > 0;
+    if (ends.some((end) => this.blocked.has(end))) {
+      return "blocked";
+    }
+    if (a !== b && a.members.length + b.members.length > max_profile_size) {
+      return "profile_size";
+    }
+    if (this.linksOf(a) + (a === b ? 0 : this.linksOf(b)) + 1 > 8 * max_profile_size) {
+      return "edge_limit";
+    }
+    if (isRelease) {
+      return undefined;
+    }
+    if (Object.entries(limits).some(([type, most]) => bothHave(type) && count(a, type) + count(b, type) > most)) {
+      return "type_limit";
+    }
+    const isWeak = ends.some((end) => weak_types.includes(typeOf(end)));
+    return isWeak && (bothHave("login") || bothHave("email")) ? "shared" : undefined;
+  }
+
+  private linksOf(profile: Component): number {
+    const count = this.linkCounts.get(profile) ?? this.graph.edgesAt(profile.members, "linked").length;
+    this.linkCounts.set(profile, count);
+    return count;
+  }
+
+  private run({ op, ts, position, identifiers }: EventEntry, edges: Edge[]): void {
+    for (const identifier of identifiers) {
+      if (op === "link" || op === "release") {
+        this.graph.create(identifier, position);
+      } else if (op === "unblock") {
+        this.blocked.delete(identifier);
+      } else if (op === "block") {
+        this.blocked.add(identifier);
+        for (const edge of this.graph.edgesAt([identifier], "linked")) {
+          this.set(edge, "held", "blocked");
+        }
+      }
+    }
+    for (const edge of edges) {
+      const isNewer = op === "link" && ts > edge.mark;
+      if (op === "link" || op === "unlink") {
+        edge.mark = Math.max(edge.mark, ts);
+      }
+      if (op === "unlink") {
+        this.set(edge, "retracted");
+      } else if (op === "retry" ? edge.state === "held" : edge.state !== "linked" && (isNewer || op === "release")) {
+        this.attempt(edge, op === "release", position);
+      }
+    }
+  }
+
+  private attempt(edge: Edge, isRelease: boolean, position: number): void {
+    const reason = this.obstacle(edge, isRelease);
+    const [a, b] = [this.graph.profileOf(edge.ends[0]), this.graph.profileOf(edge.ends[1])];
+    this.tried.push(edge);
+    this.set(edge, reason ? "held" : "linked", reason);
+    if (!reason && a !== b) {
+      this.graph.merge(a, b, position);
+    }
+  }
+
+  private set(edge: Edge, state: Edge["state"], reason = ""): void {
+    if (state === "linked" || edge.state === "linked") {
+      for (const end of edge.ends) {
+        this.linkCounts.delete(this.graph.profileOf(end));
+      }
+    }
+    Object.assign(edge, { state, reason });
+    if (state === "held") {
+      this.held.add(edge);
+    } else {
+      this.held.delete(edge);
+    }
+  }
+
+  private splits(before: Component[], position: number): Change<number>[] {
+    return before.flatMap(({ id, members }) => {
+      const now = members.map((member) => [member, this.graph.profileOf(member).id] as const);
+      const to = [...new Set(now.map(([, piece]) => piece))];
+      const moved = Object.fromEntries(now.filter(([, piece]) => piece !== id));
+      return to.length > 1 ? { position, kind: "split", from: [id], to, moved } : [];
+    });
+  }
+
+  private joins(before: Component[], identifiers: string[], position: number): Change<number>[] {
+    const after = [...new Set(identifiers.flatMap((identifier) => this.graph.find(identifier) ?? []))];
+    return after
+      .filter(({ version }) => version === position)
+      .map(({ id, members }) => {
+        const parts = before.filter((part) => this.graph.follow(part.id).id === id);
+        const stayed = new Set(parts.find((part) => part.id === id)?.members);
+        const moved = Object.fromEntries(members.filter((member) => !stayed.has(member)).map((m) => [m, id]));
+        const kind = ["created", "grown"][parts.length] ?? "merged";
+        return { position, kind, from: parts.map((part) => part.id), to: [id], moved };
+      });
+  }
+}

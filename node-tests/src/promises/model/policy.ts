@@ -1,0 +1,20 @@
+import type { Policy, PolicyChange } from "../api.js";
+
+export const DEFAULT_POLICY: Policy = {
+  max_profile_size: 1000,
+  limits: { login: 1, email: 5, phone: 5 },
+  weak_types: ["phone", "device", "cookie"],
+  auto_repair: true,
+  phone_region: null,
+  partitions: 1,
+};
+
+export function changed(policy: Policy, change: PolicyChange): Policy {
+  const limits = Object.entries({ ...policy.limits, ...change.limits }).filter(([, most]) => most !== null);
+  return policyOf({ ...policy, ...change, limits: Object.fromEntries(limits) as Policy["limits"] });
+}
+
+/** The policy fields alone, in a form that can be compared. */
+export function policyOf({ max_profile_size, limits, weak_types, auto_repair, phone_region, partitions }: Policy) {
+  return { max_profile_size, limits, weak_types: weak_types.toSorted(), auto_repair, phone_region, partitions };
+}

@@ -1,0 +1,49 @@
+import { once } from "node:events";
+import { type AddressInfo, connect, createServer, type Server, type Socket } from "node:net";
+
+/** Relays that stand in front of the nodes' peer ports, so that one node can be cut off while clients still reach it. */
+export class Cables {
+  private readonly servers: Server[] = [];
+  private readonly connections = new Map<Socket, number[]>();
+  private isolated: number | undefined;
+
+  /** Returns the address that the node should advertise. */
+  async lay(node: number, peerPort: number): Promise<string> {
+    const server = createServer({ noDelay: true }, (caller) => {
+      caller.on("error", () => caller.destroy());
+      caller.once("data", (hello) => this.relay(caller, hello, node, peerPort));
+    });
+    this.servers.push(server.listen(0, "127.0.0.1").unref());
+    await once(server, "listening");
+    return `127.0.0.1:${(server.address() as AddressInfo).port}`;
+  }
+
+  async whileCutOff(node: number, action: () => Promise<unknown>): Promise<void> {
+    this.isolated = node;
+    for (const [connection, ends] of this.connections) {
+      if (ends.includes(node)) {
+        connection.destroy();
+      }
+    }
+    await action();
+    this.isolated = undefined;
+  }
+
+  private relay(caller: Socket, hello: Buffer, node: number, peerPort: number): void {
+    // On loopback a node opens with its name in the clear.
+    const ends = [node, Number(/node-(\d)/.exec(hello.toString("latin1"))?.[1])];
+    if (this.isolated !== undefined && ends.includes(this.isolated)) {
+      caller.destroy();
+      return;
+    }
+    const callee = connect({ port: peerPort, host: "127.0.0.1", noDelay: true }).unref();
+    this.connections.set(caller.unref(), ends);
+    callee.on("error", () => caller.destroy());
+    caller.on("close", () => {
+      this.connections.delete(caller);
+      callee.destroy();
+    });
+    callee.write(hello);
+    caller.pipe(callee).pipe(caller);
+  }
+}

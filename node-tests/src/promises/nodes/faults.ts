@@ -1,0 +1,101 @@
+import assert from "node:assert/strict";
+import { existsSync } from "node:fs";
+import { cp, readdir, rm } from "node:fs/promises";
+import { join } from "node:path";
+import { setTimeout as sleep } from "node:timers/promises";
+import { eventually, send } from "../http.js";
+import { times } from "../random.js";
+import { Cables } from "./cables.js";
+import type { Nodes } from "./nodes.js";
+
+/** Longer than the 10 seconds that a replica may lag and still answer. */
+const LONG_OUTAGE_MS = 12_000;
+const SHORT_OUTAGE_MS = 2_000;
+
+export type Disk = "empty" | "old, copied back" | "old, rolled back";
+
+export async function restart(nodes: Nodes, victims: number[], outageMs = SHORT_OUTAGE_MS): Promise<void> {
+  await nodes.kill(...victims);
+  await sleep(outageMs);
+  await nodes.up();
+}
+
+export function pause(nodes: Nodes, node: number): Promise<void> {
+  return nodes.whilePaused(node, () => sleep(LONG_OUTAGE_MS));
+}
+
+export async function loseDisk(nodes: Nodes, node: number, disk: Disk): Promise<void> {
+  const forget = await prepareLoss(nodes, node, disk);
+  await forget();
+  await nodes.up();
+}
+
+/**
+ * Of three nodes, only two hold the newest writes. One of those stops, and the other forgets them and meets the third.
+ * If that pair served, acknowledged events would be gone.
+ */
+export async function loseDiskBesideLaggard(nodes: Nodes, node: number, disk: Disk): Promise<void> {
+  const [witness, laggard] = [(node + 1) % 3, (node + 2) % 3];
+  const forget = await prepareLoss(nodes, node, disk);
+  await nodes.kill(laggard);
+  await sleep(2 * SHORT_OUTAGE_MS);
+  let started: Promise<void> | undefined;
+  await nodes.whilePaused(witness, async () => {
+    await forget();
+    started = nodes.up();
+    await sleep(LONG_OUTAGE_MS);
+  });
+  await started;
+}
+
+/** Restarts the nodes one by one at new addresses, behind relays, and then cuts a tenant's leader off. */
+export async function cutOffLeader(nodes: Nodes, tenant: string): Promise<void> {
+  const cables = new Cables();
+  for (const node of nodes.all()) {
+    await nodes.kill(node);
+    // The old port must close, or peers could go round the relay.
+    const port = nodes.ports.peer(node + nodes.size);
+    nodes.ports.release([node + nodes.size]);
+    await nodes.up(nodes.size, [`--peer-port=${port}`, `--advertise=${await cables.lay(node, port)}`]);
+  }
+  await nodes.awaitHealth();
+  const leader = await nodes.leaderOf(tenant);
+  await cables.whileCutOff(leader, async () => {
+    const read = send(`${nodes.url(leader)}/v1/tenants/${tenant}`, nodes.key);
+    await sleep(LONG_OUTAGE_MS);
+    assert.equal((await read).status, 503, "a node that is cut off cannot know the newest position");
+  });
+}
+
+/**
+ * Repeats one long link in a spare tenant until the nodes that hold it have checkpointed its shard. Without this a short
+ * run would only ever recover from the log.
+ */
+export async function forceCheckpoints(nodes: Nodes, tenant: string): Promise<void> {
+  const link = { ts: 1, identifiers: times(4, (index) => `cookie:${index}${"\u00e9".repeat(250)}`) };
+  const body = JSON.stringify(times(3500, () => link));
+  await eventually("checkpoints", async () => {
+    await nodes.ask(`/v1/tenants/${tenant}/events`, { body });
+    const { home } = await nodes.tenant(tenant);
+    return nodes.all().filter((node) => existsSync(join(nodes.data(node), `checkpoint-${home}`))).length >= 3;
+  });
+}
+
+/** Takes a backup, lets the node run on, and returns what kills it and takes its disk back. */
+async function prepareLoss(nodes: Nodes, node: number, disk: Disk): Promise<() => Promise<void>> {
+  const [data, backup] = [nodes.data(node), `${nodes.data(node)}.backup`];
+  await nodes.whilePaused(node, () => cp(data, backup, { recursive: true }));
+  await sleep(SHORT_OUTAGE_MS);
+  return async () => {
+    await nodes.kill(node);
+    // Keeping this one file makes the old disk look like a volume snapshot, not like a copy.
+    const isLost = (file: string) => disk !== "old, rolled back" || file !== "identity";
+    for (const file of (await readdir(data)).filter(isLost)) {
+      await rm(join(data, file), { recursive: true });
+    }
+    if (disk !== "empty") {
+      await cp(backup, data, { recursive: true, force: false });
+    }
+    await rm(backup, { recursive: true });
+  };
+}

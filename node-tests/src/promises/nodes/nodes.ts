@@ -1,0 +1,145 @@
+import { execFile } from "node:child_process";
+import { readFileSync } from "node:fs";
+import { mkdtemp, readFile, rm } from "node:fs/promises";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { fileURLToPath } from "node:url";
+import type { ClusterInfo, TenantInfo } from "../api.js";
+import { type Call, eventually, mayRetry, send } from "../http.js";
+import { below, times } from "../random.js";
+import { Ports } from "./ports.js";
+
+const LAUNCHER = fileURLToPath(new URL("../../../../idgraph", import.meta.url));
+
+export interface Exit {
+  code: number;
+  stdout: string;
+  stderr: string;
+}
+
+/** Runs the command line, with none of the caller's own cluster settings. */
+export function idgraph(args: string[], variables: Record<string, string> = {}): Promise<Exit> {
+  const inherited = Object.entries(process.env).filter(([name]) => !/^IDGRAPH_(URL|KEY|DIR|TENANT|CA)/.test(name));
+  const env = { ...Object.fromEntries(inherited), ...variables };
+  return new Promise((resolve) => {
+    execFile(LAUNCHER, args, { env }, (error, stdout, stderr) =>
+      resolve({ code: error ? Number(error.code ?? -1) : 0, stdout, stderr }),
+    );
+  });
+}
+
+/** A cluster of `idgraph up`, handled only through its documented files and ports. */
+export class Nodes {
+  size = 0;
+  key = "";
+  readonly pauses: { node: number; began: number; ended: number }[] = [];
+
+  private constructor(
+    readonly directory: string,
+    readonly ports: Ports,
+    private readonly options: string[],
+  ) {}
+
+  static async start(slot: number, size: number, options: string[] = []): Promise<Nodes> {
+    // A build would leave released ports open to others for long.
+    await idgraph(["--version"]);
+    const nodes = new Nodes(await mkdtemp(join(tmpdir(), "idgraph-promises-")), await Ports.reserve(slot), options);
+    await nodes.up(size).catch(async (error) => {
+      await nodes.down();
+      throw error;
+    });
+    nodes.key = (await readFile(join(nodes.directory, "admin.key"), "utf8")).trim();
+    return nodes;
+  }
+
+  /** Starts the nodes that are not running, and returns once they serve. */
+  async up(size = this.size, options: string[] = []): Promise<void> {
+    this.ports.release(times(size, Number));
+    const layout = ["--dir", this.directory, "--port", String(this.ports.base), "--nodes", String(size)];
+    const { code, stderr } = await idgraph(["up", ...layout, "--", ...this.options, ...options]);
+    if (code !== 0) {
+      throw new Error(`idgraph up failed: ${stderr}`);
+    }
+    this.size = size;
+  }
+
+  async down(): Promise<void> {
+    await idgraph(["down", "--dir", this.directory]);
+  }
+
+  async remove(): Promise<void> {
+    await this.down();
+    await rm(this.directory, { recursive: true });
+  }
+
+  all(): number[] {
+    return times(this.size, Number);
+  }
+
+  url(node: number): string {
+    return `http://127.0.0.1:${this.ports.http(node)}`;
+  }
+
+  data(node: number): string {
+    return join(this.directory, `node-${node}`);
+  }
+
+  pid(node: number): number {
+    return Number(readFileSync(`${this.data(node)}.pid`, "utf8"));
+  }
+
+  async kill(...nodes: number[]): Promise<void> {
+    const pids = nodes.map((node) => this.pid(node));
+    for (const pid of pids) {
+      process.kill(pid, "SIGKILL");
+    }
+    const states = () => Promise.all(pids.map((pid) => readFile(`/proc/${pid}/stat`, "utf8").catch(() => ") Z")));
+    await eventually("killed nodes to end", async () => (await states()).every((state) => state.includes(") Z")));
+  }
+
+  async whilePaused(node: number, action: () => Promise<unknown>): Promise<void> {
+    const [pid, began] = [this.pid(node), performance.now()];
+    process.kill(pid, "SIGSTOP");
+    try {
+      await action();
+    } finally {
+      process.kill(pid, "SIGCONT");
+      this.pauses.push({ node, began, ended: performance.now() });
+    }
+  }
+
+  /** Makes an admin call that must succeed, through any node that will take it. */
+  async ask<Answer>(path: string, call?: Call): Promise<Answer> {
+    const reply = await eventually(`an answer to ${path}`, async () => {
+      const attempt = await send(this.url(below(this.size)) + path, this.key, call);
+      return !mayRetry(attempt) && attempt;
+    });
+    if (reply.status !== 200) {
+      throw new Error(`${path} gave ${reply.status}: ${reply.text}`);
+    }
+    return JSON.parse(reply.text);
+  }
+
+  tenant(name: string): Promise<TenantInfo> {
+    return this.ask(`/v1/tenants/${name}`);
+  }
+
+  view(): Promise<ClusterInfo> {
+    return this.ask("/v1/cluster");
+  }
+
+  async leaderOf(tenant: string): Promise<number> {
+    return eventually(`a leader for ${tenant}`, async () => {
+      const { home } = await this.tenant(tenant);
+      const leader = (await this.view()).shards.find((shard) => shard.id === home)?.leader;
+      return leader ? Number(leader.replace("node-", "")) : undefined;
+    });
+  }
+
+  async awaitHealth(): Promise<void> {
+    await eventually("every node to be up", async () => {
+      const { nodes, shards } = await this.view();
+      return nodes.every(({ state }) => state === "up") && shards.every(({ leader }) => leader);
+    });
+  }
+}

@@ -1,0 +1,99 @@
+import assert from "node:assert/strict";
+import { readFile, rm } from "node:fs/promises";
+import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import type { TenantInfo } from "./api.js";
+import { eventually } from "./http.js";
+import { forceCheckpoints, loseDisk, pause, restart } from "./nodes/faults.js";
+import { idgraph, Nodes } from "./nodes/nodes.js";
+import { below } from "./random.js";
+import { ballast, forest, villages } from "./record/traffic.js";
+import { Trial } from "./trial.js";
+
+/** Makes tenants until one lands on the given shard. */
+async function tenantOn(nodes: Nodes, shard: number, prefix: string): Promise<string> {
+  let made = 0;
+  return eventually(`a tenant on shard ${shard}`, async () => {
+    const name = `${prefix}-${made++}`;
+    return (await nodes.ask<TenantInfo>(`/v1/tenants/${name}`, { method: "PUT", body: {} })).home === shard && name;
+  });
+}
+
+/** Returns just after the cluster has decided to move something. The API shows only finished moves, so this reads logs. */
+async function nextMove(nodes: Nodes): Promise<void> {
+  const decisions = async () => {
+    const logs = await Promise.all(nodes.all().map((node) => readFile(`${nodes.data(node)}.log`, "utf8")));
+    return logs.join().split("PlacementWanted").length;
+  };
+  const before = await decisions();
+  await eventually("a move to begin", async () => (await decisions()) > before);
+  await sleep(below(700));
+}
+
+test("five to seven small nodes through faults while they rebalance", async (context) => {
+  const nodes = await Nodes.start(1, 5, ["--memory=128m", "--rebuild-after=15"]);
+  const trial = new Trial(context, nodes, 100);
+  const { home: crowded } = await nodes.ask<TenantInfo>("/v1/tenants/ballast", { method: "PUT", body: {} });
+  const whole = await tenantOn(nodes, crowded, "whole");
+  const spread = await tenantOn(nodes, crowded, "spread");
+  const giant = await tenantOn(nodes, crowded, "giant");
+  await trial.addTenant(whole, {}, villages(true));
+  await trial.addTenant(giant, { max_profile_size: 5000 }, forest());
+  const widening = await trial.addTenant(spread, { partitions: 2 }, villages(true));
+  await trial.addTenant("ballast", {}, ballast(62_000));
+
+  await trial.step("kill the crowded shard's leader during a move", async () => {
+    await nextMove(nodes);
+    await restart(nodes, [await nodes.leaderOf("ballast")]);
+  });
+  await trial.step("kill all during a move", async () => {
+    await nextMove(nodes);
+    await restart(nodes, nodes.all());
+  });
+  await trial.step("pause the crowded shard's leader during a move", async () => {
+    await nextMove(nodes);
+    await pause(nodes, await nodes.leaderOf("ballast"));
+  });
+  await trial.step("kill a leader while its tenant spreads", async () => {
+    await widening.insist({ kind: "policy", change: { partitions: 6 } });
+    await restart(nodes, [await nodes.leaderOf(spread)]);
+  });
+  await trial.step("write checkpoints", async () =>
+    forceCheckpoints(nodes, await tenantOn(nodes, (await nodes.tenant(giant)).home, "spare")),
+  );
+  await trial.step("add two nodes and kill all", async () => {
+    await nodes.up(7);
+    await restart(nodes, nodes.all());
+  });
+  await trial.step("wipe a leader", async () => loseDisk(nodes, await nodes.leaderOf(giant), "empty"));
+  await trial.step("roll a leader's disk back", async () =>
+    loseDisk(nodes, await nodes.leaderOf(spread), "old, rolled back"),
+  );
+  await trial.step("lose a node until it is rebuilt", async () => {
+    const node = await nodes.leaderOf("ballast");
+    await nodes.kill(node);
+    await eventually("the rebuild", async () =>
+      (await nodes.view()).shards.every(({ replicas }) => !replicas.includes(`node-${node}`)),
+    );
+    await nodes.up();
+  });
+  await trial.step("decommission a leader while another node pauses, and let it join again", async () => {
+    const node = await nodes.leaderOf(whole);
+    const drained = idgraph(["decommission", `node-${node}`, "--dir", nodes.directory]);
+    await pause(nodes, (node + 1) % nodes.size);
+    const { code, stderr } = await drained;
+    assert.equal(code, 0, stderr);
+    await nodes.kill(node);
+    await rm(nodes.data(node), { recursive: true });
+    await nodes.up();
+  });
+  await trial.step("kill all", () => restart(nodes, nodes.all()));
+  await trial.step("homes have moved and tenants have spread", () =>
+    eventually("the moves", async () => {
+      const homes = await Promise.all([whole, giant].map(async (name) => (await nodes.tenant(name)).home));
+      const widths = await Promise.all([spread, "ballast"].map(async (name) => (await nodes.tenant(name)).shards));
+      return !homes.includes(crowded) && widths.every((shards) => shards.length > 2);
+    }),
+  );
+  await trial.conclude();
+});

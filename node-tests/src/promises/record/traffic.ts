@@ -1,0 +1,91 @@
+import type { Event, Op, PolicyChange } from "../api.js";
+import { below, chance, pick, times } from "../random.js";
+
+/** Every link may carry this. It must be reported as ignored, and be nowhere in the log. */
+export const PLACEHOLDER = "device:00000000-0000-0000-0000-000000000000";
+
+export interface Traffic {
+  events(): Event[];
+  /** An identifier that probably exists. */
+  identifier(): string;
+  policyChange?(): PolicyChange;
+}
+
+const OPS: Op[] = [...times<Op>(14, () => "link"), "unlink", "unlink", "unlink", "release", "retry", "unblock"];
+const EVENTS_PER_VILLAGE = 120;
+const LOGINS_PER_HUB = 24;
+let eventsMade = 0;
+
+function event(op: Op, ts: number, identifiers: string[]): Event {
+  return { op, id: `e${eventsMade++}`, ts, identifiers };
+}
+
+/** A few dozen identifiers at a time, with every op, disordered times, odd spellings and devices that many share. */
+export function villages(hasRestlessPolicy: boolean): Traffic {
+  let count = 0;
+  let hubLinks = 0;
+  const identifier = () => {
+    const newest = Math.floor(count / EVENTS_PER_VILLAGE);
+    const village = chance(0.99) ? newest : below(newest + 1);
+    return pick([
+      `login:${pick(["\u00e9", "e\u0301", "\uff5e", "\u{1f600}"])}${village}`,
+      pick([`email:v${village}-${below(5)}@example.com`, ` EMAIL:\u00a0V${village}-${below(5)}@Example.com\u2003`]),
+      `phone:+1555${1_000_000 + 3 * village + below(3)}`,
+      `${pick(["crm", "crm2", "crm_id", "zone"])}:v:${village}`,
+      `device:${pick(["abcdef", "ABCDEF"])}${String(4 * village + below(4)).padStart(26, "0")}`,
+      `cookie:c${village}-${below(12)}`,
+      `cookie:C${village}-${below(12)}`,
+    ]);
+  };
+  const hubEvent = () => {
+    const hub = Math.floor(hubLinks++ / LOGINS_PER_HUB);
+    const partner = hub % 2 === 0 ? `login:guest${hubLinks}` : `email:guest${hubLinks}@example.com`;
+    const isPardoned = hub % 3 === 0 && chance(0.1);
+    return isPardoned ? event("unblock", 0, [`device:hub${hub}`]) : event("link", 0, [partner, `device:hub${hub}`]);
+  };
+  const villageEvent = () => {
+    const op = chance(0.015) ? "block" : pick(OPS);
+    const size = op === "block" || op === "unblock" ? 1 : chance(0.01) ? 13 : 2 + below(3);
+    const identifiers = [...(size > 1 ? [`cookie:new${count}`] : []), ...times(size, identifier)];
+    const kept = new Set(identifiers.map((each) => each.split(":")[0]?.trim().toLowerCase())).size;
+    const named = kept > 2 && chance(0.8) ? identifiers.slice(1) : identifiers;
+    return event(op, count++ - below(60), op === "link" && chance(0.05) ? [...named, PLACEHOLDER] : named);
+  };
+  const policyChange = (): PolicyChange =>
+    pick([
+      { max_profile_size: pick([2, 9, 30, 1000, 1000]) },
+      { limits: { login: pick([1, 2, null]), cookie: pick([3, null]) } },
+      { weak_types: pick([[], ["crm", "cookie"], ["phone", "device", "cookie"]]) },
+    ]);
+  return {
+    events: () => times(1 + below(10), () => (chance(0.06) ? hubEvent() : villageEvent())),
+    identifier,
+    ...(hasRestlessPolicy ? { policyChange } : {}),
+  };
+}
+
+/** Grows trees of over a thousand cookies, and cuts and rejoins their branches. */
+export function forest(): Traffic {
+  const size = 1500;
+  let count = 0;
+  const cookie = (index: number) => `cookie:leaf${index}`;
+  const branch = (index: number) => [cookie(index), cookie(Math.floor(index / 3))];
+  const next = () => {
+    count++;
+    return count <= size
+      ? event("link", count, branch(count))
+      : event(chance(0.2) ? "unlink" : "link", count, branch(1 + below(pick([8, 40, size]))));
+  };
+  return { events: () => times(count < size ? 50 : 1, next), identifier: () => cookie(below(size)) };
+}
+
+/** Fills memory with links of about a kilobyte each. */
+export function ballast(links: number): Traffic {
+  let count = 0;
+  const long = (type: string, index: number) => `${type}:${String(index).padEnd(500, "x")}`;
+  const next = () => event("link", 1, [long("login", count), long("cookie", count++)]);
+  return {
+    events: () => times(count < links ? 60 : 1, next),
+    identifier: () => long("cookie", below(count + 1)),
+  };
+}
