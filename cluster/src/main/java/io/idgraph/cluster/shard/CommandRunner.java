@@ -25,6 +25,9 @@ import org.jspecify.annotations.Nullable;
 final class CommandRunner {
     private static final int BYTES_PER_WORK_UNIT = 16;
 
+    /** Reading a plan only copies it. Charged like a write set, every full epoch would be rested as an overrun. */
+    private static final int PLAN_BYTES_PER_WORK_UNIT = 1024;
+
     private final int tenant;
     private final SliceReplica slice;
     private final Succession succession;
@@ -146,7 +149,7 @@ final class CommandRunner {
         EpochRun run = epochRun;
         if (run == null) {
             home.requireAt(header);
-            work += plan.remaining() / BYTES_PER_WORK_UNIT;
+            work += plan.remaining() / PLAN_BYTES_PER_WORK_UNIT;
             run = new EpochRun(home.rules(), home.view().placement(), memory, EpochPlan.read(plan));
             epochRun = run;
         }
