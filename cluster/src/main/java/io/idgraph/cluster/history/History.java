@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 /** The newest records of all the tenants whose home is one shard: either their logs, or their changes. */
 public final class History {
     private static final int PAGE_BLOCKS_MAX = 16;
+    private static final int PAGE_BYTES_WANTED = 8 << 20;
 
     private final ScratchFile scratch;
     private final long weightKept;
@@ -44,8 +45,8 @@ public final class History {
     }
 
     /**
-     * Writes the tenant's records that end in {@code (after, through]}, oldest first, until they weigh enough. The
-     * first does not count, since most of it may come before {@code after}.
+     * Writes the tenant's records that end in {@code (after, through]}, oldest first, until they weigh enough or
+     * fill a page. The first weighs nothing, since most of it may come before {@code after}.
      */
     public void page(int tenant, long after, long through, long weightWanted, ByteWriter out) {
         long weightLeft = weightWanted;
@@ -66,7 +67,7 @@ public final class History {
                 record.writeTo(out);
                 weightLeft -= first ? 0 : record.weight();
                 first = false;
-                if (weightLeft <= 0) {
+                if (weightLeft <= 0 || out.size() >= PAGE_BYTES_WANTED) {
                     return;
                 }
             }

@@ -1,7 +1,11 @@
 package io.idgraph.graph.rules;
 
+import io.idgraph.graph.event.Event;
+import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -10,11 +14,13 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * run      the first position as a varint; events at consecutive positions; END_OF_RUN
- * event    a byte: the status, plus STILL_CONNECTED. After HELD: a blob of {@link HeldPair}s
+ * event    a byte: the status, plus STILL_CONNECTED. After HELD: a blob of holds
+ * holds    a list of identifiers; then for each held pair a byte with its ends' places in that list, and the reason
  * </pre>
  */
 public final class Outcomes {
     private static final Status[] STATUSES = Status.values();
+    private static final HoldReason[] REASONS = HoldReason.values();
     private static final int STATUS_MASK = 3;
     private static final int STILL_CONNECTED = 4;
     private static final int END_OF_RUN = 0xFF;
@@ -75,7 +81,17 @@ public final class Outcomes {
             return List.of();
         }
         int start = index().offsets[event] + 1;
-        return new ByteReader(bytes, start, bytes.length - start).nested().list(HeldPair::read);
+        ByteReader holds = new ByteReader(bytes, start, bytes.length - start).nested();
+        List<Identifier> ends = holds.list(Identifier::read);
+        List<HeldPair> pairs = new ArrayList<>();
+        while (holds.hasMore()) {
+            int places = holds.u8();
+            pairs.add(new HeldPair(
+                    ends.get(places / Event.MAX_IDENTIFIERS),
+                    ends.get(places % Event.MAX_IDENTIFIERS),
+                    holds.constant(REASONS)));
+        }
+        return pairs;
     }
 
     private Index index() {
@@ -107,7 +123,8 @@ public final class Outcomes {
     static final class Builder {
         private final ByteWriter out = new ByteWriter();
         private final ByteWriter heldPairs = new ByteWriter();
-        private int heldCount;
+        private final ByteWriter heldEnds = new ByteWriter();
+        private final IntArrayList heldEndOffsets = new IntArrayList();
         private int count;
 
         void start(long firstPosition) {
@@ -118,18 +135,21 @@ public final class Outcomes {
 
         /** Notes a held pair for the event that is added next. */
         void noteHeld(byte[] array, int a, int lengthA, int b, int lengthB, HoldReason reason) {
-            heldPairs.raw(array, a, lengthA).raw(array, b, lengthB).constant(reason);
-            heldCount++;
+            heldPairs
+                    .u8(placeOf(array, a, lengthA) * Event.MAX_IDENTIFIERS + placeOf(array, b, lengthB))
+                    .constant(reason);
         }
 
         void add(Status status) {
             out.constant(status);
             count++;
             if (status == Status.HELD) {
-                // An event has at most 120 pairs, so their count is a varint of one byte.
-                out.varint(1 + heldPairs.size()).u8(heldCount).raw(heldPairs.array(), 0, heldPairs.size());
+                // An event has so few identifiers that their count is a varint of one byte.
+                out.varint(1 + heldEnds.size() + heldPairs.size()).u8(heldEndOffsets.size());
+                out.raw(heldEnds.array(), 0, heldEnds.size()).raw(heldPairs.array(), 0, heldPairs.size());
+                heldEndOffsets.clear();
+                heldEnds.resize(0);
                 heldPairs.resize(0);
-                heldCount = 0;
             }
         }
 
@@ -140,6 +160,15 @@ public final class Outcomes {
 
         Outcomes build() {
             return new Outcomes(count, out.u8(END_OF_RUN).toBytes());
+        }
+
+        /** Each end is written once. Written for each pair, the outcomes could be fifteen times their batch. */
+        private int placeOf(byte[] array, int offset, int length) {
+            if (!heldEndOffsets.contains(offset)) {
+                heldEndOffsets.add(offset);
+                heldEnds.raw(array, offset, length);
+            }
+            return heldEndOffsets.indexOf(offset);
         }
     }
 }

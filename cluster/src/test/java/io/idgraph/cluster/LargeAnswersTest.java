@@ -1,0 +1,47 @@
+package io.idgraph.cluster;
+
+import static io.idgraph.cluster.TestCluster.link;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.idgraph.cluster.control.TenantEntry;
+import io.idgraph.cluster.history.LogEntry;
+import io.idgraph.graph.event.Event;
+import io.idgraph.graph.rules.Outcomes;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** The results of a full batch, and a page of the log, must fit in one message from the home to the gateway. */
+class LargeAnswersTest {
+    private final TestCluster cluster = new TestCluster(NodeSettings.defaults());
+    private final TenantEntry tenant = cluster.put("shop", 1);
+    private final String gateway = cluster.leaderOfHome(tenant).equals("n0") ? "n1" : "n0";
+
+    @Test
+    void aFullBatchWhosePairsAreAllHeldIsAnswered() {
+        Outcomes outcomes = cluster.write(gateway, tenant, largestBatch("login"));
+
+        assertThat(outcomes.held(outcomes.count() - 1)).hasSize(120).doesNotHaveDuplicates();
+    }
+
+    @Test
+    void aPageOfTheLargestEventsIsCutShort() {
+        Event[] batch = largestBatch("cookie");
+        for (int i = 0; i < 9; i++) {
+            cluster.write(gateway, tenant, batch);
+        }
+
+        List<LogEntry> page = cluster.log(gateway, tenant, 1, 10_000);
+
+        assertThat(page.getFirst().position()).isEqualTo(2);
+        assertThat(page.getLast().position()).isEqualTo(1 + page.size());
+    }
+
+    private static Event[] largestBatch(String type) {
+        String[] identifiers = IntStream.range(0, Event.MAX_IDENTIFIERS)
+                .mapToObj(i -> type + ":" + i + "X".repeat(500))
+                .toArray(String[]::new);
+        return Collections.nCopies(1_000, link(1, identifiers)).toArray(Event[]::new);
+    }
+}
