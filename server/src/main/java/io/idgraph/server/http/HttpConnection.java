@@ -50,6 +50,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Respo
     private final HttpLimits limits;
     private final ResponseWriter writer;
     private final Queue<HttpObject> backlog = new ArrayDeque<>();
+    private final InputGate gate = new InputGate(this::bytesWanted);
     private State state = State.IDLE;
     private long deadline;
     private boolean draining;
@@ -105,6 +106,11 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Respo
     public void channelRead(ChannelHandlerContext context, Object message) {
         backlog.add((HttpObject) message);
         drain();
+    }
+
+    /** Goes before {@link #headTimer}. */
+    ChannelHandler gate() {
+        return gate;
     }
 
     /** Goes before the decoder, to start the clock on a request's head at its first byte. */
@@ -184,7 +190,17 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Respo
         } finally {
             draining = false;
         }
-        channel.config().setAutoRead(backlog.isEmpty());
+        gate.feed();
+    }
+
+    private long bytesWanted() {
+        if (!backlog.isEmpty()) {
+            return 0;
+        }
+        long restOfBody = state == State.RECEIVING
+                ? current().request.declaredLength() - current().request.body().length()
+                : 0;
+        return Math.max(restOfBody, InputGate.STEP_BYTES);
     }
 
     private void handle(HttpObject message) {

@@ -100,6 +100,7 @@ public final class HttpListener implements AutoCloseable {
                 .setMaxHeaderSize(MAX_HEADER_BYTES)
                 .setMaxChunkSize(MAX_CHUNK_BYTES);
         HttpConnection connection = new HttpConnection(channel, application, worker, budget, limits);
-        channel.pipeline().addLast(connection.headTimer(), new HttpServerCodec(decoding), connection);
+        channel.pipeline()
+                .addLast(connection.gate(), connection.headTimer(), new HttpServerCodec(decoding), connection);
     }
 }

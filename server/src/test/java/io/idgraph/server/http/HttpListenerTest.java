@@ -54,7 +54,7 @@ class HttpListenerTest implements Application {
         RawClient client = connect(PATIENT)
                 .send(post("/wait", "a")
                         + post("/denied", "b")
-                        + post("/echo", "c").repeat(50));
+                        + post("/echo", "c").repeat(500));
         await(() -> served.get() > 0);
         assertThat(connect(PATIENT).send(post("/echo", "other")).read().body()).isEqualTo("other");
         assertThat(served).hasValue(2);
@@ -63,7 +63,7 @@ class HttpListenerTest implements Application {
 
         assertThat(client.read().body()).isEqualTo("a");
         assertThat(client.read().status()).isEqualTo(401);
-        for (int i = 0; i < 50; i++) {
+        for (int i = 0; i < 500; i++) {
             assertThat(client.read().body()).isEqualTo("c");
         }
     }
