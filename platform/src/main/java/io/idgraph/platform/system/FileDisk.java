@@ -11,7 +11,6 @@ import io.idgraph.platform.DiskFile;
 import io.idgraph.platform.Loop;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
-import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
@@ -21,10 +20,9 @@ import java.util.stream.Stream;
 
 /** A data directory, locked against other processes for as long as it is open. */
 public final class FileDisk implements Disk, AutoCloseable {
-    private static final String LOCK_FILE = "lock";
 
     private final Path directory;
-    private final FileChannel lock;
+    private final DirectoryLock lock;
     private final FileChannel directoryChannel;
     private final DiskThreads threads;
 
@@ -32,7 +30,7 @@ public final class FileDisk implements Disk, AutoCloseable {
     public FileDisk(Path directory, Loop loop) throws IOException {
         OwnerOnly.createDirectories(directory);
         this.directory = directory;
-        this.lock = lock(directory);
+        this.lock = new DirectoryLock(directory);
         this.directoryChannel = FileChannel.open(directory, READ);
         this.threads = new DiskThreads(loop);
     }
@@ -42,7 +40,7 @@ public final class FileDisk implements Disk, AutoCloseable {
         try (Stream<Path> paths = Files.list(directory)) {
             return paths.filter(Files::isRegularFile)
                     .map(path -> path.getFileName().toString())
-                    .filter(name -> !name.equals(LOCK_FILE))
+                    .filter(name -> !name.equals(DirectoryLock.FILE))
                     .sorted()
                     .toList();
         }
@@ -107,24 +105,9 @@ public final class FileDisk implements Disk, AutoCloseable {
     }
 
     private Path path(String name) {
-        if (name.isEmpty() || name.contains("/") || name.equals(LOCK_FILE)) {
+        if (name.isEmpty() || name.contains("/") || name.equals(DirectoryLock.FILE)) {
             throw new IllegalArgumentException("not a name for a data file: " + name);
         }
         return directory.resolve(name);
-    }
-
-    private static FileChannel lock(Path directory) throws IOException {
-        FileChannel channel = OwnerOnly.open(directory.resolve(LOCK_FILE), CREATE, WRITE);
-        boolean locked;
-        try {
-            locked = channel.tryLock() != null;
-        } catch (OverlappingFileLockException heldByThisProcess) {
-            locked = false;
-        }
-        if (!locked) {
-            channel.close();
-            throw new IOException(directory + " is in use by another node");
-        }
-        return channel;
     }
 }

@@ -17,8 +17,14 @@ import java.util.Set;
 final class OwnerOnly {
     private OwnerOnly() {}
 
+    /** A new directory is durable only once its parent is synced, however well its own files are. */
     static void createDirectories(Path directory) throws IOException {
-        Files.createDirectories(directory, asFileAttribute(fromString("rwx------")));
+        Path parent = directory.toAbsolutePath().getParent();
+        if (parent != null && !Files.isDirectory(directory)) {
+            createDirectories(parent);
+            Files.createDirectories(directory, asFileAttribute(fromString("rwx------")));
+            sync(parent);
+        }
     }
 
     static FileChannel open(Path file, OpenOption... options) throws IOException {
@@ -30,6 +36,10 @@ final class OwnerOnly {
         Path draft = Files.createTempFile(directory, name, ".new", asFileAttribute(fromString("rw-------")));
         Files.writeString(draft, text, UTF_8, StandardOpenOption.WRITE, StandardOpenOption.SYNC);
         Files.move(draft, directory.resolve(name), ATOMIC_MOVE);
+        sync(directory);
+    }
+
+    private static void sync(Path directory) throws IOException {
         try (FileChannel names = FileChannel.open(directory)) {
             names.force(true);
         }

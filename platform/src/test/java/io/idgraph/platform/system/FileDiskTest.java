@@ -14,6 +14,8 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 
 class FileDiskTest {
@@ -98,6 +100,15 @@ class FileDiskTest {
         disk = new FileDisk(directory, loop);
 
         assertThat(disk.list()).isEmpty();
+    }
+
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void keepsItsLockWhenThisProcessTriesToOpenItAgain() throws IOException {
+        assertThatIOException().isThrownBy(() -> new FileDisk(directory, loop));
+
+        String inode = ":" + Files.getAttribute(directory.resolve("lock"), "unix:ino") + " ";
+        assertThat(Files.readString(Path.of("/proc/locks"))).contains(inode);
     }
 
     @Test
