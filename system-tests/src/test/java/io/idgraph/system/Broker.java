@@ -75,8 +75,11 @@ final class Broker implements AutoCloseable {
 
     /** Makes a topic with these records, and the dead-letter topic of the tenant of the same name. */
     void produce(String topic, List<String> values) throws Exception {
+        // A new topic may refuse the first request and take the second, after which the first is out of order for ever.
+        Map<String, Object> oneAtATime =
+                Map.of("bootstrap.servers", address, "max.in.flight.requests.per.connection", 1);
         try (Admin admin = Admin.create(config());
-                var producer = new KafkaProducer<>(config(), new StringSerializer(), new StringSerializer())) {
+                var producer = new KafkaProducer<>(oneAtATime, new StringSerializer(), new StringSerializer())) {
             admin.createTopics(List.of(
                             new NewTopic(topic, 1, (short) 1),
                             new NewTopic("idgraph-" + topic + "-refused", 1, (short) 1)))

@@ -14,7 +14,12 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
+import org.apache.kafka.clients.consumer.ConsumerInterceptor;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.ConsumerRecords;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
@@ -92,7 +97,7 @@ class KafkaSourceTest {
         String nobody = "{\"type\":\"track\",\"userId\":\"null\"}";
         broker.produce("segment", Arrays.asList("not json", null, identify, nobody));
 
-        startSource("segment", "segment");
+        startSource("segment", "segment", "interceptor.classes=" + OldInterceptor.class.getName());
         await(() -> broker.committed("segment") == 4);
         source.destroy();
         source.waitFor();
@@ -110,11 +115,11 @@ class KafkaSourceTest {
     }
 
     /** Small polls leave room for a kill, and a fixed instance ID lets the next process take over at once. */
-    private void startSource(String name, String format) throws IOException {
+    private void startSource(String name, String format, String... settings) throws IOException {
         Path config = Files.writeString(directory.resolve("source.properties"), """
                 max.poll.records=200
                 group.instance.id=only
-                """);
+                """ + String.join("\n", settings));
         String[] arguments = SharedCluster.command(
                 "kafka",
                 "--tenant=" + name,
@@ -136,5 +141,24 @@ class KafkaSourceTest {
 
     private static String header(ConsumerRecord<?, ?> record, String name) {
         return new String(record.headers().lastHeader(name).value(), UTF_8);
+    }
+
+    /** As every interceptor did before Kafka 4, it passes on the records but not their next offsets. */
+    public static final class OldInterceptor implements ConsumerInterceptor<byte[], byte[]> {
+        @Override
+        @SuppressWarnings("removal")
+        public ConsumerRecords<byte[], byte[]> onConsume(ConsumerRecords<byte[], byte[]> records) {
+            return new ConsumerRecords<>(
+                    records.partitions().stream().collect(Collectors.toMap(p -> p, records::records)));
+        }
+
+        @Override
+        public void onCommit(Map<TopicPartition, OffsetAndMetadata> offsets) {}
+
+        @Override
+        public void configure(Map<String, ?> settings) {}
+
+        @Override
+        public void close() {}
     }
 }

@@ -37,6 +37,8 @@ public record KafkaSettings(List<String> topics, String group, String deadLetter
         Map<String, Object> config = new HashMap<>();
         config.put(ProducerConfig.MAX_REQUEST_SIZE_CONFIG, 16 << 20);
         config.putAll(properties);
+        // Both clients have this setting, but a consumer's interceptor would keep the producer from starting.
+        config.remove(ProducerConfig.INTERCEPTOR_CLASSES_CONFIG);
         config.put(ProducerConfig.ACKS_CONFIG, "all");
         return config;
     }

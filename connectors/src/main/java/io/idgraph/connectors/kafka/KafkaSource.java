@@ -47,9 +47,10 @@ public final class KafkaSource {
             consumer.subscribe(settings.topics());
             while (!stopping) {
                 ConsumerRecords<byte[], byte[]> records = consumer.poll(POLL_TIMEOUT);
-                if (!records.nextOffsets().isEmpty()) {
+                // Offsets can advance without records, and an interceptor can pass on records without offsets.
+                if (!records.isEmpty() || !records.nextOffsets().isEmpty()) {
                     deliver(records, deadLetters);
-                    commit(consumer, records);
+                    commit(consumer);
                     progress.accept(tally);
                 }
             }
@@ -81,9 +82,10 @@ public final class KafkaSource {
         deadLetters.confirm();
     }
 
-    private static void commit(KafkaConsumer<byte[], byte[]> consumer, ConsumerRecords<byte[], byte[]> records) {
+    /** Commits all that has been polled. */
+    private static void commit(KafkaConsumer<byte[], byte[]> consumer) {
         try {
-            consumer.commitSync(records.nextOffsets());
+            consumer.commitSync();
         } catch (CommitFailedException | RebalanceInProgressException | TimeoutException e) {
             LOG.warn("Offsets were not committed, so some events may be sent again: {}", e.getMessage());
         }
