@@ -7,6 +7,7 @@ import io.idgraph.platform.DiskFile;
 import io.idgraph.replication.model.Envelope;
 import io.idgraph.replication.model.Message;
 import io.idgraph.simulated.Drive;
+import io.idgraph.simulated.Mutator;
 import io.idgraph.wire.ByteWriter;
 import io.idgraph.wire.MalformedException;
 import java.io.IOException;
@@ -32,7 +33,7 @@ class DecodingTest {
                 assertThatThrownBy(() -> Envelope.decode(cut)).isInstanceOf(MalformedException.class);
             }
             int refused = 0;
-            for (int i = 0; i < 5000; i++) {
+            for (int i = 0; i < 5000 * Mutator.EFFORT; i++) {
                 byte[] mutant = sample.clone();
                 for (int changes = random.nextInt(1, 4); changes > 0; changes--) {
                     mutant[random.nextInt(mutant.length)] = (byte) random.nextInt();
@@ -50,13 +51,13 @@ class DecodingTest {
     @Test
     void aNodeRecoversFromDamageAnywhereInItsFiles() {
         TestCluster cluster = TestCluster.ofThree(ReplicationSettings.tiny());
-        for (int i = 0; i < 150; i++) {
+        for (int i = 0; i < 150 * Mutator.EFFORT; i++) {
             cluster.write(20);
             cluster.world.runFor(1000);
             cluster.machine("b").kill();
             Drive drive = cluster.drive("b");
             if (i % 3 == 0) {
-                drive.corrupt(drive.fileNames().getLast(), i / 3); // The headers.
+                drive.corrupt(drive.fileNames().getLast(), i / 3 % 50); // The headers.
             } else {
                 drive.corrupt();
             }

@@ -3,6 +3,7 @@ package io.idgraph.server;
 import static java.net.InetAddress.getLoopbackAddress;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.idgraph.cluster.NodeSettings;
 import io.idgraph.platform.system.ClusterCredentials;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -27,12 +28,15 @@ import org.junit.jupiter.api.extension.ParameterResolver;
 public final class TestCluster implements AutoCloseable {
     private static final int NODES = 3;
 
-    private final Path directory = Files.createTempDirectory("idgraph-server-test");
+    private final Path directory;
     private final List<NodeProcess> nodes = new ArrayList<>();
-    private final String adminKey = ClusterCredentials.create(directory).adminKey();
+    private final String adminKey;
     private int tenants;
 
-    private TestCluster() throws IOException {
+    /** Opens the nodes' directories in this one, and founds a cluster if there are none. */
+    public TestCluster(Path directory, NodeSettings settings) throws IOException {
+        this.directory = directory;
+        adminKey = ClusterCredentials.create(directory).adminKey();
         List<InetSocketAddress> addresses = freeAddresses(2 * NODES);
         Map<String, String> seeds = new TreeMap<>();
         for (int i = 0; i < NODES; i++) {
@@ -42,12 +46,15 @@ public final class TestCluster implements AutoCloseable {
                             + addresses.get(i).getPort());
         }
         for (int i = 0; i < NODES; i++) {
-            NodeProcess.format(directory.resolve("node-" + i));
+            if (!Files.exists(directory.resolve("node-" + i))) {
+                NodeProcess.format(directory.resolve("node-" + i));
+            }
             nodes.add(NodeProcess.start(NodeOptions.builder("node-" + i, directory.resolve("node-" + i), directory)
                     .peer(addresses.get(i))
                     .http(addresses.get(NODES + i))
                     .seeds(seeds)
                     .memoryBytes(1 << 30)
+                    .settings(_ -> settings)
                     .build()));
         }
         nodes.forEach(node ->
@@ -102,9 +109,14 @@ public final class TestCluster implements AutoCloseable {
                 .textValue();
     }
 
+    /** Keeps the files, which {@link #close} does not. */
+    public void stop() {
+        nodes.forEach(NodeProcess::close);
+    }
+
     @Override
     public void close() throws IOException {
-        nodes.forEach(NodeProcess::close);
+        stop();
         try (Stream<Path> files = Files.walk(directory)) {
             for (Path file : files.sorted(Comparator.reverseOrder()).toList()) {
                 Files.delete(file);
@@ -128,7 +140,7 @@ public final class TestCluster implements AutoCloseable {
 
         private static TestCluster start() {
             try {
-                return new TestCluster();
+                return new TestCluster(Files.createTempDirectory("idgraph-server-test"), NodeSettings.defaults());
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
             }

@@ -7,6 +7,7 @@ import io.idgraph.graph.identifier.PackedText;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import io.idgraph.wire.LittleEndian;
+import io.idgraph.wire.MalformedException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -51,7 +52,12 @@ public final class EventBatch {
     /** Reads what {@link #writeTo} wrote. The batch shares the reader's array. */
     public static EventBatch of(ByteReader in) {
         int length = in.count();
-        return new EventBatch(in.array(), in.skip(length), length);
+        var batch = new EventBatch(in.array(), in.skip(length), length);
+        // Callers make room for as many events as it claims.
+        if (length < HEADER_BYTES || batch.count() > length) {
+            throw new MalformedException("a batch is cut short");
+        }
+        return batch;
     }
 
     public static EventBatch of(List<Event> events) {

@@ -2,10 +2,12 @@ package io.idgraph.graph.event;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
+import io.idgraph.wire.MalformedException;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -46,6 +48,12 @@ class EventBatchTest {
         EventBatch slice = EventBatch.of(EVENTS).slice(1, 3);
         assertThat(slice.events()).isEqualTo(EVENTS.subList(1, 3));
         assertThat(slice.hasLinks()).isFalse();
+    }
+
+    @Test
+    void believesNoCountBeyondItsBytes() {
+        var claim = new ByteWriter().varint(Integer.BYTES).i32(1 << 28);
+        assertThatThrownBy(() -> EventBatch.of(claim.reader())).isInstanceOf(MalformedException.class);
     }
 
     @Test

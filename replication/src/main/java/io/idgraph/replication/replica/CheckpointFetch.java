@@ -89,6 +89,10 @@ final class CheckpointFetch {
     }
 
     private void write(CheckpointWriter target, Chunk chunk) {
+        // Once on disk it would have a good checksum, and stop this node at every start.
+        for (ByteReader blobs = new ByteReader(chunk.frame()); blobs.hasMore(); ) {
+            blobs.skip(blobs.count());
+        }
         awaitingChunk = false;
         offset = chunk.nextOffset();
         if (chunk.frame().length == 0) {

@@ -10,6 +10,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import io.idgraph.graph.event.Event;
 import io.idgraph.graph.identifier.Normaliser;
+import io.idgraph.simulated.Mutator;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
@@ -20,7 +21,7 @@ import org.junit.jupiter.api.Test;
 
 /** Seeded fuzzing, with Jackson and java.time as the judges of what JSON and RFC 3339 are. */
 class ParserFuzzTest {
-    private static final int RUNS = 30_000;
+    private static final int RUNS = 30_000 * Mutator.EFFORT;
     private static final ObjectMapper JACKSON = JsonMapper.builder()
             .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
             .build();

@@ -7,9 +7,12 @@ import io.idgraph.cluster.control.KeyHash;
 import io.idgraph.cluster.control.KeyScope;
 import io.idgraph.cluster.control.NodeInfo;
 import io.idgraph.replication.Member;
+import io.idgraph.simulated.Mutator;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
+import io.idgraph.wire.MalformedException;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -73,6 +76,27 @@ class CatalogTest {
     void keysStopAtTheLimit() {
         IntStream.rangeClosed(0, Keys.PER_TENANT_MAX).forEach(i -> catalog.apply(created("key " + i)));
         assertThat(catalog.keys().of("shop")).hasSize(Keys.PER_TENANT_MAX);
+    }
+
+    /** This is also all that is in the directory file behind its checksum. */
+    @Test
+    void aDamagedUpdateIsTakenOrFailsAsMalformed() {
+        EVERY_KIND.forEach(catalog::apply);
+        List<byte[]> samples = List.of(
+                Update.write(catalog, 0).toBytes(),
+                catalog.write(new ByteWriter().bool(false)).toBytes());
+        var mutator = new Mutator(new SplittableRandom(1));
+        int refused = 0;
+        for (int i = 0; i < 5_000 * Mutator.EFFORT; i++) {
+            try {
+                if (Update.read(new ByteReader(mutator.mutate(samples.get(i % 2)))) instanceof Update.Delta delta) {
+                    delta.changes().forEach(new Catalog()::apply);
+                }
+            } catch (MalformedException e) {
+                refused++;
+            }
+        }
+        assertThat(refused).isStrictlyBetween(0, 5_000 * Mutator.EFFORT);
     }
 
     private Update updateAfter(long version) {

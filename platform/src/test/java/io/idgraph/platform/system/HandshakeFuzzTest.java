@@ -1,0 +1,77 @@
+package io.idgraph.platform.system;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.idgraph.platform.Network;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.embedded.EmbeddedChannel;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+
+class HandshakeFuzzTest {
+    private static final byte[] SECRET = "the cluster's secret".getBytes(UTF_8);
+
+    private final SplittableRandom random = new SplittableRandom(1);
+
+    @Test
+    void aSoundHandshakeOpensHoweverItIsCut() {
+        for (int i = 0; i < 100; i++) {
+            assertThat(dial(0)).containsExactly("authenticated", "received");
+        }
+    }
+
+    @Test
+    void noDamagedHandshakeLetsAMessageThrough() {
+        for (int i = 0; i < 3_000 * Integer.getInteger("fuzz", 1); i++) {
+            assertThat(dial(random.nextInt(1, 256))).isSubsetOf("refused");
+        }
+    }
+
+    /** Sends a hello, a proof and a message, with these bits of one byte of the handshake flipped. */
+    private List<String> dial(int damage) {
+        var events = new Recorder(new ArrayList<>());
+        var channel = new EmbeddedChannel();
+        var listener = new Handshake(SECRET, new Handshake.Identity("a", "a:1"), false);
+        channel.pipeline().addLast(new Connection(channel, listener, null, PeerTimeouts.DEFAULT, events));
+        var dialer = new Handshake(SECRET, new Handshake.Identity("b", "b:1"), true);
+        dialer.readHello(listener.hello());
+
+        ByteBuf sent = new Frame(Frame.HELLO, dialer.hello()).writeTo(Unpooled.buffer());
+        new Frame(Frame.PROOF, dialer.proof()).writeTo(sent);
+        int at = random.nextInt(sent.writerIndex());
+        sent.setByte(at, sent.getByte(at) ^ damage);
+        byte[] bytes = ByteBufUtil.getBytes(
+                Frame.message(Network.Lane.CALLS, new byte[9]).writeTo(sent));
+        for (int start = 0, length; start < bytes.length && channel.isOpen(); start += length) {
+            length = random.nextInt(1, bytes.length - start + 1);
+            channel.writeInbound(Unpooled.wrappedBuffer(bytes, start, length));
+        }
+        channel.finishAndReleaseAll();
+        return events.heard();
+    }
+
+    private record Recorder(List<String> heard) implements Connection.Events {
+        @Override
+        public void authenticated(Connection connection, Handshake.Identity peer) {
+            heard.add("authenticated");
+        }
+
+        @Override
+        public void received(String node, Frame message) {
+            heard.add("received");
+        }
+
+        @Override
+        public void writable(String node) {}
+
+        @Override
+        public void refused(Connection connection, String reason) {
+            heard.add("refused");
+        }
+    }
+}
