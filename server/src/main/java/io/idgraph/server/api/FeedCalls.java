@@ -41,7 +41,7 @@ record FeedCalls(Tenants tenants) {
         long after = call.number("after", 0, 0);
         int limit = call.limit(DEFAULT_PAGE, MAX_PAGE);
         long waitMillis = 1000 * Math.min(call.number("wait", 0, 0), MAX_WAIT_SECONDS);
-        return tenants.onLoop(call, tenant -> tenants.service().changes(tenant, after, limit, waitMillis))
+        return tenants.onLoop(call, waitMillis, tenant -> tenants.service().changes(tenant, after, limit, waitMillis))
                 .thenApply(changes ->
                         Response.json(json -> Views.objects(json, "changes", changes, change -> write(json, change))));
     }

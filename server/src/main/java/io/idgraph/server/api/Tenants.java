@@ -33,7 +33,14 @@ record Tenants(IdentityService service, Administration administration) {
 
     /** Runs the work on the loop, and completes on the request's thread. */
     <T> CompletableFuture<T> onLoop(Call call, Function<TenantEntry, CompletableFuture<T>> work) {
-        return call.onLoop(() -> service.tenant(call.tenant()).thenCompose(work));
+        return onLoop(call, 0, work);
+    }
+
+    /** For work that the client has asked to wait this long. */
+    <T> CompletableFuture<T> onLoop(Call call, long waitMillis, Function<TenantEntry, CompletableFuture<T>> work) {
+        CompletableFuture<T> steps =
+                call.onLoop(() -> service.tenant(call.tenant()).thenCompose(work));
+        return call.request().within(waitMillis + ALL_STEPS_MILLIS, steps);
     }
 
     /** For calls that take identifiers. The work runs on the request's thread. */

@@ -19,6 +19,7 @@ import java.net.InetSocketAddress;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -81,6 +82,12 @@ class StrainedClusterTest {
     void historyThatIsNoLongerKeptIsGone() {
         returns.put("log", ServiceException.failed(Failure.GONE, "too old"));
         client.get("/v1/tenants/t/log").fails(410, "gone");
+    }
+
+    @Test
+    void aCallIsAnsweredHoweverLongItsStepsTake() {
+        returns.put("tenant", new CompletableFuture<TenantEntry>());
+        client.get("/v1/tenants/t/changes").fails(503, "unavailable");
     }
 
     private <T> T standIn(Class<T> type) {
