@@ -235,7 +235,7 @@
       </build>
       <properties>
         <!-- Records carry packed bytes without copying, enum ordinals are the wire codes, and Netty returns a future from every write. -->
-        <errorprone.checks>-Xep:ArrayRecordComponent:OFF -Xep:EnumOrdinal:OFF -Xep:FutureReturnValueIgnored:OFF</errorprone.checks>
+        <errorprone.checks>-Xep:MissingBraces:WARN -Xep:ArrayRecordComponent:OFF -Xep:EnumOrdinal:OFF -Xep:FutureReturnValueIgnored:OFF</errorprone.checks>
       </properties>
     </profile>
   </profiles>

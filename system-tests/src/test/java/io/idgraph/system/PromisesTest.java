@@ -49,7 +49,9 @@ class PromisesTest {
     @AfterAll
     static void stopCluster() {
         cluster.close();
-        if (api != null) api.close();
+        if (api != null) {
+            api.close();
+        }
     }
 
     @Test

@@ -30,7 +30,9 @@ public final class Workers {
         var workers = new Workers();
         for (int i = 0; i < Math.min(parallelism, items.size()); i++) {
             workers.start(() -> {
-                for (T item = left.poll(); item != null && !workers.hasFailed(); item = left.poll()) task.run(item);
+                for (T item = left.poll(); item != null && !workers.hasFailed(); item = left.poll()) {
+                    task.run(item);
+                }
             });
         }
         workers.join();
@@ -53,13 +55,16 @@ public final class Workers {
     /** Waits for all tasks, then throws the first failure among them. */
     public void join() throws IOException {
         try {
-            for (Thread thread : threads) thread.join();
+            for (Thread thread : threads) {
+                thread.join();
+            }
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
             throw new InterruptedIOException();
         }
         Throwable first = failure.get();
-        if (first != null)
+        if (first != null) {
             throw new IOException(first instanceof IOException ? first.getMessage() : first.toString(), first);
+        }
     }
 }

@@ -88,8 +88,9 @@ public final class BenchCommand implements Callable<Integer> {
                             new Driver.Settings(lanes, !anyNode, atLeast, members),
                             new Bench.Partitions(partitions, peoplePerPartition),
                             how);
-            if (!report.violations().isEmpty())
+            if (!report.violations().isEmpty()) {
                 report.violations().toString().lines().forEach(terminal::remark);
+            }
             terminal.say(new String(Json.bytes(report.figures()), UTF_8));
             return report.violations().isEmpty();
         });
@@ -99,7 +100,9 @@ public final class BenchCommand implements Callable<Integer> {
         if (check == Bench.Check.SAMPLE && traffic.isFile()) {
             throw new IllegalArgumentException("the sample check needs generated traffic, whose people it knows");
         }
-        if (check != null) return check;
+        if (check != null) {
+            return check;
+        }
         return traffic.suitsModel(EXACT_PEOPLE_MAX, EXACT_EVENTS_MAX, EXACT_SECONDS_MAX)
                 ? Bench.Check.EXACT
                 : Bench.Check.SAMPLE;

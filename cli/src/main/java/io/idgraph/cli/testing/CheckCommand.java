@@ -59,8 +59,9 @@ public final class CheckCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        if (events < TINY_SHARE || clients < 1)
+        if (events < TINY_SHARE || clients < 1) {
             throw new IllegalArgumentException("give at least 10 events and one client");
+        }
         return target.run(terminal, (api, _, evidence) -> check(api, evidence));
     }
 
@@ -73,8 +74,9 @@ public final class CheckCommand implements Callable<Integer> {
         try (Trial trial =
                 Trial.start(api, subjects, new Exercise.Crowd(clients, seconds == null ? Duration.ZERO : TIMED_REST))) {
             terminal.remark("the clients are at work, with seed " + seed);
-            if (seconds != null)
+            if (seconds != null) {
                 CompletableFuture.delayedExecutor(seconds, TimeUnit.SECONDS).execute(trial::stop);
+            }
             boolean passed = Verdicts.show(trial.finish(), terminal);
             if (!passed) {
                 Path histories = evidence.resolve(prefix + "histories");

@@ -61,7 +61,9 @@ public final class FaultsCommand implements Callable<Integer> {
             var runner = new FaultRunner(cluster, network, api, seed, cluster.directory());
             for (Fault fault : faults) {
                 terminal.remark("inflicting " + fault);
-                if (!Verdicts.show(runner.run(fault), terminal)) return false;
+                if (!Verdicts.show(runner.run(fault), terminal)) {
+                    return false;
+                }
             }
             return true;
         }
@@ -77,7 +79,9 @@ public final class FaultsCommand implements Callable<Integer> {
                     terminal.say(name + ", partitions=" + partitions + ": " + timing.measure(loss));
                 }
                 timing.violations().toString().lines().forEach(terminal::say);
-                if (!timing.violations().isEmpty()) return false;
+                if (!timing.violations().isEmpty()) {
+                    return false;
+                }
             }
             return true;
         }

@@ -113,11 +113,17 @@ public final class ScratchCluster implements Nodes, AutoCloseable {
 
     @Override
     public synchronized void close() {
-        if (!Files.exists(directory)) return;
+        if (!Files.exists(directory)) {
+            return;
+        }
         try {
-            for (int node = 0; node < size(); node++) kill(node);
+            for (int node = 0; node < size(); node++) {
+                kill(node);
+            }
             switchboard.close();
-            if (!keepFiles) Disks.delete(directory);
+            if (!keepFiles) {
+                Disks.delete(directory);
+            }
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -52,7 +52,9 @@ final class ScratchOptions {
                 return passed ? Exit.OK : Exit.FAILED;
             } finally {
                 cluster.keepFiles(!passed);
-                if (!passed) terminal.remark("The nodes' data and logs are kept in " + cluster.directory());
+                if (!passed) {
+                    terminal.remark("The nodes' data and logs are kept in " + cluster.directory());
+                }
             }
         }
     }

@@ -127,8 +127,9 @@ final class TrafficOptions {
         require(events > 0 && (seconds == null || seconds > 0), "--events and --seconds must be positive");
         require(kind == Kind.STEADY || round == 0, "--round is for steady traffic");
         var rates = new Plan.Rates(rate, probes);
-        if (file != null)
+        if (file != null) {
             return Plan.recorded(new Plan.Recording(file, warmLines, cap, rehearsals), prefix, batchSize, rates);
+        }
         Duration time = seconds == null ? null : Duration.ofSeconds(seconds);
         Plan.Live live = kind == Kind.STEADY ? new Plan.Live(events, time, round, hotKeyShare) : null;
         var population = new Population(seed, prefix, tenants, people, largestTenant);
@@ -136,6 +137,8 @@ final class TrafficOptions {
     }
 
     private static void require(boolean condition, String message) {
-        if (!condition) throw new IllegalArgumentException(message);
+        if (!condition) {
+            throw new IllegalArgumentException(message);
+        }
     }
 }

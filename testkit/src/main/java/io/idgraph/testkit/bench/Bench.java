@@ -66,15 +66,21 @@ public final class Bench {
             case OFF -> AnswerCheck.NONE;
         };
         Map<String, Object> figures = runPhases(new Driver(api, settings, answers));
-        if (check != Check.OFF) progress.accept("checking the answers");
+        if (check != Check.OFF) {
+            progress.accept("checking the answers");
+        }
         answers.finish(figures);
         figures.put("check", check.name().toLowerCase(Locale.ROOT));
-        if (check != Check.OFF) figures.put("correct", violations.isEmpty());
+        if (check != Check.OFF) {
+            figures.put("correct", violations.isEmpty());
+        }
         return new Report(figures, violations);
     }
 
     private void createIfMissing(String name, Partitions partitions) throws IOException {
-        if (api.insist(Request.tenant(name)).status() != Response.NOT_FOUND) return;
+        if (api.insist(Request.tenant(name)).status() != Response.NOT_FOUND) {
+            return;
+        }
         Tenant truth = plan.truth().get(name);
         int needed = truth == null ? 1 : Math.ceilDiv(truth.people(), partitions.peopleEach());
         api.require(Request.putTenant(name, plan.policy(), Math.max(partitions.least(), needed)));
@@ -91,7 +97,9 @@ public final class Bench {
         }
         Weight last = weigh();
         figures.put("identifiers", last.identifiers());
-        if (last.residentBytes() > 0) figures.put("resident_mib", last.residentBytes() >> 20);
+        if (last.residentBytes() > 0) {
+            figures.put("resident_mib", last.residentBytes() >> 20);
+        }
         long added = last.identifiers() - warmedUp.identifiers();
         if (last.residentBytes() > 0 && added >= IDENTIFIERS_TO_WEIGH_MIN) {
             figures.put("bytes_per_identifier", (last.residentBytes() - warmedUp.residentBytes()) / (added * REPLICAS));

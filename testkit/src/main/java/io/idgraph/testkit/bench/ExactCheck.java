@@ -56,13 +56,17 @@ final class ExactCheck implements AnswerCheck {
         Workers.forEach(plan.tenants(), TENANTS_AT_ONCE, name -> {
             Model model = Objects.requireNonNull(records.remove(name)).verify();
             Tenant truth = plan.truth().get(name);
-            if (truth == null) return;
+            if (truth == null) {
+                return;
+            }
             List<List<String>> profiles =
                     model.profiles().stream().map(Profile::members).toList();
             total.accumulateAndGet(Accuracy.of(truth, profiles), Accuracy::plus);
         });
         Accuracy accuracy = Objects.requireNonNull(total.get());
-        if (accuracy.people() == 0) return;
+        if (accuracy.people() == 0) {
+            return;
+        }
         report.put("wrongly_merged_percent", Figures.round(accuracy.wronglyMergedPercent()));
         report.put("split_percent", Figures.round(accuracy.splitPercent()));
     }

@@ -58,7 +58,9 @@ public record Plan(List<String> tenants, Policy policy, Map<String, Tenant> trut
             Rates backfillRates = live == null ? rates : new Rates(0, rates.probesPerSecond());
             phases.addAll(backfillPhases(new Backfill(population, batchSize), share, backfillRates));
         }
-        if (live != null) phases.addAll(livePhases(population, batchSize, share, rates, live));
+        if (live != null) {
+            phases.addAll(livePhases(population, batchSize, share, rates, live));
+        }
         return new Plan(
                 population.tenants().stream().map(Tenant::name).toList(),
                 Policy.DEFAULT,
@@ -71,7 +73,9 @@ public record Plan(List<String> tenants, Policy policy, Map<String, Tenant> trut
             throws IOException {
         List<String> lines = Files.readAllLines(recording.file());
         int warmLines = recording.warmLines();
-        if (warmLines >= lines.size()) throw new IOException(recording.file() + " has no lines after the warm-up");
+        if (warmLines >= lines.size()) {
+            throw new IOException(recording.file() + " has no lines after the warm-up");
+        }
         var warm = RecordedTraffic.parse(lines.subList(0, warmLines), batchSize);
         var timed = RecordedTraffic.parse(lines.subList(warmLines, lines.size()), batchSize);
         var tenants = new LinkedHashSet<String>();

@@ -58,9 +58,13 @@ public final class SampleCheck implements AnswerCheck {
             violations.add(Promise.EXPLICIT, "not all of " + batch.eventCount() + " events were saved: " + response);
             return;
         }
-        if (events.getAndAdd(batch.eventCount()) % EVENTS_BETWEEN_SAMPLES >= batch.eventCount()) return;
+        if (events.getAndAdd(batch.eventCount()) % EVENTS_BETWEEN_SAMPLES >= batch.eventCount()) {
+            return;
+        }
         Sample sample = draw(batch, Answers.results(response));
-        if (sample.links().isEmpty()) return;
+        if (sample.links().isEmpty()) {
+            return;
+        }
         verify(sample);
         keep(sample);
     }
@@ -68,7 +72,9 @@ public final class SampleCheck implements AnswerCheck {
     @Override
     public void finish(Map<String, Object> report) throws IOException {
         Workers.forEach(kept, FINAL_READERS, this::verify);
-        if (linksChecked.get() == 0) violations.add(Promise.ENOUGH_TRAFFIC, "too few events to take a sample");
+        if (linksChecked.get() == 0) {
+            violations.add(Promise.ENOUGH_TRAFFIC, "too few events to take a sample");
+        }
         report.put("links_read_back", linksChecked.get());
     }
 
@@ -79,8 +85,9 @@ public final class SampleCheck implements AnswerCheck {
         for (int i = 0; i < sent.size() && links.size() < LINKS_PER_SAMPLE; i++) {
             Event event = sent.get(i);
             boolean linked = event.op() == Op.LINK && results.get(i).outcome().status() == Status.APPLIED;
-            if (linked && event.identifiers().stream().noneMatch(tenant::isEverRetracted))
+            if (linked && event.identifiers().stream().noneMatch(tenant::isEverRetracted)) {
                 links.add(event.identifiers());
+            }
         }
         return new Sample(tenant, results.getLast().position(), links);
     }
@@ -88,8 +95,11 @@ public final class SampleCheck implements AnswerCheck {
     /** Reservoir sampling: every sample is equally likely to be read again at the end. */
     private synchronized void keep(Sample sample) {
         long slot = ThreadLocalRandom.current().nextLong(++samples);
-        if (kept.size() < SAMPLES_KEPT) kept.add(sample);
-        else if (slot < SAMPLES_KEPT) kept.set((int) slot, sample);
+        if (kept.size() < SAMPLES_KEPT) {
+            kept.add(sample);
+        } else if (slot < SAMPLES_KEPT) {
+            kept.set((int) slot, sample);
+        }
     }
 
     private void verify(Sample sample) throws IOException {

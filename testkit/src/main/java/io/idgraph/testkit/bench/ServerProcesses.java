@@ -44,7 +44,9 @@ public record ServerProcesses(List<Long> pids) {
         for (int window = 0; window < WINDOWS_MAX && !pids.isEmpty(); window++) {
             double before = Arrays.stream(cpuSeconds()).sum();
             LockSupport.parkNanos(QUIET_WINDOW.toNanos());
-            if (Arrays.stream(cpuSeconds()).sum() - before < quietSeconds) return;
+            if (Arrays.stream(cpuSeconds()).sum() - before < quietSeconds) {
+                return;
+            }
         }
     }
 
@@ -52,7 +54,9 @@ public record ServerProcesses(List<Long> pids) {
         long[] bytes = new long[pids.size()];
         for (int i = 0; i < bytes.length; i++) {
             for (String line : Files.readAllLines(Path.of("/proc", Long.toString(pids.get(i)), "status"))) {
-                if (line.startsWith(field)) bytes[i] = 1024 * Long.parseLong(line.replaceAll("\\D", ""));
+                if (line.startsWith(field)) {
+                    bytes[i] = 1024 * Long.parseLong(line.replaceAll("\\D", ""));
+                }
             }
         }
         return bytes;

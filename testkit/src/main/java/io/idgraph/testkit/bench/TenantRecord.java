@@ -113,8 +113,9 @@ public final class TenantRecord implements Observer {
         verifyFinal(Answers.counts(api.require(Request.tenant(tenant))));
         verifyFinal(Answers.export(api.require(Request.export(tenant))));
         verifyLookupsBefore(position + 1);
-        if (!lookups.isEmpty())
+        if (!lookups.isEmpty()) {
             violations.add(Promise.SAVED, tenant + " was read beyond its final position " + position);
+        }
         timeline.verify();
         return replay.model();
     }
@@ -136,7 +137,9 @@ public final class TenantRecord implements Observer {
             last = result.position();
             unpacked.add(new Saved(last, events.get(i), result.outcome()));
         }
-        if (last > 0) timeline.addWrite(write.span(), write.firstPosition(), last);
+        if (last > 0) {
+            timeline.addWrite(write.span(), write.firstPosition(), last);
+        }
     }
 
     private void applyUnpackedBefore(long end) throws IOException {
@@ -150,7 +153,9 @@ public final class TenantRecord implements Observer {
     private void fetchLogBefore(long end) throws IOException {
         for (var page = gaps.between(position, end); !page.isEmpty(); page = gaps.between(position, end)) {
             for (LogEntry logged : page) {
-                if (logged.entry() instanceof Event event && !event.isAutomatic()) unacknowledgedEvents++;
+                if (logged.entry() instanceof Event event && !event.isAutomatic()) {
+                    unacknowledgedEvents++;
+                }
                 apply(logged, null);
             }
         }
@@ -178,8 +183,9 @@ public final class TenantRecord implements Observer {
 
     private void verifyFinal(Answers.At<? extends Read.Answer> read) throws IOException {
         fetchLogBefore(read.asOf() + 1);
-        if (read.asOf() < position)
+        if (read.asOf() < position) {
             violations.add(Promise.SAVED, tenant + " fell back from " + position + " to " + read.asOf());
+        }
         replay.verify(read.answer());
     }
 }

@@ -32,12 +32,16 @@ final class UnacknowledgedLog {
 
     /** Safe for any thread. */
     void acknowledged(long first, long last, int events) {
-        if (last - first + 1 == events) acknowledged.put(first, last);
+        if (last - first + 1 == events) {
+            acknowledged.put(first, last);
+        }
     }
 
     /** Copies the older gaps between acknowledgments, before the cluster drops them. */
     void keep() throws IOException {
-        if (acknowledged.isEmpty()) return;
+        if (acknowledged.isEmpty()) {
+            return;
+        }
         for (var range :
                 acknowledged.headMap(acknowledged.lastKey() - POSITIONS_BEHIND).entrySet()) {
             long end = range.getKey();
@@ -52,14 +56,18 @@ final class UnacknowledgedLog {
 
     /** The next few entries between two positions; empty if there are none. */
     List<LogEntry> between(long after, long before) throws IOException {
-        if (after + 1 >= before) return List.of();
+        if (after + 1 >= before) {
+            return List.of();
+        }
         return after < keptUpTo && kept.containsKey(after + 1)
                 ? List.copyOf(kept.subMap(after, false, before, false).values())
                 : fetch(after, before);
     }
 
     private List<LogEntry> fetch(long after, long before) throws IOException {
-        if (after + 1 >= before) return List.of();
+        if (after + 1 >= before) {
+            return List.of();
+        }
         int limit = (int) Math.min(PAGE, before - after - 1);
         return Answers.log(api.require(Request.log(tenant, after, limit))).stream()
                 .filter(entry -> entry.position() < before)

@@ -94,11 +94,16 @@ public final class Exercise {
         var client = new RecordingClient(api, subject.tenant(), history, -1, Api.ANSWER_TIME);
         lastAcknowledgedNanos = System.nanoTime();
         while (client.export(api.anyNode()).isEmpty()
-                || client.counts(api.anyNode()).isEmpty()) backOff();
-        for (URI node : watchedNodes()) client.counts(node);
+                || client.counts(api.anyNode()).isEmpty()) {
+            backOff();
+        }
+        for (URI node : watchedNodes()) {
+            client.counts(node);
+        }
         int read;
-        do read = feeds.advance(api::require);
-        while (read > 0);
+        do {
+            read = feeds.advance(api::require);
+        } while (read > 0);
         return Checker.check(history, Math.min(LEAST_EVENTS, subject.events()), LEAST_READS);
     }
 
@@ -153,7 +158,9 @@ public final class Exercise {
     private void followFeeds() throws IOException {
         while (isRunning()) {
             int read = feeds.advance(request -> api.send(api.anyNode(), request, ROAMING_TIMEOUT));
-            if (read < FEED_PAGE_WORTH_HURRYING) LockSupport.parkNanos(FEED_PAUSE.toNanos());
+            if (read < FEED_PAGE_WORTH_HURRYING) {
+                LockSupport.parkNanos(FEED_PAUSE.toNanos());
+            }
         }
     }
 

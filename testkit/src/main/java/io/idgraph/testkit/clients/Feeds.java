@@ -44,7 +44,9 @@ final class Feeds {
     }
 
     private boolean isPage(Response response) throws IOException {
-        if (response.isOk() || response.asksForRetry()) return response.isOk();
+        if (response.isOk() || response.asksForRetry()) {
+            return response.isOk();
+        }
         throw new IOException("the log or changes of " + tenant + " were answered " + response);
     }
 }

@@ -49,13 +49,17 @@ final class RandomClient {
 
     /** Makes one read of any kind, and tells whether it was answered. */
     boolean read(URI node) throws IOException {
-        if (random.nextInt(READS_PER_EXPORT) == 0 && subject.script() instanceof TinyScript)
+        if (random.nextInt(READS_PER_EXPORT) == 0 && subject.script() instanceof TinyScript) {
             return client.export(node).isPresent();
+        }
         long atLeast = random.nextInt(3) == 0 ? client.newestPosition() : Read.LATEST;
         int dice = random.nextInt(100);
-        if (dice < 4) return client.counts(node).isPresent();
-        if (dice < 10)
+        if (dice < 4) {
+            return client.counts(node).isPresent();
+        }
+        if (dice < 10) {
             return client.explain(node, part.identifier(), part.identifier()).isPresent();
+        }
         if (dice < 35 && !seenIds.isEmpty()) {
             return client.profile(node, seenIds.get(random.nextInt(seenIds.size())), atLeast)
                     .isPresent();
@@ -83,7 +87,10 @@ final class RandomClient {
     }
 
     private void remember(String id) {
-        if (seenIds.size() < IDS_REMEMBERED) seenIds.add(id);
-        else seenIds.set(random.nextInt(IDS_REMEMBERED), id);
+        if (seenIds.size() < IDS_REMEMBERED) {
+            seenIds.add(id);
+        } else {
+            seenIds.set(random.nextInt(IDS_REMEMBERED), id);
+        }
     }
 }

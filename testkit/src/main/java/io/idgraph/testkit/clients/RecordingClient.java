@@ -100,7 +100,9 @@ public final class RecordingClient {
     private <A extends Read.Answer> Optional<A> read(
             URI node, Request request, long atLeast, Function<Response, Answers.At<A>> parser) throws IOException {
         Attempt attempt = attempt(node, request);
-        if (!attempt.response().isAnswer()) return Optional.empty();
+        if (!attempt.response().isAnswer()) {
+            return Optional.empty();
+        }
         Answers.At<A> read = parser.apply(attempt.response());
         history.add(new Read(attempt.span(), atLeast, read.asOf(), read.answer()));
         newestPosition = Math.max(newestPosition, read.asOf());

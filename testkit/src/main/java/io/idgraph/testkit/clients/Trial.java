@@ -22,7 +22,9 @@ public final class Trial implements AutoCloseable {
     public static Trial start(Api api, List<Subject> subjects, Exercise.Crowd crowd) throws IOException {
         var trial = new Trial();
         try {
-            for (Subject subject : subjects) trial.exercises.add(Exercise.start(api, subject, crowd));
+            for (Subject subject : subjects) {
+                trial.exercises.add(Exercise.start(api, subject, crowd));
+            }
         } catch (IOException e) {
             trial.stop();
             throw e;
@@ -60,7 +62,9 @@ public final class Trial implements AutoCloseable {
             try (Writer out =
                     Files.newBufferedWriter(directory.resolve(exercise.subject().tenant() + ".history"))) {
                 for (List<?> part : List.of(history.log(), history.writes(), history.reads(), history.changePages())) {
-                    for (Object line : part) out.write(line + "\n");
+                    for (Object line : part) {
+                        out.write(line + "\n");
+                    }
                 }
             }
         }

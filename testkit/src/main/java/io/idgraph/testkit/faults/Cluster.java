@@ -35,8 +35,9 @@ record Cluster(Nodes nodes, Api api) {
     static void await(String what, Duration limit, Condition condition) throws IOException {
         long deadline = System.nanoTime() + limit.toNanos();
         while (!condition.holds()) {
-            if (System.nanoTime() > deadline)
+            if (System.nanoTime() > deadline) {
                 throw new IOException("waited " + limit.toSeconds() + " seconds in vain until " + what);
+            }
             LockSupport.parkNanos(POLL.toNanos());
         }
     }
@@ -51,12 +52,16 @@ record Cluster(Nodes nodes, Api api) {
                 api.require(Request.tenant(tenant)).json().required("home").asText();
         ClusterView.Shard shard = Objects.requireNonNull(view().shards().get(home));
         var replicas = new ArrayList<Integer>();
-        for (String id : shard.replicas()) replicas.add(id.equals(shard.leader()) ? 0 : replicas.size(), indexOf(id));
+        for (String id : shard.replicas()) {
+            replicas.add(id.equals(shard.leader()) ? 0 : replicas.size(), indexOf(id));
+        }
         return replicas;
     }
 
     void awaitHealthy() throws IOException {
-        for (URI node : api.nodes()) await(node + " finds the cluster healthy", HEALING_TIME, () -> isHealthyAt(node));
+        for (URI node : api.nodes()) {
+            await(node + " finds the cluster healthy", HEALING_TIME, () -> isHealthyAt(node));
+        }
     }
 
     void pause(int node) throws IOException {
@@ -69,7 +74,9 @@ record Cluster(Nodes nodes, Api api) {
 
     private boolean isHealthyAt(URI node) {
         Response response = api.send(node, Request.cluster(), Api.ANSWER_TIME);
-        if (!response.isOk()) return false;
+        if (!response.isOk()) {
+            return false;
+        }
         ClusterView view = ClusterView.of(response);
         return view.nodes().keySet().stream().allMatch(view::isUp)
                 && view.shards().values().stream()
@@ -85,7 +92,8 @@ record Cluster(Nodes nodes, Api api) {
         Process kill = new ProcessBuilder("sh", "-c", "kill -" + name + " " + pid)
                 .inheritIO()
                 .start();
-        if (kill.onExit().join().exitValue() != 0)
+        if (kill.onExit().join().exitValue() != 0) {
             throw new IOException("could not send " + name + " to " + idOf(node));
+        }
     }
 }

@@ -13,7 +13,9 @@ public final class Disks {
     private Disks() {}
 
     public static void delete(Path directory) throws IOException {
-        for (Path path : tree(directory).reversed()) Files.delete(path);
+        for (Path path : tree(directory).reversed()) {
+            Files.delete(path);
+        }
     }
 
     /**
@@ -32,14 +34,18 @@ public final class Disks {
             }
         }
         for (Path path : tree(target).reversed()) {
-            if (!Files.exists(source.resolve(target.relativize(path)))) Files.delete(path);
+            if (!Files.exists(source.resolve(target.relativize(path)))) {
+                Files.delete(path);
+            }
         }
     }
 
     /** Flips a byte at every power of eight in each file, which reaches the data however much is preallocated. */
     static void damage(Path directory) throws IOException {
         for (Path path : tree(directory)) {
-            if (!Files.isRegularFile(path)) continue;
+            if (!Files.isRegularFile(path)) {
+                continue;
+            }
             try (var file = new RandomAccessFile(path.toFile(), "rw")) {
                 for (long offset = 512; offset < file.length(); offset *= 8) {
                     file.seek(offset);

@@ -57,8 +57,9 @@ public final class Failover {
         this.order = BatchOrder.counting(0, traffic.size(), 1);
         this.check = new SampleCheck(api, population.tenantsByName(), violations);
         this.driver = new Driver(api, new Driver.Settings(LANES, false, true), check);
-        for (Tenant tenant : population.tenants())
+        for (Tenant tenant : population.tenants()) {
             api.require(Request.putTenant(tenant.name(), Policy.DEFAULT, partitions));
+        }
         var backfill = new Backfill(population, BATCH_SIZE);
         driver.run(
                 new Load(backfill, BatchOrder.counting(0, backfill.size(), 1), 0, 0, Load.NO_LIMIT), new Measurement());
@@ -79,13 +80,19 @@ public final class Failover {
         var saboteur = new Workers();
         saboteur.start(() -> {
             LockSupport.parkNanos(BEFORE_FAULT.toNanos());
-            if (loss == Loss.KILL) cluster.nodes().kill(victim);
-            else cluster.pause(victim);
+            if (loss == Loss.KILL) {
+                cluster.nodes().kill(victim);
+            } else {
+                cluster.pause(victim);
+            }
         });
         Measurement during = send(peak * SHARE_OF_PEAK, WINDOW);
         saboteur.join();
-        if (loss == Loss.KILL) cluster.nodes().start(victim);
-        else cluster.resume(victim);
+        if (loss == Loss.KILL) {
+            cluster.nodes().start(victim);
+        } else {
+            cluster.resume(victim);
+        }
         cluster.api().addNode(cluster.nodes().url(victim));
         cluster.awaitHealthy();
 

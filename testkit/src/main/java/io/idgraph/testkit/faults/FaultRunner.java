@@ -54,7 +54,9 @@ public final class FaultRunner {
             stage.expectService();
             trial.stop();
             Map<String, Verdict> verdicts = trial.finish();
-            if (!verdicts.values().stream().allMatch(Verdict::passed)) trial.saveHistories(histories);
+            if (!verdicts.values().stream().allMatch(Verdict::passed)) {
+                trial.saveHistories(histories);
+            }
             requireUnchanged(verdicts.keySet());
             return verdicts;
         }
@@ -72,7 +74,9 @@ public final class FaultRunner {
             }
             earlier.setValue(now);
         }
-        for (String tenant : newTenants) earlierTenants.put(tenant, fingerprint(tenant));
+        for (String tenant : newTenants) {
+            earlierTenants.put(tenant, fingerprint(tenant));
+        }
     }
 
     private Fingerprint fingerprint(String tenant) throws IOException {

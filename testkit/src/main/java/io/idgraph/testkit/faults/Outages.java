@@ -27,7 +27,9 @@ final class Outages {
                 .boxed()
                 .toList();
         stage.killTogether(running);
-        for (int node : running) stage.nodes.start(node);
+        for (int node : running) {
+            stage.nodes.start(node);
+        }
     }
 
     static void restartWithOneAway(Stage stage) throws IOException {

@@ -29,9 +29,13 @@ final class Reshapes {
 
     static void grow(Stage stage) throws IOException {
         int before = stage.nodes.size();
-        if (before >= GROWN_SIZE) return;
+        if (before >= GROWN_SIZE) {
+            return;
+        }
         stage.nodes.growTo(GROWN_SIZE);
-        for (int node = before; node < GROWN_SIZE; node++) stage.cluster.api().addNode(stage.nodes.url(node));
+        for (int node = before; node < GROWN_SIZE; node++) {
+            stage.cluster.api().addNode(stage.nodes.url(node));
+        }
         for (int node = before; node < GROWN_SIZE; node++) {
             String id = Cluster.idOf(node);
             Cluster.await(id + " holds a replica", MOVE_LIMIT, () -> holdsReplicas(stage.cluster.view(), id));
@@ -49,16 +53,22 @@ final class Reshapes {
             List<String> others =
                     control.stream().filter(id -> !id.equals(survivor)).toList();
             List<String> tenants = tenantsThatOutlive(stage, others);
-            if (tenants.size() <= spared.size()) continue;
+            if (tenants.size() <= spared.size()) {
+                continue;
+            }
             victims = others;
             spared = tenants;
         }
-        if (spared.isEmpty()) throw new IOException("every tenant shares two nodes with the control group " + control);
+        if (spared.isEmpty()) {
+            throw new IOException("every tenant shares two nodes with the control group " + control);
+        }
         List<Integer> killed = victims.stream().map(Cluster::indexOf).toList();
         stage.killTogether(killed);
         stage.hold(CONTROL_OUTAGE);
         stage.expectServiceFor(spared);
-        for (int node : killed) stage.nodes.start(node);
+        for (int node : killed) {
+            stage.nodes.start(node);
+        }
     }
 
     static void rebuild(Stage stage) throws IOException {
@@ -87,7 +97,9 @@ final class Reshapes {
         var tenants = new ArrayList<String>();
         for (String tenant : stage.tenants()) {
             if (stage.shardsOf(tenant).stream()
-                    .noneMatch(shard -> shard.replicas().containsAll(nodes))) tenants.add(tenant);
+                    .noneMatch(shard -> shard.replicas().containsAll(nodes))) {
+                tenants.add(tenant);
+            }
         }
         return tenants;
     }

@@ -22,7 +22,9 @@ final class SocketOwners {
         Set<String> sockets = socketsBetween(":%04X".formatted(fromPort), ":%04X".formatted(toPort));
         for (int node = 0; node < nodes.size(); node++) {
             var process = nodes.process(node);
-            if (process.isPresent() && holdsAny(process.get().pid(), sockets)) return OptionalInt.of(node);
+            if (process.isPresent() && holdsAny(process.get().pid(), sockets)) {
+                return OptionalInt.of(node);
+            }
         }
         return OptionalInt.empty();
     }
@@ -31,7 +33,9 @@ final class SocketOwners {
         var sockets = new HashSet<String>();
         for (Path table : List.of(Path.of("/proc/net/tcp"), Path.of("/proc/net/tcp6"))) {
             for (String line : Files.exists(table) ? Files.readAllLines(table) : List.<String>of()) {
-                if (!line.contains(from)) continue;
+                if (!line.contains(from)) {
+                    continue;
+                }
                 String[] fields = line.strip().split("\\s+", -1);
                 if (fields[LOCAL_ADDRESS].endsWith(from) && fields[REMOTE_ADDRESS].endsWith(to)) {
                     sockets.add("socket:[" + fields[INODE] + "]");
@@ -44,7 +48,9 @@ final class SocketOwners {
     private static boolean holdsAny(long pid, Set<String> sockets) throws IOException {
         try (DirectoryStream<Path> descriptors = Files.newDirectoryStream(Path.of("/proc", Long.toString(pid), "fd"))) {
             for (Path descriptor : descriptors) {
-                if (sockets.contains(target(descriptor))) return true;
+                if (sockets.contains(target(descriptor))) {
+                    return true;
+                }
             }
         }
         return false;

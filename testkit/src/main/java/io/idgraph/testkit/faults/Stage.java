@@ -65,7 +65,9 @@ final class Stage {
             Exercise exercise = exercises.get(i);
             String tenant = exercise.subject().tenant();
             long goal = before.get(i) + EVENTS_AS_PROOF_OF_SERVICE;
-            if (!tenants.contains(tenant)) continue;
+            if (!tenants.contains(tenant)) {
+                continue;
+            }
             Cluster.await(
                     tenant + " takes writes",
                     SERVICE_LIMIT,
@@ -82,7 +84,9 @@ final class Stage {
 
     void hold(Duration duration) {
         long end = System.nanoTime() + duration.toNanos();
-        while (System.nanoTime() < end) LockSupport.parkNanos(end - System.nanoTime());
+        while (System.nanoTime() < end) {
+            LockSupport.parkNanos(end - System.nanoTime());
+        }
     }
 
     /** The shards that hold any part of a tenant. */
@@ -96,7 +100,9 @@ final class Stage {
 
     void isolate(int node) {
         for (int other = 0; other < nodes.size(); other++) {
-            if (other != node) cutBetween(node, other);
+            if (other != node) {
+                cutBetween(node, other);
+            }
         }
     }
 
@@ -108,7 +114,9 @@ final class Stage {
     /** Kills all at the same moment, so that none sees the others go. */
     void killTogether(List<Integer> victims) throws IOException {
         victims.forEach(node -> nodes.process(node).ifPresent(ProcessHandle::destroyForcibly));
-        for (int node : victims) nodes.kill(node);
+        for (int node : victims) {
+            nodes.kill(node);
+        }
     }
 
     /** Restarts a node to take a true copy of its disk, and lets the cluster move on from that copy. */

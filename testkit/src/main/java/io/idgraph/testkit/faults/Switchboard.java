@@ -50,7 +50,9 @@ public final class Switchboard implements AutoCloseable {
     @Override
     public void close() throws IOException {
         heal();
-        for (ServerSocket listener : listeners.values()) listener.close();
+        for (ServerSocket listener : listeners.values()) {
+            listener.close();
+        }
     }
 
     private ServerSocket listen(int node) {
@@ -73,7 +75,9 @@ public final class Switchboard implements AutoCloseable {
                 var callee = new Socket()) {
             // A caller that cannot be told is turned away, or it would slip through every cut.
             OptionalInt from = SocketOwners.find(nodes, caller.getPort(), caller.getLocalPort());
-            if (from.isEmpty()) return;
+            if (from.isEmpty()) {
+                return;
+            }
             callee.connect(nodes.peerAddress(node));
             untilClosed(() -> forward(callee, caller, new Direction(node, from.getAsInt())));
             forward(caller, callee, new Direction(from.getAsInt(), node));
@@ -86,8 +90,12 @@ public final class Switchboard implements AutoCloseable {
             byte[] buffer = new byte[BUFFER_BYTES];
             while (true) {
                 int length = source.getInputStream().read(buffer);
-                while (cuts.contains(direction)) LockSupport.parkNanos(POLL_WHILE_CUT.toNanos());
-                if (length < 0) return;
+                while (cuts.contains(direction)) {
+                    LockSupport.parkNanos(POLL_WHILE_CUT.toNanos());
+                }
+                if (length < 0) {
+                    return;
+                }
                 target.getOutputStream().write(buffer, 0, length);
             }
         }

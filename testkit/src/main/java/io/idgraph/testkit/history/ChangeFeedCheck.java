@@ -29,11 +29,15 @@ final class ChangeFeedCheck {
             open.add(new ArrayDeque<>(waiting.remove().changes()));
         }
         open.removeIf(Queue::isEmpty);
-        if (open.isEmpty()) return;
+        if (open.isEmpty()) {
+            return;
+        }
         List<Change<Long>> expected = model.lastChanges();
         for (Queue<Change<String>> page : open) {
             var seen = new ArrayList<Change<String>>();
-            while (!page.isEmpty() && page.element().position() <= position) seen.add(page.remove());
+            while (!page.isEmpty() && page.element().position() <= position) {
+                seen.add(page.remove());
+            }
             if (seen.size() != expected.size() || !expected.stream().allMatch(change -> isAmong(change, seen))) {
                 violations.add(
                         Promise.PREFIX, "at " + position + " the feed has " + seen + " but should have " + expected);
@@ -50,7 +54,9 @@ final class ChangeFeedCheck {
 
     private boolean isAmong(Change<Long> expected, List<Change<String>> seen) {
         for (Change<String> change : seen) {
-            if (!change.moved().keySet().equals(expected.moved().keySet())) continue;
+            if (!change.moved().keySet().equals(expected.moved().keySet())) {
+                continue;
+            }
             expected.moved()
                     .forEach((identifier, number) -> names.bind(
                             number, Objects.requireNonNull(change.moved().get(identifier)), expected.position()));

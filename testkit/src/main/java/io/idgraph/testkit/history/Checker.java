@@ -43,9 +43,11 @@ public final class Checker {
                     feed.verify(entry.position(), replay.model());
                 },
                 read -> {
-                    if (read.answer() instanceof Read.ById byId && names.numberOf(byId.id()) == null)
+                    if (read.answer() instanceof Read.ById byId && names.numberOf(byId.id()) == null) {
                         unnamedYet.add(read);
-                    else replay.verify(read.answer());
+                    } else {
+                        replay.verify(read.answer());
+                    }
                 });
         audit.finish();
         feed.finish();
@@ -66,7 +68,9 @@ public final class Checker {
 
     /** A lagging replica may be asked for an ID that its client learned at a later position. */
     private void verifyWithAllNamesKnown(List<Read> reads) {
-        if (reads.isEmpty()) return;
+        if (reads.isEmpty()) {
+            return;
+        }
         var replay = new Replay(violations, names);
         walk(reads, entry -> replay.apply(entry, null), read -> replay.verify(read.answer()));
     }
@@ -77,13 +81,18 @@ public final class Checker {
                 reads.stream().sorted(Comparator.comparingLong(Read::asOf)).toList());
         long end = 0;
         for (LogEntry entry : log) {
-            while (!waiting.isEmpty() && waiting.element().asOf() < entry.position()) onRead.accept(waiting.remove());
+            while (!waiting.isEmpty() && waiting.element().asOf() < entry.position()) {
+                onRead.accept(waiting.remove());
+            }
             onEntry.accept(entry);
             end = entry.position();
         }
         for (Read read : waiting) {
-            if (read.asOf() <= end) onRead.accept(read);
-            else violations.add(Promise.SAVED, "a read saw position " + read.asOf() + " but the log ends at " + end);
+            if (read.asOf() <= end) {
+                onRead.accept(read);
+            } else {
+                violations.add(Promise.SAVED, "a read saw position " + read.asOf() + " but the log ends at " + end);
+            }
         }
     }
 }

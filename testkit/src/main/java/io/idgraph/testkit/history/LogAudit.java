@@ -79,14 +79,20 @@ final class LogAudit {
             }
             admitted.add(comparable(event));
             acknowledgedEvents++;
-            if (result.position() <= last) violations.add(Promise.PREFIX, "saved out of the order given: " + write);
+            if (result.position() <= last) {
+                violations.add(Promise.PREFIX, "saved out of the order given: " + write);
+            }
             if (claims.put(result.position(), new Claim(event, result.outcome())) != null) {
                 violations.add(Promise.SAVED, "two events were acknowledged at " + result.position());
             }
-            if (first == 0) first = result.position();
+            if (first == 0) {
+                first = result.position();
+            }
             last = result.position();
         }
-        if (first != 0) timeline.addWrite(write.span(), first, last);
+        if (first != 0) {
+            timeline.addWrite(write.span(), first, last);
+        }
     }
 
     private static boolean isSame(Event sent, Event logged) {

@@ -37,10 +37,14 @@ public final class Replay {
 
     /** Takes the next entry. {@code reported} is what its sender was told, if anyone was. */
     public void apply(LogEntry next, @Nullable Outcome reported) {
-        if (next.position() <= position) violations.add(Promise.PREFIX, next + " comes after position " + position);
+        if (next.position() <= position) {
+            violations.add(Promise.PREFIX, next + " comes after position " + position);
+        }
         position = next.position();
         Outcome expected = model.apply(position, next.entry());
-        if (reported == null || reported.equals(expected)) return;
+        if (reported == null || reported.equals(expected)) {
+            return;
+        }
         boolean aboutRepeats = isRepeat(expected) || isRepeat(reported);
         violations.add(
                 aboutRepeats ? Promise.ONCE : Promise.EXPLICIT,
@@ -81,7 +85,9 @@ public final class Replay {
         Long number = names.numberOf(byId.id());
         Profile expected = number == null ? null : model.profile(number);
         compare(Promise.STABLE, "ID " + byId.id(), expected, byId.profile());
-        if (number == null || expected == null) return;
+        if (number == null || expected == null) {
+            return;
+        }
         String redirectedFrom = expected.id() == number ? null : byId.id();
         if (!Objects.equals(redirectedFrom, byId.redirectedFrom())) {
             fail(Promise.STABLE, byId + " should have redirected_from " + redirectedFrom);
@@ -93,7 +99,9 @@ public final class Replay {
                 model.identifierCount(),
                 model.profiles().size(),
                 model.heldPairs().size());
-        if (!counts.equals(expected)) fail(Promise.PREFIX, counts + " should be " + expected);
+        if (!counts.equals(expected)) {
+            fail(Promise.PREFIX, counts + " should be " + expected);
+        }
     }
 
     private void verifyExport(Read.Export export) {
@@ -124,18 +132,24 @@ public final class Replay {
                         && path.getFirst().equals(explained.from())
                         && path.getLast().equals(explained.to())
                         && isChain(path);
-        if (!right) fail(Promise.PREFIX, explained + " is no shortest chain; the distance is " + distance);
+        if (!right) {
+            fail(Promise.PREFIX, explained + " is no shortest chain; the distance is " + distance);
+        }
     }
 
     private boolean isChain(List<String> path) {
         for (int i = 1; i < path.size(); i++) {
-            if (!model.isLinked(Pair.of(path.get(i - 1), path.get(i)))) return false;
+            if (!model.isLinked(Pair.of(path.get(i - 1), path.get(i)))) {
+                return false;
+            }
         }
         return true;
     }
 
     private void compare(Promise promise, String subject, @Nullable Profile expected, @Nullable ProfileView seen) {
-        if (expected == null && seen == null) return;
+        if (expected == null && seen == null) {
+            return;
+        }
         if (expected != null && seen != null && matches(expected, seen)) {
             names.bind(expected.id(), seen.id(), position);
             return;

@@ -8,7 +8,9 @@ public record Verdict(Violations violations, long acknowledgedEvents, long reads
 
     /** Throws an {@link AssertionError} that describes the violations, if there are any. */
     public void requirePassed() {
-        if (!passed()) throw new AssertionError(toString());
+        if (!passed()) {
+            throw new AssertionError(toString());
+        }
     }
 
     @Override

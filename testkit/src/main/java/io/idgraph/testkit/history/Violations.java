@@ -15,7 +15,9 @@ public final class Violations {
     private final List<String> examples = new ArrayList<>();
 
     public synchronized void add(Promise promise, String description) {
-        if (counts.merge(promise, 1L, Long::sum) > EXAMPLES_PER_PROMISE) return;
+        if (counts.merge(promise, 1L, Long::sum) > EXAMPLES_PER_PROMISE) {
+            return;
+        }
         examples.add(promise + ": " + description.substring(0, Math.min(description.length(), EXAMPLE_CHARS_MAX)));
     }
 

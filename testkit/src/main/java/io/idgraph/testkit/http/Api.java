@@ -57,13 +57,20 @@ public final class Api implements AutoCloseable {
         Deque<Connection> pool = idle.computeIfAbsent(node, _ -> new ConcurrentLinkedDeque<>());
         Connection connection = pool.pollFirst();
         try {
-            if (connection == null) connection = new Connection(node, key, tls);
+            if (connection == null) {
+                connection = new Connection(node, key, tls);
+            }
             Response response = connection.exchange(request, (int) timeout.toMillis());
-            if (connection.isReusable()) pool.addFirst(connection);
-            else connection.close();
+            if (connection.isReusable()) {
+                pool.addFirst(connection);
+            } else {
+                connection.close();
+            }
             return response;
         } catch (IOException e) {
-            if (connection != null) connection.close();
+            if (connection != null) {
+                connection.close();
+            }
             // The node's other connections have most likely broken too.
             closeAll(pool);
             return Response.none(node + " " + e);
@@ -75,8 +82,12 @@ public final class Api implements AutoCloseable {
         long deadline = System.nanoTime() + PATIENCE.toNanos();
         while (true) {
             Response response = send(anyNode(), request, ANSWER_TIME);
-            if (!response.asksForRetry()) return response;
-            if (System.nanoTime() > deadline) throw new IOException(request + " is still answered " + response);
+            if (!response.asksForRetry()) {
+                return response;
+            }
+            if (System.nanoTime() > deadline) {
+                throw new IOException(request + " is still answered " + response);
+            }
             LockSupport.parkNanos(RETRY_PAUSE.toNanos());
         }
     }
@@ -84,7 +95,9 @@ public final class Api implements AutoCloseable {
     /** Like {@link #insist}, but any answer other than 200 is a failure. */
     public Response require(Request request) throws IOException {
         Response response = insist(request);
-        if (!response.isOk()) throw new IOException(request + " was answered " + response);
+        if (!response.isOk()) {
+            throw new IOException(request + " was answered " + response);
+        }
         return response;
     }
 
@@ -94,6 +107,8 @@ public final class Api implements AutoCloseable {
     }
 
     private static void closeAll(Deque<Connection> pool) {
-        for (Connection connection = pool.poll(); connection != null; connection = pool.poll()) connection.close();
+        for (Connection connection = pool.poll(); connection != null; connection = pool.poll()) {
+            connection.close();
+        }
     }
 }

@@ -68,7 +68,9 @@ final class Connection implements Closeable {
         var plain = new Socket();
         plain.setTcpNoDelay(true);
         plain.connect(new InetSocketAddress(node.getHost(), port), CONNECT_MILLIS);
-        if (!secure) return plain;
+        if (!secure) {
+            return plain;
+        }
         var wrapped = (SSLSocket) tls.createSocket(plain, node.getHost(), port, true);
         SSLParameters parameters = wrapped.getSSLParameters();
         parameters.setEndpointIdentificationAlgorithm("HTTPS");
@@ -78,7 +80,9 @@ final class Connection implements Closeable {
 
     private Response readResponse() throws IOException {
         String statusLine = readLine();
-        if (!statusLine.startsWith("HTTP/1.")) throw new IOException("the answer is not HTTP");
+        if (!statusLine.startsWith("HTTP/1.")) {
+            throw new IOException("the answer is not HTTP");
+        }
         int status = Integer.parseInt(statusLine.split(" ", 3)[1]);
         int length = 0;
         boolean chunked = false;
@@ -107,15 +111,21 @@ final class Connection implements Closeable {
 
     private byte[] readFully(int length) throws IOException {
         byte[] bytes = new byte[length];
-        if (in.readNBytes(bytes, 0, length) < length) throw new EOFException("the answer was cut short");
+        if (in.readNBytes(bytes, 0, length) < length) {
+            throw new EOFException("the answer was cut short");
+        }
         return bytes;
     }
 
     private String readLine() throws IOException {
         var line = new StringBuilder();
         for (int next = in.read(); next != '\n'; next = in.read()) {
-            if (next < 0) throw new EOFException("the connection was closed");
-            if (next != '\r') line.append((char) next);
+            if (next < 0) {
+                throw new EOFException("the connection was closed");
+            }
+            if (next != '\r') {
+                line.append((char) next);
+            }
         }
         return line.toString();
     }

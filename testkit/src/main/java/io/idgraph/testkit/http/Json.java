@@ -43,8 +43,9 @@ public final class Json {
     static long firstNumber(byte[] json, String field) {
         try (JsonParser parser = MAPPER.createParser(json)) {
             for (JsonToken token = parser.nextToken(); token != null; token = parser.nextToken()) {
-                if (token == JsonToken.VALUE_NUMBER_INT && field.equals(parser.currentName()))
+                if (token == JsonToken.VALUE_NUMBER_INT && field.equals(parser.currentName())) {
                     return parser.getLongValue();
+                }
             }
             return 0;
         } catch (IOException e) {
@@ -55,7 +56,9 @@ public final class Json {
     static <T> List<T> parseLines(byte[] jsonLines, Function<JsonNode, T> convert) {
         try (MappingIterator<JsonNode> lines = MAPPER.readerFor(JsonNode.class).readValues(jsonLines)) {
             var values = new ArrayList<T>();
-            while (lines.hasNextValue()) values.add(convert.apply(lines.nextValue()));
+            while (lines.hasNextValue()) {
+                values.add(convert.apply(lines.nextValue()));
+            }
             return values;
         } catch (IOException e) {
             throw new UncheckedIOException(e);
@@ -68,8 +71,12 @@ public final class Json {
         for (Event event : events) {
             ObjectNode line =
                     MAPPER.createObjectNode().put("op", event.op().name().toLowerCase(Locale.ROOT));
-            if (event.id() != null) line.put("id", event.id());
-            if (event.ts() != Event.NO_TS) line.put("ts", event.ts());
+            if (event.id() != null) {
+                line.put("id", event.id());
+            }
+            if (event.ts() != Event.NO_TS) {
+                line.put("ts", event.ts());
+            }
             out.writeBytes(bytes(line.putPOJO("identifiers", event.identifiers())));
             out.write('\n');
         }
@@ -92,8 +99,12 @@ public final class Json {
     static byte[] lookup(List<String> identifiers, boolean members, long atLeast) {
         var body = new LinkedHashMap<String, Object>();
         body.put("identifiers", identifiers);
-        if (members) body.put("members", true);
-        if (atLeast != Read.LATEST) body.put("at_least", atLeast);
+        if (members) {
+            body.put("members", true);
+        }
+        if (atLeast != Read.LATEST) {
+            body.put("at_least", atLeast);
+        }
         return bytes(body);
     }
 }

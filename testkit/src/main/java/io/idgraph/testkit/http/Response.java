@@ -40,7 +40,9 @@ public record Response(int status, byte[] body) {
     public int count(String text) {
         String all = new String(body, ISO_8859_1);
         int count = 0;
-        for (int at = all.indexOf(text); at >= 0; at = all.indexOf(text, at + 1)) count++;
+        for (int at = all.indexOf(text); at >= 0; at = all.indexOf(text, at + 1)) {
+            count++;
+        }
         return count;
     }
 

@@ -19,7 +19,9 @@ final class Trust {
 
     /** Trusts only the authorities in a PEM file, or the system's if there is none. */
     static SSLSocketFactory in(@Nullable Path authorities) throws IOException {
-        if (authorities == null) return (SSLSocketFactory) SSLSocketFactory.getDefault();
+        if (authorities == null) {
+            return (SSLSocketFactory) SSLSocketFactory.getDefault();
+        }
         try (InputStream pem = Files.newInputStream(authorities)) {
             KeyStore store = KeyStore.getInstance(KeyStore.getDefaultType());
             store.load(null, null);

@@ -98,11 +98,15 @@ public final class Driver {
 
         void toEnd() throws IOException {
             var pace = new Pace(load.eventsPerSecond());
-            for (int lane = 0; lane < settings.lanes(); lane++) workers.start(() -> sendBatches(pace));
+            for (int lane = 0; lane < settings.lanes(); lane++) {
+                workers.start(() -> sendBatches(pace));
+            }
             if (load.probesPerSecond() > 0) {
                 var probePace = new Pace(load.probesPerSecond());
                 double threads = Math.min(PROBE_THREADS_MAX, load.probesPerSecond() / PROBES_PER_SECOND_PER_THREAD);
-                for (int i = 0; i < threads; i++) workers.start(() -> sendProbes(probePace));
+                for (int i = 0; i < threads; i++) {
+                    workers.start(() -> sendProbes(probePace));
+                }
             }
             workers.join();
         }
@@ -110,7 +114,9 @@ public final class Driver {
         private void sendBatches(Pace pace) throws IOException {
             while (System.nanoTime() < endNanos && !workers.hasFailed()) {
                 long number = load.order().take();
-                if (number == BatchOrder.NONE) break;
+                if (number == BatchOrder.NONE) {
+                    break;
+                }
                 send(number, pace);
             }
             lanesAtWork.decrementAndGet();
@@ -120,9 +126,13 @@ public final class Driver {
             Traffic traffic = load.traffic();
             Supplier<Batch> again = () -> traffic.batch(number);
             Batch batch = again.get();
-            if (batch.eventCount() > 0 && !write(batch, again, pace.awaitTurn(batch.eventCount()))) return;
+            if (batch.eventCount() > 0 && !write(batch, again, pace.awaitTurn(batch.eventCount()))) {
+                return;
+            }
             load.order().acknowledged(number);
-            if (batch.lookups().isEmpty()) return;
+            if (batch.lookups().isEmpty()) {
+                return;
+            }
             long sent = System.nanoTime();
             var lookup = new Observer.Lookup(batch.tenant(), () -> again.get().lookups(), false, Read.LATEST);
             Answered answered = lookUp(
@@ -134,11 +144,14 @@ public final class Driver {
         private boolean write(Batch batch, Supplier<Batch> again, long dueNanos) throws IOException {
             long sent = System.nanoTime();
             Answered answered = call(batch.tenant(), Request.events(batch.tenant(), batch.events()), false);
-            if (!answered.response().isOk()) return false;
+            if (!answered.response().isOk()) {
+                return false;
+            }
             measurement.acknowledged(
                     batch.eventCount(), dueNanos, sent, answered.span().endNanos());
-            if (settings.atLeast())
+            if (settings.atLeast()) {
                 positions.merge(batch.tenant(), answered.response().firstNumber("position"), Math::max);
+            }
             observer.acknowledged(batch, again, answered.span(), answered.response());
             return true;
         }
@@ -166,13 +179,17 @@ public final class Driver {
             while (true) {
                 Answered answered = attempt(tenant, request, toAnyNode);
                 Response response = answered.response();
-                if (response.isAnswer()) return answered;
+                if (response.isAnswer()) {
+                    return answered;
+                }
                 if (!response.asksForRetry() || System.nanoTime() > deadline) {
                     throw new IOException(request + " was answered " + response);
                 }
                 if (response.status() == Response.OVERLOADED) {
                     measurement.overloadedAttempts.increment();
-                    if (!insists && request.isWrite()) return answered;
+                    if (!insists && request.isWrite()) {
+                        return answered;
+                    }
                 } else {
                     measurement.failedAttempts.increment();
                     routes.forget(tenant);

@@ -15,8 +15,11 @@ public final class OnePerTenant implements BatchOrder {
         var latest = new HashMap<String, Long>();
         for (long number = 0; number < tenantOfEachBatch.size(); number++) {
             Long previous = latest.put(tenantOfEachBatch.get((int) number), number);
-            if (previous == null) ready.add(number);
-            else successors.put(previous, number);
+            if (previous == null) {
+                ready.add(number);
+            } else {
+                successors.put(previous, number);
+            }
         }
     }
 
@@ -28,6 +31,8 @@ public final class OnePerTenant implements BatchOrder {
     @Override
     public synchronized void acknowledged(long number) {
         Long successor = successors.remove(number);
-        if (successor != null) ready.add(successor);
+        if (successor != null) {
+            ready.add(successor);
+        }
     }
 }

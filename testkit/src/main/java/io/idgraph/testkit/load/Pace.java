@@ -22,9 +22,13 @@ public final class Pace {
 
     /** Waits for the turn of this many items, and returns the time at which it was due. */
     public long awaitTurn(int items) {
-        if (perSecond == 0) return System.nanoTime();
+        if (perSecond == 0) {
+            return System.nanoTime();
+        }
         long due = startNanos + (long) (scheduled.getAndAdd(items) * NANOS_PER_SECOND / perSecond);
-        for (long wait = due - System.nanoTime(); wait > 0; wait = due - System.nanoTime()) LockSupport.parkNanos(wait);
+        for (long wait = due - System.nanoTime(); wait > 0; wait = due - System.nanoTime()) {
+            LockSupport.parkNanos(wait);
+        }
         return due;
     }
 }

@@ -37,10 +37,14 @@ final class Routes {
     }
 
     URI nodeFor(String tenant) throws IOException {
-        if (!toLeaders) return api.anyNode();
+        if (!toLeaders) {
+            return api.anyNode();
+        }
         Place place = placeOf(tenant);
         ClusterView current = currentView();
-        if (current == null || place.spread()) return api.anyNode();
+        if (current == null || place.spread()) {
+            return api.anyNode();
+        }
         return current.leaderOf(place.home())
                 .map(current.nodes()::get)
                 .map(ClusterView.Node::url)
@@ -54,7 +58,9 @@ final class Routes {
 
     private Place placeOf(String tenant) throws IOException {
         Place known = places.get(tenant);
-        if (known != null && known.requests().incrementAndGet() != REQUESTS_PER_LOOK) return known;
+        if (known != null && known.requests().incrementAndGet() != REQUESTS_PER_LOOK) {
+            return known;
+        }
         JsonNode info = api.require(Request.tenant(tenant)).json();
         var place = new Place(
                 info.required("home").asText(), info.required("shards").size() > 1, new AtomicInteger());

@@ -26,15 +26,25 @@ public final class Identifiers {
 
     private static int compare(String a, String b) {
         int order = Integer.compare(rank(a), rank(b));
-        if (order == 0) order = typeOf(a).compareTo(typeOf(b));
+        if (order == 0) {
+            order = typeOf(a).compareTo(typeOf(b));
+        }
         return order != 0 ? order : Arrays.compareUnsigned(a.getBytes(UTF_8), b.getBytes(UTF_8));
     }
 
     private static int rank(String identifier) {
-        if (identifier.startsWith("login:")) return 0;
-        if (identifier.startsWith("email:")) return 1;
-        if (identifier.startsWith("phone:")) return PHONE;
-        if (identifier.startsWith("device:")) return OTHER + 1;
+        if (identifier.startsWith("login:")) {
+            return 0;
+        }
+        if (identifier.startsWith("email:")) {
+            return 1;
+        }
+        if (identifier.startsWith("phone:")) {
+            return PHONE;
+        }
+        if (identifier.startsWith("device:")) {
+            return OTHER + 1;
+        }
         return identifier.startsWith("cookie:") ? OTHER + 2 : OTHER;
     }
 }

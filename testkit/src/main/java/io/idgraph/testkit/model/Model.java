@@ -82,7 +82,9 @@ public final class Model {
     }
 
     private Outcome applyOnce(Event event) {
-        if (event.op() != Op.LINK && !remembered.add(event.withoutTs())) return Outcome.of(Status.DUPLICATE);
+        if (event.op() != Op.LINK && !remembered.add(event.withoutTs())) {
+            return Outcome.of(Status.DUPLICATE);
+        }
         return switch (event.op()) {
             case LINK -> link(event);
             case UNLINK -> unlink(event);
@@ -97,7 +99,9 @@ public final class Model {
         event.identifiers().forEach(profiles::createIfNew);
         List<Pair> pairs = event.pairs();
         for (Pair pair : pairs) {
-            if (raiseMark(pair, event.ts()) && !linked.contains(pair)) tryPair(pair, false);
+            if (raiseMark(pair, event.ts()) && !linked.contains(pair)) {
+                tryPair(pair, false);
+            }
         }
         return outcomeOf(pairs);
     }
@@ -107,7 +111,9 @@ public final class Model {
         for (Pair pair : event.pairs()) {
             raiseMark(pair, event.ts());
             held.remove(pair);
-            if (linked.remove(pair)) cut.add(pair);
+            if (linked.remove(pair)) {
+                cut.add(pair);
+            }
         }
         profiles.disconnect(cut);
         return new Outcome(Status.APPLIED, Map.of(), event.pairs().stream().anyMatch(this::inOneProfile));
@@ -116,14 +122,18 @@ public final class Model {
     private Outcome release(Event event) {
         event.identifiers().forEach(profiles::createIfNew);
         for (Pair pair : event.pairs()) {
-            if (!linked.contains(pair)) tryPair(pair, true);
+            if (!linked.contains(pair)) {
+                tryPair(pair, true);
+            }
         }
         return outcomeOf(event.pairs());
     }
 
     private Outcome retry(Event event) {
         for (Pair pair : event.pairs()) {
-            if (held.containsKey(pair)) tryPair(pair, false);
+            if (held.containsKey(pair)) {
+                tryPair(pair, false);
+            }
         }
         return outcomeOf(event.pairs());
     }
@@ -135,7 +145,9 @@ public final class Model {
             for (String neighbour : profiles.neighbours(identifier)) {
                 Pair pair = Pair.of(identifier, neighbour);
                 held.put(pair, HoldReason.BLOCKED);
-                if (linked.remove(pair)) cut.add(pair);
+                if (linked.remove(pair)) {
+                    cut.add(pair);
+                }
             }
         }
         profiles.disconnect(cut);
@@ -149,7 +161,9 @@ public final class Model {
 
     private boolean raiseMark(Pair pair, long ts) {
         Long mark = marks.get(pair);
-        if (mark != null && ts <= mark) return false;
+        if (mark != null && ts <= mark) {
+            return false;
+        }
         marks.put(pair, ts);
         return true;
     }
@@ -166,7 +180,9 @@ public final class Model {
     }
 
     private @Nullable HoldReason reasonToHold(Pair pair, boolean byOperator) {
-        if (blocked.contains(pair.stronger()) || blocked.contains(pair.weaker())) return HoldReason.BLOCKED;
+        if (blocked.contains(pair.stronger()) || blocked.contains(pair.weaker())) {
+            return HoldReason.BLOCKED;
+        }
         Profile a = profiles.of(pair.stronger());
         Profile b = profiles.of(pair.weaker());
         boolean twoProfiles = a.id != b.id;
@@ -174,11 +190,17 @@ public final class Model {
             return HoldReason.PROFILE_SIZE;
         }
         int resultingPairs = a.linkedPairs + (twoProfiles ? b.linkedPairs : 0) + 1;
-        if (resultingPairs > PAIRS_PER_MEMBER * policy.maxProfileSize()) return HoldReason.EDGE_LIMIT;
-        if (!twoProfiles || byOperator) return null;
+        if (resultingPairs > PAIRS_PER_MEMBER * policy.maxProfileSize()) {
+            return HoldReason.EDGE_LIMIT;
+        }
+        if (!twoProfiles || byOperator) {
+            return null;
+        }
         for (var limit : policy.limits().entrySet()) {
             String type = limit.getKey();
-            if (bothHave(a, b, type) && a.count(type) + b.count(type) > limit.getValue()) return HoldReason.TYPE_LIMIT;
+            if (bothHave(a, b, type) && a.count(type) + b.count(type) > limit.getValue()) {
+                return HoldReason.TYPE_LIMIT;
+            }
         }
         boolean weakEnd = isWeak(pair.stronger()) || isWeak(pair.weaker());
         return weakEnd && (bothHave(a, b, "login") || bothHave(a, b, "email")) ? HoldReason.SHARED : null;
@@ -199,11 +221,15 @@ public final class Model {
     }
 
     private Outcome outcomeOf(List<Pair> pairs) {
-        if (linked.containsAll(pairs)) return Outcome.of(Status.APPLIED);
+        if (linked.containsAll(pairs)) {
+            return Outcome.of(Status.APPLIED);
+        }
         var heldNow = new TreeMap<Pair, HoldReason>();
         for (Pair pair : pairs) {
             HoldReason reason = held.get(pair);
-            if (reason != null) heldNow.put(pair, reason);
+            if (reason != null) {
+                heldNow.put(pair, reason);
+            }
         }
         return heldNow.isEmpty() ? Outcome.of(Status.STALE) : new Outcome(Status.HELD, heldNow, false);
     }

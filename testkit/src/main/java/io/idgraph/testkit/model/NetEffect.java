@@ -53,14 +53,18 @@ final class NetEffect {
         var from = new TreeSet<Long>();
         moved.keySet().forEach(identifier -> from.add(formerIds.getOrDefault(identifier, NO_ID)));
         from.remove(NO_ID);
-        if (lastingId < firstNewId) from.add(lastingId);
+        if (lastingId < firstNewId) {
+            from.add(lastingId);
+        }
         var to = new TreeSet<>(moved.values());
         to.add(lastingId);
         return new Change<>(position, kind(from.size()), from, to, moved);
     }
 
     private Kind kind(int profilesBefore) {
-        if (split) return Kind.SPLIT;
+        if (split) {
+            return Kind.SPLIT;
+        }
         return switch (profilesBefore) {
             case 0 -> Kind.CREATED;
             case 1 -> Kind.GROWN;

@@ -78,7 +78,9 @@ final class Profiles {
     }
 
     void createIfNew(String identifier) {
-        if (vertices.containsKey(identifier)) return;
+        if (vertices.containsKey(identifier)) {
+            return;
+        }
         var profile = new Profile(nextId++, identifier, position);
         profile.add(identifier);
         live.put(profile.id, profile);
@@ -93,9 +95,14 @@ final class Profiles {
         Profile a = of(pair.stronger());
         Profile b = of(pair.weaker());
         a.linkedPairs++;
-        if (a.id == b.id) return;
-        if (survives(a, b)) merge(a, b);
-        else merge(b, a);
+        if (a.id == b.id) {
+            return;
+        }
+        if (survives(a, b)) {
+            merge(a, b);
+        } else {
+            merge(b, a);
+        }
     }
 
     /** Removes the pairs, then works out from nothing what is left of each profile that lost one. */
@@ -117,7 +124,9 @@ final class Profiles {
         for (String next = frontier.poll(); next != null; next = frontier.poll()) {
             int distance = distances.getOrDefault(next, 0) + 1;
             for (String neighbour : vertex(next).neighbours) {
-                if (distances.putIfAbsent(neighbour, distance) == null) frontier.add(neighbour);
+                if (distances.putIfAbsent(neighbour, distance) == null) {
+                    frontier.add(neighbour);
+                }
             }
         }
         return distances;
@@ -135,19 +144,25 @@ final class Profiles {
             survivor.add(member);
             vertex(member).profile = survivor;
         }
-        if (ownerFirst.compare(absorbed.owner, survivor.owner) < 0) survivor.owner = absorbed.owner;
+        if (ownerFirst.compare(absorbed.owner, survivor.owner) < 0) {
+            survivor.owner = absorbed.owner;
+        }
         survivor.linkedPairs += absorbed.linkedPairs;
         survivor.version = position;
         live.remove(absorbed.id);
         // Nobody can have seen the ID of a profile that lasted less than one event.
-        if (absorbed.id < firstIdOfEvent) ownersWhenMergedAway.put(absorbed.id, absorbed.owner);
+        if (absorbed.id < firstIdOfEvent) {
+            ownersWhenMergedAway.put(absorbed.id, absorbed.owner);
+        }
     }
 
     private void rebuild(Profile old) {
         Set<String> kept = reachableFrom(old.owner).keySet();
         install(old.id, kept, kept.size() == old.members.size() ? old.version : position);
         for (String member : old.members) {
-            if (kept.contains(member) || of(member).id != old.id) continue;
+            if (kept.contains(member) || of(member).id != old.id) {
+                continue;
+            }
             Set<String> piece = reachableFrom(member).keySet();
             install(nextId++, piece, position);
             effect.splitOff(piece, old.id);

@@ -83,7 +83,9 @@ final class Cuts {
         for (int i = 0; i < times; i++) {
             long due = pace.awaitTurn(1);
             scene.send(giant.cut(++round));
-            if (new HashSet<>(scene.resolve(giant.sides()).profiles()).size() != 2) uncut++;
+            if (new HashSet<>(scene.resolve(giant.sides()).profiles()).size() != 2) {
+                uncut++;
+            }
             visible.recordValue(System.nanoTime() - due);
             scene.send(giant.join(round));
         }

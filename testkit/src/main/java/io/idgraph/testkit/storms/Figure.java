@@ -38,7 +38,9 @@ public record Figure(String name, double value, double least, double most) {
     public String toString() {
         String measured = "%-28s %9s".formatted(name, text(value));
         String verdict = isMet() ? "  met, " : "  MISSED, ";
-        if (Double.isFinite(most)) return measured + verdict + "at most " + text(most);
+        if (Double.isFinite(most)) {
+            return measured + verdict + "at most " + text(most);
+        }
         return Double.isFinite(least) ? measured + verdict + "at least " + text(least) : measured;
     }
 

@@ -49,7 +49,9 @@ final class Races {
         Workers.forEach(ids, READERS, id -> {
             var request = Request.profile(scene.tenant().name(), id, true, Read.LATEST);
             Read.ById answer = Answers.byId(id, scene.api().insist(request)).answer();
-            if (answer.profile() == null) dangling.increment();
+            if (answer.profile() == null) {
+                dangling.increment();
+            }
             scene.record().verifyAtEnd(answer);
         });
         scene.report(Figure.atLeast("ids_followed", ids.size(), 1));

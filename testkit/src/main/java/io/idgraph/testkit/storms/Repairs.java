@@ -100,7 +100,9 @@ final class Repairs {
     private boolean dropThoseWhole(List<List<String>> people) throws IOException {
         while (!people.isEmpty()) {
             List<List<String>> some = people.subList(0, Math.min(PEOPLE_PER_LOOKUP, people.size()));
-            if (!notWhole(some).isEmpty()) return false;
+            if (!notWhole(some).isEmpty()) {
+                return false;
+            }
             some.clear();
         }
         return true;
@@ -114,7 +116,9 @@ final class Repairs {
                     scene.resolve(some.stream().flatMap(List::stream).toList()).profiles();
             int next = 0;
             for (List<String> person : some) {
-                if (!isOwnAndWhole(profiles.subList(next, next + person.size()))) found.add(person);
+                if (!isOwnAndWhole(profiles.subList(next, next + person.size()))) {
+                    found.add(person);
+                }
                 next += person.size();
             }
         }
@@ -131,7 +135,9 @@ final class Repairs {
     /** The time at which the condition was seen to hold, or at which patience ran out. */
     private static long when(Condition condition) throws IOException {
         long deadline = System.nanoTime() + PATIENCE.toNanos();
-        while (!condition.holds() && System.nanoTime() < deadline) LockSupport.parkNanos(POLL_PERIOD.toNanos());
+        while (!condition.holds() && System.nanoTime() < deadline) {
+            LockSupport.parkNanos(POLL_PERIOD.toNanos());
+        }
         return System.nanoTime();
     }
 }

@@ -25,8 +25,12 @@ public record Accuracy(long people, long wronglyMerged, long split) {
                     .distinct()
                     .toArray();
             for (int person : people) {
-                if (seen.get(person)) split.set(person);
-                if (people.length > 1) merged.set(person);
+                if (seen.get(person)) {
+                    split.set(person);
+                }
+                if (people.length > 1) {
+                    merged.set(person);
+                }
                 seen.set(person);
             }
         }

@@ -66,7 +66,9 @@ public final class Backfill implements Traffic {
             Person person = tenant.person(i);
             int visit = (pass + Math.floorMod(person.traits(), Person.VISITS)) % Person.VISITS;
             int slots = person.slotsOf(visit);
-            if (slots == 0) continue;
+            if (slots == 0) {
+                continue;
+            }
             long id = Scramble.mix(person.traits(), visit);
             writer.link(id, FIRST_TS + Math.floorMod(id, SPAN_MILLIS), person, slots, BatchWriter.NO_PASSING_COOKIE);
         }

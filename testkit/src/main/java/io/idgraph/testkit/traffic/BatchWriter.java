@@ -52,7 +52,9 @@ final class BatchWriter {
     Batch finish(long number, Supplier<String> identifiers) {
         var lookups = new ArrayList<String>();
         long wanted = ((long) count * LOOKUPS + number % PER_EVENTS) / PER_EVENTS;
-        while (lookups.size() < wanted) lookups.add(identifiers.get());
+        while (lookups.size() < wanted) {
+            lookups.add(identifiers.get());
+        }
         return new Batch(tenant.name(), out.toBytes(), count, lookups);
     }
 
@@ -63,14 +65,17 @@ final class BatchWriter {
             tenant.spell(out.add(separator), person.number(), Integer.numberOfTrailingZeros(rest));
             separator = BETWEEN;
         }
-        if (passingCookie != NO_PASSING_COOKIE) tenant.spell(out.add(separator), person.number(), passingCookie);
+        if (passingCookie != NO_PASSING_COOKIE) {
+            tenant.spell(out.add(separator), person.number(), passingCookie);
+        }
         out.add(END);
     }
 
     private void write(byte[] op, long id, long ts, String[] identifiers) {
         begin(op, id, ts);
-        for (int i = 0; i < identifiers.length; i++)
+        for (int i = 0; i < identifiers.length; i++) {
             out.add(i == 0 ? IDENTIFIERS : BETWEEN).add(Text.bytes(identifiers[i]));
+        }
         out.add(END);
     }
 

@@ -85,7 +85,7 @@ public final class Giant implements Traffic {
         return new Traffic() {
             @Override
             public long size() {
-                return (Integer.MAX_VALUE - members) / ARRIVALS_PER_BATCH;
+                return ((long) Integer.MAX_VALUE - members) / ARRIVALS_PER_BATCH;
             }
 
             @Override

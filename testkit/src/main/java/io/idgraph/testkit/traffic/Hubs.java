@@ -63,7 +63,9 @@ public final class Hubs {
         for (int i = 0; i < visitors.size(); i++) {
             writer.link(i, Backfill.FIRST_TS - 1, hubOf(i), identifierOf(i, Person.FIRST_COOKIE));
         }
-        for (int i = 0; i < FAMILY_SIZE; i++) writer.link(i, Backfill.FIRST_TS, FAMILY_TABLET, "login:family-" + i);
+        for (int i = 0; i < FAMILY_SIZE; i++) {
+            writer.link(i, Backfill.FIRST_TS, FAMILY_TABLET, "login:family-" + i);
+        }
         for (int i = 0; i < COOKIES_OF_A_KEEN_SHOPPER; i++) {
             writer.link(i, Backfill.FIRST_TS, KEEN_SHOPPER, "cookie:keen-" + i);
         }

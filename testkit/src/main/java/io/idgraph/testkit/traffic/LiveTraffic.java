@@ -24,7 +24,9 @@ public final class LiveTraffic implements Traffic {
      * cluster that has seen an earlier one. {@code hotKeyShare} of each tenant's events go to one link.
      */
     public LiveTraffic(Population population, int batchSize, int round, double hotKeyShare) {
-        if (round < 0 || round >= ROUNDS) throw new IllegalArgumentException("the round must be below " + ROUNDS);
+        if (round < 0 || round >= ROUNDS) {
+            throw new IllegalArgumentException("the round must be below " + ROUNDS);
+        }
         this.population = population;
         this.batchSize = batchSize;
         this.firstSerial = round * EVENTS_PER_ROUND;
@@ -85,7 +87,9 @@ public final class LiveTraffic implements Traffic {
 
     private static int anyVisit(Person person, SplittableRandom random) {
         int slots = 0;
-        while (slots == 0) slots = person.slotsOf(random.nextInt(Person.VISITS));
+        while (slots == 0) {
+            slots = person.slotsOf(random.nextInt(Person.VISITS));
+        }
         return slots;
     }
 
@@ -96,7 +100,9 @@ public final class LiveTraffic implements Traffic {
     /** The tenant's previous batch, or this one if it has had none lately. */
     private long earlierBatchOf(Tenant tenant, long number) {
         for (long earlier = number - 1; earlier >= Math.max(0, number - REDELIVERY_BATCHES_BACK_MAX); earlier--) {
-            if (tenantOf(earlier).equals(tenant)) return earlier;
+            if (tenantOf(earlier).equals(tenant)) {
+                return earlier;
+            }
         }
         return number;
     }

@@ -38,15 +38,25 @@ record Person(int number, long traits, boolean sharesTablet) {
 
     /** The slots that one kind of visit shows, as bits; 0 if this person never makes it. */
     int slotsOf(int visit) {
-        if (visit >= FIRST_ANONYMOUS_VISIT) return anonymousVisit(visit - FIRST_ANONYMOUS_VISIT);
+        if (visit >= FIRST_ANONYMOUS_VISIT) {
+            return anonymousVisit(visit - FIRST_ANONYMOUS_VISIT);
+        }
         if (visit >= FIRST_COOKIE_VISIT) {
             int cookie = visit - FIRST_COOKIE_VISIT;
             return cookie < cookies() ? signedIn(visit) | bit(FIRST_COOKIE + cookie) : 0;
         }
-        if (visit == TABLET_VISIT) return sharesTablet && name() != 0 ? name() | bit(TABLET) : 0;
-        if (isGuest()) return 0;
-        if (visit == SIGN_UP) return bit(LOGIN) | email() | (trait(2) < 35 ? bit(PHONE) : 0);
-        if (visit == ADD_EMAIL) return trait(3) < 5 ? bit(LOGIN) | bit(SECOND_EMAIL) : 0;
+        if (visit == TABLET_VISIT) {
+            return sharesTablet && name() != 0 ? name() | bit(TABLET) : 0;
+        }
+        if (isGuest()) {
+            return 0;
+        }
+        if (visit == SIGN_UP) {
+            return bit(LOGIN) | email() | (trait(2) < 35 ? bit(PHONE) : 0);
+        }
+        if (visit == ADD_EMAIL) {
+            return trait(3) < 5 ? bit(LOGIN) | bit(SECOND_EMAIL) : 0;
+        }
         int device = visit - FIRST_DEVICE_VISIT;
         return device < trait(4) % 3 ? signedIn(visit) | bit(FIRST_DEVICE + device) : 0;
     }

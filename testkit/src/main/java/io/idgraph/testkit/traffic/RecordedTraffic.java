@@ -53,7 +53,9 @@ public final class RecordedTraffic implements Traffic {
                 continue;
             }
             batch.events.writeBytes((line + "\n").getBytes(UTF_8));
-            if (++batch.eventCount == batchSize) batches.add(open.remove(tenant).close(tenant));
+            if (++batch.eventCount == batchSize) {
+                batches.add(open.remove(tenant).close(tenant));
+            }
         }
         open.forEach((tenant, batch) -> batches.add(batch.close(tenant)));
         return new RecordedTraffic(batches, probes);

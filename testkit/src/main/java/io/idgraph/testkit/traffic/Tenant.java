@@ -50,9 +50,13 @@ public record Tenant(String name, int people, long key) {
     private long decode(String identifier) {
         String value = identifier.substring(identifier.indexOf(':') + 1);
         long code;
-        if (identifier.startsWith("login:")) code = HexFormat.fromHexDigitsToLong(value);
-        else if (identifier.startsWith("email:")) code = Long.parseUnsignedLong(value, 0, MAILBOX_DIGITS, 32);
-        else code = HexFormat.fromHexDigitsToLong(value.substring(0, 8) + value.substring(28));
+        if (identifier.startsWith("login:")) {
+            code = HexFormat.fromHexDigitsToLong(value);
+        } else if (identifier.startsWith("email:")) {
+            code = Long.parseUnsignedLong(value, 0, MAILBOX_DIGITS, 32);
+        } else {
+            code = HexFormat.fromHexDigitsToLong(value.substring(0, 8) + value.substring(28));
+        }
         return Scramble.unmix(code) ^ key;
     }
 

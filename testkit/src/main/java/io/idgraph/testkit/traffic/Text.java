@@ -41,7 +41,9 @@ final class Text {
 
     Text decimal(long value, int digits) {
         int at = extend(digits);
-        for (int i = digits - 1; i >= 0; i--, value /= 10) buffer[at + i] = DIGITS[(int) (value % 10)];
+        for (int i = digits - 1; i >= 0; i--, value /= 10) {
+            buffer[at + i] = DIGITS[(int) (value % 10)];
+        }
         return this;
     }
 
@@ -56,12 +58,16 @@ final class Text {
 
     private Text binaryDigits(long value, int digits, int bits) {
         int at = extend(digits);
-        for (int i = digits - 1; i >= 0; i--, value >>>= bits) buffer[at + i] = DIGITS[(int) value & ((1 << bits) - 1)];
+        for (int i = digits - 1; i >= 0; i--, value >>>= bits) {
+            buffer[at + i] = DIGITS[(int) value & ((1 << bits) - 1)];
+        }
         return this;
     }
 
     private int extend(int count) {
-        if (length + count > buffer.length) buffer = Arrays.copyOf(buffer, 2 * (length + count));
+        if (length + count > buffer.length) {
+            buffer = Arrays.copyOf(buffer, 2 * (length + count));
+        }
         length += count;
         return length - count;
     }

@@ -45,16 +45,23 @@ public final class TinyWorld {
 
     public List<Event> next(int count) {
         var events = new ArrayList<Event>();
-        for (int i = 0; i < count; i++) events.add(next());
+        for (int i = 0; i < count; i++) {
+            events.add(next());
+        }
         return events;
     }
 
     public Event next() {
         clock++;
-        if (!sent.isEmpty() && random.nextInt(10) == 0) return sent.get(random.nextInt(sent.size()));
+        if (!sent.isEmpty() && random.nextInt(10) == 0) {
+            return sent.get(random.nextInt(sent.size()));
+        }
         Event event = invent();
-        if (sent.size() < REMEMBERED_MAX) sent.add(event);
-        else sent.set(random.nextInt(REMEMBERED_MAX), event);
+        if (sent.size() < REMEMBERED_MAX) {
+            sent.add(event);
+        } else {
+            sent.set(random.nextInt(REMEMBERED_MAX), event);
+        }
         return event;
     }
 
@@ -73,13 +80,27 @@ public final class TinyWorld {
         String id = "c" + client + "-" + clock;
         long ts = clock / EVENTS_PER_TICK + random.nextInt(TS_DISORDER);
         int dice = random.nextInt(100);
-        if (dice < 52) return new Event(Op.LINK, id, ts, identifiers(1, 3));
-        if (dice < 54) return new Event(Op.LINK, id, ts, identifiers(4, 8));
-        if (dice < 76) return new Event(Op.UNLINK, id, ts, identifiers(2, 5));
-        if (dice < 77) return new Event(Op.UNLINK, id, Event.NO_TS, identifiers(2, 2));
-        if (dice < 81) return new Event(Op.RELEASE, id, Event.NO_TS, identifiers(2, 3));
-        if (dice < 88) return new Event(Op.RETRY, id, Event.NO_TS, identifiers(2, 4));
-        if (dice < 92) return new Event(Op.BLOCK, id, Event.NO_TS, identifiers(1, 2));
+        if (dice < 52) {
+            return new Event(Op.LINK, id, ts, identifiers(1, 3));
+        }
+        if (dice < 54) {
+            return new Event(Op.LINK, id, ts, identifiers(4, 8));
+        }
+        if (dice < 76) {
+            return new Event(Op.UNLINK, id, ts, identifiers(2, 5));
+        }
+        if (dice < 77) {
+            return new Event(Op.UNLINK, id, Event.NO_TS, identifiers(2, 2));
+        }
+        if (dice < 81) {
+            return new Event(Op.RELEASE, id, Event.NO_TS, identifiers(2, 3));
+        }
+        if (dice < 88) {
+            return new Event(Op.RETRY, id, Event.NO_TS, identifiers(2, 4));
+        }
+        if (dice < 92) {
+            return new Event(Op.BLOCK, id, Event.NO_TS, identifiers(1, 2));
+        }
         return new Event(Op.UNBLOCK, id, Event.NO_TS, identifiers(2, 6));
     }
 
@@ -88,7 +109,9 @@ public final class TinyWorld {
         var chosen = new ArrayList<String>();
         while (chosen.size() < count) {
             String identifier = identifier();
-            if (!chosen.contains(identifier)) chosen.add(identifier);
+            if (!chosen.contains(identifier)) {
+                chosen.add(identifier);
+            }
         }
         return chosen;
     }

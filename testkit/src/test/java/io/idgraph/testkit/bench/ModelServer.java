@@ -97,7 +97,9 @@ final class ModelServer implements AutoCloseable {
     }
 
     private static Object view(Profile profile) {
-        if (profile == null) return null;
+        if (profile == null) {
+            return null;
+        }
         List<String> members = profile.members();
         return Map.of(
                 "profile_id",

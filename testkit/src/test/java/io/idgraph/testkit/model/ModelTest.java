@@ -102,7 +102,9 @@ class ModelTest {
     @Test
     void aLongChainSplitsInHalf() {
         apply(Policy.cappedAt(50_000));
-        for (int i = 1; i < 50_000; i++) apply(link(1, "cookie:c" + (i - 1), "cookie:c" + i));
+        for (int i = 1; i < 50_000; i++) {
+            apply(link(1, "cookie:c" + (i - 1), "cookie:c" + i));
+        }
         apply(unlink("u", 2, "cookie:c24999", "cookie:c25000"));
         assertThat(model.profiles())
                 .extracting(profile -> profile.members().size())

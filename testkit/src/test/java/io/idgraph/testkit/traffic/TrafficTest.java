@@ -97,7 +97,9 @@ class TrafficTest {
     void theTinyWorldKeepsProducingEveryStatus() {
         model.apply(++position, TinyWorld.POLICY);
         var outcomes = new ArrayList<Outcome>();
-        for (Event event : new TinyWorld(1, 0, 24).next(20_000)) outcomes.add(model.apply(++position, event));
+        for (Event event : new TinyWorld(1, 0, 24).next(20_000)) {
+            outcomes.add(model.apply(++position, event));
+        }
         List<Outcome> late = outcomes.subList(15_000, 20_000);
         assertThat(late)
                 .extracting(Outcome::status)
