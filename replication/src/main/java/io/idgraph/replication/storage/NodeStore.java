@@ -156,7 +156,7 @@ public final class NodeStore {
                     ? recovery.firstFreeNumber()
                     : recovery.chain().getFirst().number;
             groups.values().forEach(GroupStore::recovered);
-            recoverCheckpoints();
+            recoverCheckpoints(recovery.doubt() == Doubt.NONE);
         } catch (IOException e) {
             throw unreadable(e);
         }
@@ -174,11 +174,14 @@ public final class NodeStore {
         return new UncheckedIOException("cannot read the data directory", cause);
     }
 
-    private void recoverCheckpoints() throws IOException {
+    private void recoverCheckpoints(boolean logIsSound) throws IOException {
         for (String name : disk.list()) {
             Integer id = CheckpointFiles.groupOf(name);
             hasDamagedFiles |= name.startsWith(DAMAGED_PREFIX);
-            if (CheckpointFiles.isDraft(name)) {
+            // A fetch can outrun the group's first record. Then nothing was promised, and keeping the checkpoint would
+            // make this look like a disk that has lost its log.
+            boolean neverJoined = id != null && logIsSound && !group(id).isSaved();
+            if (CheckpointFiles.isDraft(name) || neverJoined) {
                 discard(name);
             } else if (id != null) {
                 try (CheckpointReader reader = CheckpointReader.open(disk, id)) {
