@@ -41,7 +41,8 @@ final class Races {
                 .run(Load.all(new MergeRaces(scene.tenant(), scene.strength().merges())), sent);
         scene.report(Figure.of("events_per_s", sent.eventsPerSecond()));
         scene.report(Figure.atMost("unanswered_requests", sent.failedAttempts.sum(), 0));
-        scene.report(Figure.atMost("longest_write_ms", sent.longestWrite.get() / 1e6, Api.ANSWER_TIME.toMillis()));
+        scene.report(
+                Figure.atMost("longest_write_ms", sent.longestWrite.get() / 1e6, (double) Api.ANSWER_TIME.toMillis()));
     }
 
     private void followIds(List<String> ids) throws IOException {
