@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.SequencedSet;
+import java.util.concurrent.Executor;
 
 /**
  * Shares the node's time between tenants that have committed commands to run. Each gets a short turn, and the loop
@@ -15,37 +16,47 @@ import java.util.SequencedSet;
  */
 public final class WorkScheduler {
     private static final long BACKLOG_BYTES_MAX = 48 << 20;
-
     private static final int TURNS_IN_AN_OVERRUN = 8;
     private static final long OVERRUN_TURNS_PER_MILLI = 4;
     private static final long MILLIS_OWED_MAX = 100;
+    private static final long TURN_NANOS_MAX = 1_000_000;
+    private static final int BUDGET_CUT_MAX = 8;
 
     private final Loop loop;
     private final long workPerTurn;
-    private final SequencedSet<Worker> waiting = new LinkedHashSet<>();
+    /** Tenants whose work has just come. They are ordinary tasks of the loop. */
+    private final Line arrived;
+    /** Tenants whom one turn did not finish. A write is dozens of chained tasks, so they let all tasks go first. */
+    private final Line unfinished;
+
     private final SequencedSet<Worker> resting = new LinkedHashSet<>();
     /** When each tenant will have made up for its overruns. */
     private final Map<Worker, Long> paidUpAt = new HashMap<>();
 
     private long backlogBytes;
-    private boolean scheduled;
+    /** Less than a turn's work while units cost more than usual, as when the tables are growing. */
+    private long budget;
 
     public WorkScheduler(Loop loop, long workPerTurn) {
         this.loop = loop;
         this.workPerTurn = workPerTurn;
+        budget = workPerTurn;
+        arrived = new Line(loop);
+        unfinished = new Line(task -> loop.schedule(0, task));
     }
 
     void wake(Worker worker) {
-        if (!resting.contains(worker)) {
-            waiting.add(worker);
+        if (!resting.contains(worker) && !unfinished.workers.contains(worker)) {
+            arrived.add(worker);
         }
         // A replica that falls this far behind must slow its Raft groups down, or it would run out of memory.
-        while (backlogBytes > BACKLOG_BYTES_MAX && !(waiting.isEmpty() && resting.isEmpty())) {
-            waiting.addAll(resting);
+        while (backlogBytes > BACKLOG_BYTES_MAX
+                && !(arrived.workers.isEmpty() && unfinished.workers.isEmpty() && resting.isEmpty())) {
+            resting.forEach(unfinished::add);
             resting.clear();
-            runNext(workPerTurn);
+            arrived.takeTurn();
+            unfinished.takeTurn();
         }
-        schedule();
     }
 
     void changeBacklog(int bytes) {
@@ -53,55 +64,73 @@ public final class WorkScheduler {
     }
 
     void forget(Worker worker) {
-        waiting.remove(worker);
+        arrived.workers.remove(worker);
+        unfinished.workers.remove(worker);
         resting.remove(worker);
         paidUpAt.remove(worker);
     }
 
-    private void schedule() {
-        if (!scheduled && !waiting.isEmpty()) {
-            scheduled = true;
-            loop.execute(this::turn);
-        }
-    }
-
-    private void turn() {
-        long workLeft = workPerTurn;
-        while (workLeft > 0 && !waiting.isEmpty()) {
-            workLeft -= runNext(workPerTurn);
-        }
-        scheduled = false;
-        schedule();
-    }
-
-    private long runNext(long budget) {
-        Worker worker = waiting.removeFirst();
+    private long run(Worker worker) {
+        long began = loop.nanoTime();
         long work = worker.work(budget);
+        boolean tooLong = loop.nanoTime() - began > TURN_NANOS_MAX;
+        budget = Math.clamp(
+                tooLong ? budget / 2 : budget + budget / 8 + 1, Math.ceilDiv(workPerTurn, BUDGET_CUT_MAX), workPerTurn);
+        arrived.workers.remove(worker);
         long restMillis = work / workPerTurn >= TURNS_IN_AN_OVERRUN ? chargeOverrun(worker, work) : 0;
         if (restMillis > 0) {
-            rest(worker, restMillis);
+            resting.add(worker);
+            loop.schedule(restMillis, () -> {
+                if (resting.remove(worker) && worker.hasWork()) {
+                    unfinished.add(worker);
+                }
+            });
         } else if (worker.hasWork()) {
-            waiting.add(worker);
+            unfinished.add(worker);
         }
         return work;
     }
 
+    /** Returns how long the tenant must rest. */
     private long chargeOverrun(Worker worker, long work) {
         long millis = work / workPerTurn / OVERRUN_TURNS_PER_MILLI;
         long now = loop.millis();
         long owed = Math.max(0, paidUpAt.getOrDefault(worker, now) - now) + 2 * millis;
         paidUpAt.put(worker, now + Math.min(owed, MILLIS_OWED_MAX + 2 * millis));
-        return owed > MILLIS_OWED_MAX ? Math.min(millis, owed - MILLIS_OWED_MAX) : 0;
+        return Math.clamp(owed - MILLIS_OWED_MAX, 0, millis);
     }
 
-    private void rest(Worker worker, long millis) {
-        waiting.remove(worker);
-        resting.add(worker);
-        loop.schedule(millis, () -> {
-            if (resting.remove(worker) && worker.hasWork()) {
-                wake(worker);
+    private final class Line {
+        final SequencedSet<Worker> workers = new LinkedHashSet<>();
+        private final Executor turns;
+        private boolean scheduled;
+
+        Line(Executor turns) {
+            this.turns = turns;
+        }
+
+        void add(Worker worker) {
+            workers.add(worker);
+            schedule();
+        }
+
+        void takeTurn() {
+            long workLeft = budget;
+            while (workLeft > 0 && !workers.isEmpty()) {
+                workLeft -= run(workers.removeFirst());
             }
-        });
+        }
+
+        private void schedule() {
+            if (!scheduled && !workers.isEmpty()) {
+                scheduled = true;
+                turns.execute(() -> {
+                    takeTurn();
+                    scheduled = false;
+                    schedule();
+                });
+            }
+        }
     }
 
     /** Work is counted in the rules' units, not in time, so a simulation repeats exactly. */

@@ -6,28 +6,32 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Finds the pieces into which a profile has fallen after losing edges, and moves them out. */
+/** Finds the pieces into which a profile has fallen after losing edges, and moves them out. Long work comes in steps. */
 public final class Pieces {
     /** With more loose ends than this, one pass over the whole profile is cheaper than a search for each. */
     private static final int MAX_PAIRWISE_ENDS = 4;
 
     private static final int EDGES_PER_TURN = 16;
 
+    private static final int EDGES_PER_STEP = 4096;
+
     private final Profile profile;
+    private final List<IntList> leaving = new ArrayList<>();
+    private final IntList connectedEnds = new IntArrayList();
+    /** The pieces before this one in {@link #leaving} are lone members. */
+    private int firstSearched;
+
+    private int nextEnd;
+    private int staying;
+    /** The searches from the staying end and the next, while they are under way. */
+    private @Nullable Search moving;
+
+    private @Nullable Search waiting;
     private long edgesSeen;
 
-    public Pieces(Profile profile) {
+    /** @param looseEnds the members that lost an edge, each once. Every piece has at least one of them */
+    public Pieces(Profile profile, IntList looseEnds) {
         this.profile = profile;
-    }
-
-    /**
-     * All the pieces but one, which is about the largest and can stay where it is.
-     *
-     * @param looseEnds the members that lost an edge, each once. Every piece has at least one of them
-     */
-    public List<IntList> findLeaving(IntList looseEnds) {
-        List<IntList> leaving = new ArrayList<>();
-        IntList connectedEnds = new IntArrayList();
         for (int i = 0; i < looseEnds.size(); i++) {
             int end = looseEnds.getInt(i);
             boolean othersRemain = !connectedEnds.isEmpty() || i < looseEnds.size() - 1;
@@ -37,18 +41,46 @@ public final class Pieces {
                 connectedEnds.add(end);
             }
         }
-        if (connectedEnds.size() <= MAX_PAIRWISE_ENDS) {
-            searchPairwise(connectedEnds, leaving);
-        } else {
-            searchAll(connectedEnds, leaving);
+        firstSearched = leaving.size();
+    }
+
+    /** Searches a little further, and returns whether all pieces have been found. */
+    public boolean search() {
+        if (connectedEnds.size() > MAX_PAIRWISE_ENDS) {
+            searchAll(connectedEnds);
+            return true;
         }
+        if (moving == null || waiting == null) {
+            return !beginNextPair();
+        }
+        // From both members by turns, so the cost is that of the smaller side.
+        Search.Stop stop = Search.Stop.PAUSED;
+        long seenBefore = moving.edgesSeen() + waiting.edgesSeen();
+        for (int turn = 0; turn < EDGES_PER_STEP / EDGES_PER_TURN && stop == Search.Stop.PAUSED; turn++) {
+            Search paused = moving;
+            moving = waiting;
+            waiting = paused;
+            stop = moving.advance(EDGES_PER_TURN, waiting.visit());
+        }
+        edgesSeen += moving.edgesSeen() + waiting.edgesSeen() - seenBefore;
+        if (stop == Search.Stop.FOUND_ALL) {
+            leaving.add(moving.found());
+            staying = waiting.found().getInt(0);
+        }
+        if (stop != Search.Stop.PAUSED) {
+            moving = null;
+        }
+        return false;
+    }
+
+    /** All the pieces but one, which is about the largest and can stay where it is. */
+    public List<IntList> leaving() {
         return leaving;
     }
 
-    /** Moves one piece, with its edges, into an empty profile. */
-    public void move(IntList piece, Profile target) {
-        Edges edges = profile.edges();
-        Neighbours neighbours = edges.neighbours();
+    /** Moves a piece's members into an empty profile. {@link #moveEdges} must follow for each. */
+    public void moveMembers(IntList piece, Profile target) {
+        Neighbours neighbours = profile.edges().neighbours();
         // The leaving members will never be searched again, so their visits can hold their new numbers.
         int[] numbers = neighbours.visits(profile.members().slots());
         int edgeEnds = 0;
@@ -58,19 +90,23 @@ public final class Pieces {
             edgeEnds += neighbours.degree(member);
         }
         target.edges().reserve(edgeEnds / 2);
-        for (int i = 0; i < piece.size(); i++) {
-            int member = piece.getInt(i);
-            for (int n = 0, degree = neighbours.degree(member); n < degree; n++) {
-                int neighbour = neighbours.neighbour(member, n);
-                if (neighbour > member) {
-                    int edge = neighbours.edge(member, n);
-                    target.edges().add(i, numbers[neighbour], edges.mark(edge));
-                    edges.forget(edge);
-                }
+    }
+
+    public void moveEdges(int member, Profile target) {
+        Edges edges = profile.edges();
+        Neighbours neighbours = edges.neighbours();
+        int[] numbers = neighbours.visits(profile.members().slots());
+        int degree = neighbours.degree(member);
+        for (int n = 0; n < degree; n++) {
+            int neighbour = neighbours.neighbour(member, n);
+            if (neighbour > member) {
+                int edge = neighbours.edge(member, n);
+                target.edges().add(numbers[member], numbers[neighbour], edges.mark(edge));
+                edges.forget(edge);
             }
-            neighbours.clear(member);
         }
-        edgesSeen += edgeEnds;
+        neighbours.clear(member);
+        edgesSeen += degree;
     }
 
     /** How many edges were looked at since the last call. */
@@ -80,37 +116,23 @@ public final class Pieces {
         return seen;
     }
 
-    private void searchPairwise(IntList ends, List<IntList> leaving) {
-        int staying = ends.getInt(0);
-        int firstFound = leaving.size();
-        for (int i = 1; i < ends.size(); i++) {
-            int end = ends.getInt(i);
-            if (leaving.subList(firstFound, leaving.size()).stream().anyMatch(piece -> piece.contains(end))) {
-                continue;
-            }
-            IntList smaller = smallerSide(staying, end);
-            if (smaller != null) {
-                leaving.add(smaller);
-                staying = smaller.getInt(0) == staying ? end : staying;
+    /** Returns false if no loose end is left whose piece is unknown. */
+    private boolean beginNextPair() {
+        if (nextEnd == 0 && !connectedEnds.isEmpty()) {
+            staying = connectedEnds.getInt(nextEnd++);
+        }
+        while (nextEnd < connectedEnds.size()) {
+            int end = connectedEnds.getInt(nextEnd++);
+            if (leaving.subList(firstSearched, leaving.size()).stream().noneMatch(piece -> piece.contains(end))) {
+                waiting = new Search(profile, staying);
+                moving = new Search(profile, end);
+                return true;
             }
         }
+        return false;
     }
 
-    /** Searches from both members by turns, so the cost is that of the smaller side. Null if the searches meet. */
-    private @Nullable IntList smallerSide(int a, int b) {
-        Search moving = new Search(profile, a);
-        Search waiting = new Search(profile, b);
-        Search.Stop stop;
-        while ((stop = moving.advance(EDGES_PER_TURN, waiting.visit())) == Search.Stop.PAUSED) {
-            Search paused = moving;
-            moving = waiting;
-            waiting = paused;
-        }
-        edgesSeen += moving.edgesSeen() + waiting.edgesSeen();
-        return stop == Search.Stop.FOUND_ALL ? moving.found() : null;
-    }
-
-    private void searchAll(IntList ends, List<IntList> leaving) {
+    private void searchAll(IntList ends) {
         Neighbours neighbours = profile.edges().neighbours();
         int[] visits = neighbours.visits(profile.members().slots());
         int earlierVisits = neighbours.newVisit();

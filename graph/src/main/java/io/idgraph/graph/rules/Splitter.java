@@ -11,6 +11,8 @@ import java.util.List;
  * the others are moved; the owner's piece keeps the ID, whatever its size.
  */
 final class Splitter {
+    private static final int MEMBERS_PER_STEP = 512;
+
     private final Home home;
     private final Workspace workspace;
     private final ProfileStore profiles;
@@ -40,9 +42,17 @@ final class Splitter {
     }
 
     void splitAndSave(Draft draft, IntList looseEnds) {
-        Pieces pieces = new Pieces(draft.profile);
-        List<IntList> found = looseEnds.isEmpty() ? List.of() : pieces.findLeaving(looseEnds);
-        work.addEdgesSeen(pieces.takeEdgesSeen());
+        Pieces pieces = new Pieces(draft.profile, looseEnds);
+        steps.until(() -> {
+            boolean allFound = pieces.search();
+            work.addEdgesSeen(pieces.takeEdgesSeen());
+            return allFound;
+        });
+        steps.once(() -> split(draft, pieces));
+    }
+
+    private void split(Draft draft, Pieces pieces) {
+        List<IntList> found = pieces.leaving();
         if (found.isEmpty()) {
             profiles.save(draft);
             endsTogether |= countEnds(draft) > 1;
@@ -64,8 +74,18 @@ final class Splitter {
         if (members.size() > Profile.GIANT_ABOVE) {
             leaving.profile = home.spareGiant.take(members.size());
         }
-        pieces.move(members, leaving.profile);
-        work.addEdgesSeen(pieces.takeEdgesSeen());
+        pieces.moveMembers(members, leaving.profile);
+        steps.repeat(Math.ceilDiv(members.size(), MEMBERS_PER_STEP), step -> {
+            int end = Math.min(members.size(), (step + 1) * MEMBERS_PER_STEP);
+            for (int i = step * MEMBERS_PER_STEP; i < end; i++) {
+                pieces.moveEdges(members.getInt(i), leaving.profile);
+            }
+            work.addEdgesSeen(pieces.takeEdgesSeen());
+        });
+        steps.once(() -> saveLeaving(draft, ownerRank));
+    }
+
+    private void saveLeaving(Draft draft, long ownerRank) {
         endsTogether |= releaseMovedEnds(draft) > 1;
         boolean keepsId = leaving.profile.ownerRank() == ownerRank;
         if (keepsId) {

@@ -2,6 +2,7 @@ package io.idgraph.graph.rules;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntConsumer;
 
 /**
@@ -36,6 +37,14 @@ final class Steps {
         if (times > 0) {
             added.addLast(new Repetition(times, step));
         }
+    }
+
+    void until(BooleanSupplier done) {
+        once(() -> {
+            if (!done.getAsBoolean()) {
+                until(done);
+            }
+        });
     }
 
     boolean isEmpty() {

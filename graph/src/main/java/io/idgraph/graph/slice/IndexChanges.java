@@ -17,6 +17,9 @@ final class IndexChanges {
     private Entries changes = new Entries();
 
     private int recentRemovals;
+    // Not saved: they decide only when to cancel, which has no effect on the result.
+    private long lastRemovedFrom;
+    private int recentRuns;
 
     void add(long key, long handle) {
         changes.add(key, handle << 1);
@@ -24,7 +27,10 @@ final class IndexChanges {
 
     void remove(long key, long handle) {
         changes.add(key, handle << 1 | REMOVED);
-        if (++recentRemovals > Math.max(FEW_REMOVALS, changes.size() / 3)) {
+        recentRuns += handle == lastRemovedFrom ? 0 : 1;
+        lastRemovedFrom = handle;
+        // One run of removals from one profile, as in a single cut, has little to undo and is not worth a sort.
+        if (++recentRemovals > Math.max(FEW_REMOVALS, changes.size() / 3) && recentRuns > 1) {
             cancelOut();
         }
     }
@@ -71,6 +77,7 @@ final class IndexChanges {
         }
         changes = kept;
         recentRemovals = 0;
+        recentRuns = 0;
     }
 
     private long handle(int i) {

@@ -5,6 +5,7 @@ import io.idgraph.graph.table.Keys;
 import io.idgraph.graph.table.Memory;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +23,7 @@ public final class ScratchSlice extends Slice {
     /** Each is a key and a nested mutation. */
     private final ByteWriter entryChanges = new ByteWriter();
 
+    private final LongArrayList handles = new LongArrayList();
     private final WriteWatcher recorder = this::record;
 
     /** The number of events that will go through the rules only sets the first size of the tables. */
@@ -56,8 +58,14 @@ public final class ScratchSlice extends Slice {
 
     @Override
     public void moveInIndex(long key, long fromHandle, long toHandle) {
-        removeFromIndex(key, fromHandle);
-        addToIndex(key, toHandle);
+        // The read set has every key that the epoch can look up, so most members of a large profile need no entry here.
+        indexEntries(key, handles);
+        if (handles.contains(fromHandle)) {
+            super.removeFromIndex(key, fromHandle);
+            super.addToIndex(key, toHandle);
+        }
+        indexChanges.remove(key, fromHandle);
+        indexChanges.add(key, toHandle);
     }
 
     @Override
