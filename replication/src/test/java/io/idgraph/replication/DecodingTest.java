@@ -16,8 +16,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.stream.LongStream;
 import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 
 class DecodingTest {
     @Test
@@ -48,16 +51,21 @@ class DecodingTest {
         }
     }
 
-    @Test
-    void aNodeRecoversFromDamageAnywhereInItsFiles() {
-        TestCluster cluster = TestCluster.ofThree(ReplicationSettings.tiny());
-        for (int i = 0; i < 150 * Mutator.EFFORT; i++) {
+    static LongStream seeds() {
+        return LongStream.rangeClosed(1, Mutator.EFFORT);
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void aNodeRecoversFromDamageAnywhereInItsFiles(long seed) {
+        TestCluster cluster = TestCluster.ofThree(seed, ReplicationSettings.tiny());
+        for (int i = 0; i < 150; i++) {
             cluster.write(20);
             cluster.world.runFor(1000);
             cluster.machine("b").kill();
             Drive drive = cluster.drive("b");
             if (i % 3 == 0) {
-                drive.corrupt(drive.fileNames().getLast(), i / 3 % 50); // The headers.
+                drive.corrupt(drive.fileNames().getLast(), i / 3); // The headers.
             } else {
                 drive.corrupt();
             }

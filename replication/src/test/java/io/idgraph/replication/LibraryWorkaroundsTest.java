@@ -6,6 +6,7 @@ import io.idgraph.replication.model.Entry;
 import io.idgraph.replication.model.EntryId;
 import io.idgraph.replication.model.Membership;
 import io.idgraph.replication.model.Message;
+import java.lang.ref.WeakReference;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -13,6 +14,19 @@ import org.junit.jupiter.api.Test;
 class LibraryWorkaroundsTest {
     private final TestCluster cluster = TestCluster.ofThree(ReplicationSettings.defaults());
     private EntryId last;
+
+    @Test
+    void noTimerKeepsAStoppedReplicaInMemory() {
+        TestCluster cluster = TestCluster.ofThree(ReplicationSettings.tiny());
+        var stopped = new WeakReference<>(cluster.ledger("b", 0));
+        cluster.machine("b").kill();
+        cluster.start("b");
+        cluster.world.runFor(5_000);
+
+        System.gc();
+        assertThat(stopped.get()).isNull();
+        cluster.awaitAgreement();
+    }
 
     @Test
     void aNewLeaderFindsALaggardInOneStepAndFeedsItFromBeyondTheWindow() {

@@ -46,7 +46,11 @@ final class TestCluster {
 
     /** Three nodes with one group, led by a, that holds a few values. */
     static TestCluster ofThree(ReplicationSettings settings) {
-        TestCluster cluster = new TestCluster(1, 3, 1, settings);
+        return ofThree(1, settings);
+    }
+
+    static TestCluster ofThree(long seed, ReplicationSettings settings) {
+        TestCluster cluster = new TestCluster(seed, 3, 1, settings);
         cluster.write(5);
         cluster.lead("a");
         cluster.awaitAgreement();

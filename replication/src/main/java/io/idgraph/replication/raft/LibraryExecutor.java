@@ -5,6 +5,7 @@ import io.idgraph.replication.storage.SharedLog;
 import io.microraft.executor.RaftNodeExecutor;
 import io.microraft.impl.task.LeaderElectionTimeoutTask;
 import io.microraft.impl.task.PreVoteTimeoutTask;
+import io.microraft.impl.task.RaftStateSummaryPublishTask;
 import java.util.ArrayDeque;
 import java.util.concurrent.TimeUnit;
 
@@ -47,6 +48,9 @@ final class LibraryExecutor implements RaftNodeExecutor {
 
     @Override
     public void schedule(Runnable task, long delay, TimeUnit unit) {
+        if (task instanceof RaftStateSummaryPublishTask) {
+            return; // Nobody reads its reports, and its timer would keep a stopped node in memory.
+        }
         long millis = clock.toRealMillis(unit.toMillis(delay));
         if (task instanceof LeaderElectionTimeoutTask) {
             // Voters must sync before they answer, so on slow disks a fixed timeout would end every election early.

@@ -20,8 +20,6 @@ final class LibraryNodes {
     /** Far above our own limit, so that the window always has room for a new leader's first entry. */
     private static final int SPARE_ENTRIES = 4096;
 
-    private static final int REPORT_PERIOD_SECONDS = 1_000_000;
-
     private LibraryNodes() {}
 
     static RaftNodeImpl restore(RaftNode.RaftNodeBuilder builder, GroupStore store, String self, int window) {
@@ -38,7 +36,6 @@ final class LibraryNodes {
                 .setMaxPendingLogEntryCount(entries.size() + SPARE_ENTRIES)
                 .setAppendEntriesRequestBatchSize(1)
                 .setTransferSnapshotsFromFollowersEnabled(false)
-                .setRaftNodeReportPublishPeriodSecs(REPORT_PERIOD_SECONDS)
                 .build();
         LibraryStore libraryStore = new LibraryStore(store);
         RaftNodeImpl node = (RaftNodeImpl) builder.setGroupId(store.id())
