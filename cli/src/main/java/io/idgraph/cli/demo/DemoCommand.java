@@ -37,19 +37,11 @@ public final class DemoCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         Path temporary = Path.of(System.getProperty("java.io.tmpdir"));
-        boolean passed = false;
         try (ScratchCluster cluster = new ScratchCluster(temporary, null, LocalCluster.FOUNDERS, List.of())) {
-            try {
-                passed = tour(cluster);
-            } finally {
-                cluster.keepFiles(!passed);
-                if (!passed) {
-                    terminal.remark("The demo FAILED. The nodes' logs and data are kept in " + cluster.directory());
-                }
+            if (!cluster.passes(this::tour, terminal)) {
+                terminal.remark("The demo FAILED.");
+                return Exit.FAILED;
             }
-        }
-        if (!passed) {
-            return Exit.FAILED;
         }
         terminal.say("");
         terminal.say("Every answer was right, and the cluster is stopped. For one that stays: ./idgraph up");

@@ -87,7 +87,8 @@ public final class NodeCommand implements Callable<Integer> {
             names = "--sync-interval",
             paramLabel = "MS",
             description =
-                    "The least time between syncs of a busy log. More saves CPU and delays acknowledgments. Default: ${DEFAULT-VALUE}")
+                    "The least time between syncs of a busy log. More saves CPU and delays acknowledgments. Default:"
+                            + " ${DEFAULT-VALUE}")
     private long syncIntervalMillis = NodeSettings.defaults().replication().syncIntervalMillis();
 
     @Option(names = "--plain-http", description = "Serve clients without TLS, as behind a proxy that ends it.")

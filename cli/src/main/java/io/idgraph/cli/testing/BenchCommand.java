@@ -19,7 +19,8 @@ import picocli.CommandLine.Option;
         name = "bench",
         description = {
             "Measure a cluster's speed and cost, and check its answers.",
-            "The last line is JSON: events a second and per server CPU-second, latencies, and resident bytes per copy of an identifier."
+            "The last line is JSON: events a second and per server CPU-second, latencies, and resident bytes per"
+                    + " copy of an identifier."
         })
 public final class BenchCommand implements Callable<Integer> {
     private static final long EXACT_PEOPLE_MAX = 1_000_000;
@@ -57,7 +58,8 @@ public final class BenchCommand implements Callable<Integer> {
             names = "--check",
             paramLabel = "HOW",
             description =
-                    "exact: every answer, against the model. sample: some links are read back. off. Default: exact if the run is small enough.")
+                    "exact: every answer, against the model. sample: some links are read back. off. Default: exact"
+                            + " if the run is small enough.")
     private Bench.@Nullable Check check;
 
     @Option(

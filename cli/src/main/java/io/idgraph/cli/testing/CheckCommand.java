@@ -22,7 +22,8 @@ import picocli.CommandLine.Option;
         name = "check",
         description = {
             "Hold a cluster's answers against a model of the rules.",
-            "Concurrent clients use four new tenants through every node: shoppers and a tiny set of identifiers, each on"
+            "Concurrent clients use four new tenants through every node: shoppers and a tiny set of identifiers,"
+                    + " each on"
                     + " one shard and on four. Every answer is then checked against the six promises. Nodes may fail"
                     + " meanwhile."
         })

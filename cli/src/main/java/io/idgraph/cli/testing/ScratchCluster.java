@@ -1,5 +1,6 @@
 package io.idgraph.cli.testing;
 
+import io.idgraph.cli.Terminal;
 import io.idgraph.cli.local.LocalCluster;
 import io.idgraph.client.IdgraphClient;
 import io.idgraph.testkit.faults.Disks;
@@ -19,6 +20,11 @@ import org.jspecify.annotations.Nullable;
 
 /** A local cluster in a new directory, for one test. It is stopped and deleted afterwards, even on Ctrl-C. */
 public final class ScratchCluster implements Nodes, AutoCloseable {
+    /** A test of a cluster that has not been started yet. */
+    public interface Test {
+        boolean passes(ScratchCluster cluster) throws IOException;
+    }
+
     private static final int SPARE_NODES = 3;
 
     private final Path directory;
@@ -69,6 +75,20 @@ public final class ScratchCluster implements Nodes, AutoCloseable {
     /** Whether to leave the nodes' data and logs behind, as evidence. */
     public void keepFiles(boolean keep) {
         keepFiles = keep;
+    }
+
+    /** Runs the test, and keeps the files unless it passes. */
+    public boolean passes(Test test, Terminal terminal) throws IOException {
+        boolean passed = false;
+        try {
+            passed = test.passes(this);
+            return passed;
+        } finally {
+            keepFiles(!passed);
+            if (!passed) {
+                terminal.remark("The nodes' data and logs are kept in " + directory);
+            }
+        }
     }
 
     @Override

@@ -11,17 +11,12 @@ import picocli.CommandLine.Option;
 
 /** The options of the cluster that a test command starts for itself. */
 final class ScratchOptions {
-    /** A test of a cluster that has not been started yet. */
-    interface Test {
-        boolean passes(ScratchCluster cluster) throws IOException;
-    }
-
     @Option(
             names = "--scratch",
             order = 110,
             paramLabel = "DIR",
-            description =
-                    "Where the test's own cluster keeps its data. It must be a real disk. Default: the temporary directory.")
+            description = "Where the test's own cluster keeps its data. It must be a real disk. Default: the temporary"
+                    + " directory.")
     private Path parent = Path.of(System.getProperty("java.io.tmpdir"));
 
     @Option(
@@ -44,18 +39,9 @@ final class ScratchOptions {
     }
 
     /** Runs the test and returns the exit code. A cluster that fails it is left on disk. */
-    int run(int nodes, Terminal terminal, Test test) throws IOException {
+    int run(int nodes, Terminal terminal, ScratchCluster.Test test) throws IOException {
         try (var cluster = new ScratchCluster(parent, port, nodes, nodeOptions)) {
-            boolean passed = false;
-            try {
-                passed = test.passes(cluster);
-                return passed ? Exit.OK : Exit.FAILED;
-            } finally {
-                cluster.keepFiles(!passed);
-                if (!passed) {
-                    terminal.remark("The nodes' data and logs are kept in " + cluster.directory());
-                }
-            }
+            return cluster.passes(test, terminal) ? Exit.OK : Exit.FAILED;
         }
     }
 }

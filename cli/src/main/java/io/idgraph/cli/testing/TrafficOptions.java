@@ -78,7 +78,8 @@ final class TrafficOptions {
             names = "--round",
             paramLabel = "N",
             description =
-                    "Skip the backfill, which an earlier run has sent, and send new steady traffic: 1 to 49, rising from run to run.")
+                    "Skip the backfill, which an earlier run has sent, and send new steady traffic: 1 to 49, rising"
+                            + " from run to run.")
     private int round;
 
     @Option(
@@ -93,8 +94,8 @@ final class TrafficOptions {
     @Option(
             names = "--file",
             paramLabel = "FILE",
-            description =
-                    "Replay JSON Lines instead, with no type limits and one batch of each tenant in flight. Each line names its tenant; the op lookup names an identifier.")
+            description = "Replay JSON Lines instead, with no type limits and one batch of each tenant in flight. Each"
+                    + " line names its tenant; the op lookup names an identifier.")
     private @Nullable Path file;
 
     @Option(names = "--warm", paramLabel = "N", description = "How many of the file's lines only warm up.")
@@ -106,8 +107,8 @@ final class TrafficOptions {
     @Option(
             names = "--rehearsals",
             paramLabel = "N",
-            description =
-                    "First send the file this many times to other tenants, so that the JIT compiler's work is not timed.")
+            description = "First send the file this many times to other tenants, so that the JIT compiler's work is not"
+                    + " timed.")
     private int rehearsals;
 
     boolean isFile() {
