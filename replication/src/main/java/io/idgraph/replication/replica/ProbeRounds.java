@@ -25,6 +25,8 @@ final class ProbeRounds {
     /** A read asks one follower, and the others only if that one takes this long. */
     private static final int SECOND_OPINION_MILLIS = 3;
 
+    private static final int CROWD = 3;
+
     private record Round(
             long number,
             Stamp startedAt,
@@ -43,6 +45,8 @@ final class ProbeRounds {
 
     private List<CompletableFuture<Void>> waitingReaders = new ArrayList<>();
     private long lastRound;
+    private int lastRoundReaders;
+    private long lastRoundMillis;
     private @Nullable String quickestVoter;
     private Loop.@Nullable Timer secondOpinion;
     private boolean closed;
@@ -82,7 +86,7 @@ final class ProbeRounds {
         CompletableFuture<Void> reader = new CompletableFuture<>();
         waitingReaders.add(reader);
         if (waitingReaders.size() == 1 && unproven.isEmpty()) {
-            context.loop().execute(this::beginForReaders);
+            beginSoon();
         }
         return reader;
     }
@@ -112,6 +116,15 @@ final class ProbeRounds {
         readers.forEach(reader -> reader.completeExceptionally(new NotLeaderException()));
     }
 
+    /** A round costs more than a lookup, so while readers come in crowds there is at most one a millisecond. */
+    private void beginSoon() {
+        if (lastRoundReaders + waitingReaders.size() >= CROWD && context.now() == lastRoundMillis) {
+            context.loop().schedule(1, this::beginForReaders);
+        } else {
+            context.loop().execute(this::beginForReaders);
+        }
+    }
+
     private void beginForReaders() {
         if (closed || waitingReaders.isEmpty() || !unproven.isEmpty()) {
             return;
@@ -134,6 +147,8 @@ final class ProbeRounds {
                 ? store.commitIndex()
                 : store.log().lastIndex();
         unproven.add(new Round(++lastRound, freshness.stamp(), commitIndex, stamps, waitingReaders));
+        lastRoundReaders = waitingReaders.size();
+        lastRoundMillis = context.now();
         waitingReaders = new ArrayList<>();
     }
 
@@ -161,7 +176,7 @@ final class ProbeRounds {
             secondOpinion = null;
         }
         if (unproven.isEmpty() && !waitingReaders.isEmpty()) {
-            context.loop().execute(this::beginForReaders);
+            beginSoon();
         }
         releaseReaders();
     }
