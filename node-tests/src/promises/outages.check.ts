@@ -11,6 +11,8 @@ import { Trial } from "./trial.js";
 test("three nodes through outages and lost disks", async (context) => {
   const nodes = await Nodes.start(0, 3);
   const trial = new Trial(context, nodes, 40);
+  // A short history, for the forgeries below.
+  const brief = await trial.addTenant("brief", {}, villages(false));
   await trial.addTenant("whole", {}, villages(false));
   await trial.addTenant("spread", { partitions: 4 }, villages(true));
   await trial.addTenant("giant", { partitions: 3, max_profile_size: 5000 }, forest());
@@ -19,6 +21,7 @@ test("three nodes through outages and lost disks", async (context) => {
 
   await trial.step("kill a leader", async () => restart(nodes, [await nodes.leaderOf("whole")]));
   await trial.step("pause a leader", async () => pause(nodes, await nodes.leaderOf("spread")));
+  await brief.stop();
   await trial.step("write checkpoints", async () => {
     await nodes.ask("/v1/tenants/spare", { method: "PUT", body: {} });
     await forceCheckpoints(nodes, "spare");

@@ -47,7 +47,10 @@ export class Clients {
 
   async awaitWrite(): Promise<void> {
     const before = this.acknowledged.length;
-    await eventually(`${this.tenant} to take a write`, async () => this.acknowledged.length > before);
+    await eventually(
+      `${this.tenant} to take a write`,
+      async () => !this.isRunning || this.acknowledged.length > before,
+    );
   }
 
   /** Waits for automatic repair to end, and reads everything back. */

@@ -56,9 +56,11 @@ export const calls: Statements = {
     await each(times(40, Number), async () => {
       const user = await User.create(nodes);
       await user.put({ phone_region: "DE" });
-      const link = () => user.link(["login:a", "phone:020 7946 0958"]);
+      const body = [{ ts: 1, identifiers: ["login:a", "phone:020 7946 0958"] }];
+      // The link that loses the race may get 503, and is then sent again.
+      const link = () => nodes.ask(`/v1/tenants/${user.tenant}/events`, { body });
       await Promise.all([user.call("", put({ phone_region: "GB" })), sleep(below(4)).then(link)]);
-      await link();
+      await user.post(body);
       assert.equal((await user.info()).identifiers, 2);
     });
   },
