@@ -55,7 +55,6 @@ export async function cutOffLeader(nodes: Nodes, tenant: string): Promise<void> 
     await nodes.kill(node);
     // The old port must close, or peers could go round the relay.
     const port = nodes.ports.peer(node + nodes.size);
-    nodes.ports.release([node + nodes.size]);
     await nodes.up(nodes.size, [`--peer-port=${port}`, `--advertise=${await cables.lay(node, port)}`]);
   }
   await nodes.awaitHealth();

@@ -41,8 +41,6 @@ export class Nodes {
   ) {}
 
   static async start(slot: number, size: number, options: string[] = []): Promise<Nodes> {
-    // A build would leave released ports open to others for long.
-    await idgraph(["--version"]);
     const nodes = new Nodes(await mkdtemp(join(tmpdir(), "idgraph-promises-")), await Ports.reserve(slot), options);
     await nodes.up(size).catch(async (error) => {
       await nodes.down();
@@ -54,7 +52,6 @@ export class Nodes {
 
   /** Starts the nodes that are not running, and returns once they serve. */
   async up(size = this.size, options: string[] = []): Promise<void> {
-    this.ports.release(times(size, Number));
     const layout = ["--dir", this.directory, "--port", String(this.ports.base), "--nodes", String(size)];
     const { code, stderr } = await idgraph(["up", ...layout, "--", ...this.options, ...options]);
     if (code !== 0) {

@@ -1,5 +1,5 @@
 import { once } from "node:events";
-import { createServer, type Server } from "node:net";
+import { connect, createServer } from "node:net";
 import { times } from "../random.js";
 
 const FIRST_PORT = Number(process.env.IDGRAPH_TEST_PORT ?? 17400);
@@ -7,10 +7,8 @@ const PORTS_PER_SLOT = 100;
 const PEER_OFFSET = 500;
 const MOST_NODES = 7;
 
-/** A cluster's ports, each held until its node starts, so that no outgoing connection takes it meanwhile. */
+/** The ports of one cluster. */
 export class Ports {
-  private readonly holders = new Map<number, Server>();
-
   private constructor(readonly base: number) {}
 
   /** Clusters that run at the same time use different slots. */
@@ -18,11 +16,10 @@ export class Ports {
     for (let offset = 0; offset < PORTS_PER_SLOT - MOST_NODES; offset++) {
       const ports = new Ports(FIRST_PORT + slot * PORTS_PER_SLOT + offset);
       const wanted = times(MOST_NODES, (node) => [ports.http(node), ports.peer(node)]).flat();
-      const attempts = await Promise.allSettled(wanted.map((port) => ports.hold(port)));
+      const attempts = await Promise.allSettled(wanted.map(hold));
       if (attempts.every(({ status }) => status === "fulfilled")) {
         return ports;
       }
-      ports.release(times(MOST_NODES, Number));
     }
     throw new Error("found no free ports; set IDGRAPH_TEST_PORT");
   }
@@ -34,17 +31,13 @@ export class Ports {
   peer(node: number): number {
     return this.base + PEER_OFFSET + node;
   }
+}
 
-  release(nodes: number[]): void {
-    for (const port of nodes.flatMap((node) => [this.http(node), this.peer(node)])) {
-      this.holders.get(port)?.close();
-      this.holders.delete(port);
-    }
-  }
-
-  private async hold(port: number): Promise<void> {
-    const holder = createServer((caller) => caller.destroy());
-    await once(holder.listen(port, "127.0.0.1").unref(), "listening");
-    this.holders.set(port, holder);
-  }
+/** Leaves an accepted connection on the port. A node can still listen there, but no outgoing connection can take it. */
+async function hold(port: number): Promise<void> {
+  const server = createServer((accepted) => accepted.unref());
+  await once(server.listen(port, "127.0.0.1"), "listening");
+  connect(port, "127.0.0.1").unref();
+  await once(server, "connection");
+  server.close();
 }
