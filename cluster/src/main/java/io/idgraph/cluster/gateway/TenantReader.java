@@ -6,9 +6,9 @@ import io.idgraph.cluster.call.Futures;
 import io.idgraph.cluster.call.Method;
 import io.idgraph.cluster.call.ServiceException;
 import io.idgraph.cluster.control.TenantEntry;
+import io.idgraph.cluster.read.InquiryRunner;
 import io.idgraph.cluster.read.Query;
 import io.idgraph.cluster.read.Questions;
-import io.idgraph.cluster.read.Rounds;
 import io.idgraph.cluster.shard.View;
 import io.idgraph.graph.query.Inquiries;
 import io.idgraph.graph.table.Keys;
@@ -107,7 +107,7 @@ final class TenantReader {
 
     private <R> CompletableFuture<R> askSlices(Query<R> query, View view, long deadline) {
         var inquiry = query.open(new Inquiries(keys, view.placement(), view.position()));
-        return Rounds.run(inquiry, questions.forReader(router.lastKnown(tenant), view, deadline));
+        return InquiryRunner.run(inquiry, questions.forReader(router.lastKnown(tenant), view, deadline));
     }
 
     /** A view asked for before a read began is too old for it, so reads share the next one. */

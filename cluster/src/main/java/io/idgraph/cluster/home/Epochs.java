@@ -2,7 +2,7 @@ package io.idgraph.cluster.home;
 
 import io.idgraph.cluster.call.Futures;
 import io.idgraph.cluster.call.Method;
-import io.idgraph.cluster.read.Rounds;
+import io.idgraph.cluster.read.InquiryRunner;
 import io.idgraph.cluster.shard.Command;
 import io.idgraph.cluster.shard.EpochHeader;
 import io.idgraph.cluster.shard.HomeReplica;
@@ -126,7 +126,7 @@ final class Epochs {
     private CompletableFuture<EpochPlan> plan(View view, Inquiry<EpochPlan> planner) {
         var asker = context.questions().forPlanner(shard.id(), tenant, view, context.deadline());
         CompletableFuture<Void> earlierEpoch = deliver(tenant.succession().require());
-        return Futures.attempt(() -> Rounds.run(planner, asker)).thenCombine(earlierEpoch, (plan, _) -> plan);
+        return Futures.attempt(() -> InquiryRunner.run(planner, asker)).thenCombine(earlierEpoch, (plan, _) -> plan);
     }
 
     private CompletableFuture<List<Outcomes>> commit(EpochHeader header, EpochPlan plan) {

@@ -7,9 +7,9 @@ import io.idgraph.cluster.call.Method;
 import io.idgraph.cluster.call.ServiceException;
 import io.idgraph.cluster.read.Address;
 import io.idgraph.cluster.read.ExportPins;
+import io.idgraph.cluster.read.InquiryRunner;
 import io.idgraph.cluster.read.Query;
 import io.idgraph.cluster.read.Questions;
-import io.idgraph.cluster.read.Rounds;
 import io.idgraph.cluster.shard.HomeReplica;
 import io.idgraph.cluster.shard.Shard;
 import io.idgraph.cluster.shard.Shards;
@@ -90,7 +90,7 @@ public final class HomeReads {
             TenantReplica tenant, HomeReplica home, Query<R> query, ByteWriter reply) {
         var inquiries = new Inquiries(
                 tenant.keys(), home.view().placement(), home.rules().position());
-        return Rounds.run(query.open(inquiries), Questions.inPlace(tenant, home))
+        return InquiryRunner.run(query.open(inquiries), Questions.inPlace(tenant, home))
                 .thenApply(result -> query.writeResult(result, reply));
     }
 

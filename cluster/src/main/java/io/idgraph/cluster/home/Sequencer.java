@@ -5,8 +5,8 @@ import io.idgraph.cluster.call.Futures;
 import io.idgraph.cluster.call.ServiceException;
 import io.idgraph.cluster.control.TenantEntry;
 import io.idgraph.cluster.read.Address;
+import io.idgraph.cluster.read.InquiryRunner;
 import io.idgraph.cluster.read.Questions;
-import io.idgraph.cluster.read.Rounds;
 import io.idgraph.cluster.shard.Command;
 import io.idgraph.cluster.shard.HomeReplica;
 import io.idgraph.cluster.shard.Shard;
@@ -96,7 +96,7 @@ final class Sequencer {
                 ? Questions.inPlace(tenant, home)
                 : context.questions()
                         .forReader(new Address(shard.id(), tenant.ref().id()), view, context.deadline());
-        return Rounds.run(opener.apply(new Inquiries(tenant.keys(), view.placement(), view.position())), asker);
+        return InquiryRunner.run(opener.apply(new Inquiries(tenant.keys(), view.placement(), view.position())), asker);
     }
 
     /** Looks for work that no request announces. */

@@ -5,7 +5,7 @@ import io.idgraph.wire.ByteReader;
 
 /** A slice's side of planning an epoch. Answering changes nothing. */
 public final class EpochQuestions {
-    private static final Question[] QUESTIONS = Question.values();
+    private static final PlannerQuestion[] QUESTIONS = PlannerQuestion.values();
 
     private EpochQuestions() {}
 

@@ -35,7 +35,7 @@ final class Fetch {
     byte[] question(int mostProfileBytes) {
         EventBatch batch = links.build();
         ByteWriter out = new ByteWriter(batch.byteSize() + linkHandles.size() + wanted.size() + 48);
-        batch.writeTo(out.constant(Question.FETCH).varint(mostProfileBytes));
+        batch.writeTo(out.constant(PlannerQuestion.FETCH).varint(mostProfileBytes));
         return out.blob(linkHandles.toBytes()).blob(wanted.toBytes()).toBytes();
     }
 

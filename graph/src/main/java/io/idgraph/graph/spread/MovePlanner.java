@@ -30,7 +30,8 @@ final class MovePlanner implements Inquiry<EpochPlan> {
     public SortedMap<Integer, byte[]> nextRound() {
         SortedMap<Integer, byte[]> questions = new TreeMap<>();
         if (plan == null) {
-            ByteWriter question = new ByteWriter().constant(Question.COPY_RANGE).varint(mostBytes);
+            ByteWriter question =
+                    new ByteWriter().constant(PlannerQuestion.COPY_RANGE).varint(mostBytes);
             wanted.writeTo(question);
             questions.put(wanted.from(), question.toBytes());
         }

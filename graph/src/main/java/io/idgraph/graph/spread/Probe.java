@@ -39,7 +39,7 @@ final class Probe {
 
     byte[] question() {
         ByteWriter out = new ByteWriter(identifierKeys.size() + pairKeys.size() + opKeys.size() + 32);
-        return out.constant(Question.PROBE)
+        return out.constant(PlannerQuestion.PROBE)
                 .blob(pairKeys.toBytes())
                 .blob(opKeys.toBytes())
                 .blob(identifierKeys.toBytes())

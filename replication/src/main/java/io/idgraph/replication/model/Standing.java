@@ -8,7 +8,7 @@ import io.idgraph.wire.ByteWriter;
  *
  * @param members the members as of {@code last}, which may not be committed yet
  */
-public record Standing(int term, EntryId last, Membership members, Position committed, Doubt doubt) {
+public record Standing(int term, EntryId last, Membership members, CommitPoint committed, Doubt doubt) {
     /** The one with the more up-to-date log, or else the one that knows more of it to be committed. */
     public Standing better(Standing other) {
         boolean isBehind =
@@ -26,7 +26,7 @@ public record Standing(int term, EntryId last, Membership members, Position comm
                 in.smallVarint(),
                 EntryId.read(in),
                 Membership.read(in),
-                Position.read(in),
+                CommitPoint.read(in),
                 in.constant(Doubt.values()));
     }
 }

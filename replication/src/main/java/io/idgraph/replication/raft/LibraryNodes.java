@@ -2,7 +2,7 @@ package io.idgraph.replication.raft;
 
 import static io.idgraph.replication.raft.LibraryMessages.MODELS;
 
-import io.idgraph.replication.model.Position;
+import io.idgraph.replication.model.CommitPoint;
 import io.idgraph.replication.storage.GroupLog;
 import io.idgraph.replication.storage.GroupStore;
 import io.microraft.RaftConfig;
@@ -23,7 +23,7 @@ final class LibraryNodes {
     private LibraryNodes() {}
 
     static RaftNodeImpl restore(RaftNode.RaftNodeBuilder builder, GroupStore store, String self, int window) {
-        Position settled = store.settled();
+        CommitPoint settled = store.settled();
         // Two snapshots close together move MicroRaft's head backwards, and it takes one at each multiple of the
         // window. So it restarts from such a multiple, with stand-ins for the committed entries after it.
         long start = settled.index() - settled.index() % window;
@@ -50,7 +50,7 @@ final class LibraryNodes {
     }
 
     private static List<LogEntry> entriesAfter(long start, GroupStore store) {
-        Position settled = store.settled();
+        CommitPoint settled = store.settled();
         GroupLog log = store.log();
         List<LogEntry> entries = new ArrayList<>();
         for (long index = start + 1; index <= settled.index(); index++) {
@@ -63,7 +63,7 @@ final class LibraryNodes {
     }
 
     private static RestoredRaftState restoredState(GroupStore store, String self, long start, List<LogEntry> entries) {
-        Position settled = store.settled();
+        CommitPoint settled = store.settled();
         RaftGroupMembersView members = MODELS.createRaftGroupMembersViewBuilder()
                 .setLogIndex(0)
                 .setMembers(Endpoint.all(settled.members().nodes()))

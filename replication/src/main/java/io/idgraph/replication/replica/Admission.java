@@ -1,9 +1,9 @@
 package io.idgraph.replication.replica;
 
+import io.idgraph.replication.model.CommitPoint;
 import io.idgraph.replication.model.Doubt;
 import io.idgraph.replication.model.Message.Answer;
 import io.idgraph.replication.model.Message.Call;
-import io.idgraph.replication.model.Position;
 import io.idgraph.replication.model.Standing;
 import io.idgraph.replication.storage.GroupStore;
 import java.util.List;
@@ -132,7 +132,7 @@ final class Admission {
 
     /** A replica that was added again later, and has acknowledged anything since, has a log beyond the removal. */
     private boolean showsRemoval(Standing other) {
-        Position committed = other.committed();
+        CommitPoint committed = other.committed();
         return committed.index() > 0
                 && !committed.members().contains(context.self())
                 && !other.members().contains(context.self())

@@ -1,10 +1,10 @@
 package io.idgraph.replication.replica;
 
 import io.idgraph.replication.StateMachine;
+import io.idgraph.replication.model.CommitPoint;
 import io.idgraph.replication.model.Entry;
 import io.idgraph.replication.model.EntryId;
 import io.idgraph.replication.model.Membership;
-import io.idgraph.replication.model.Position;
 import io.idgraph.replication.storage.CheckpointReader;
 import io.idgraph.replication.storage.CorruptFileException;
 import io.idgraph.replication.storage.GroupStore;
@@ -55,8 +55,8 @@ final class Applier {
         return term;
     }
 
-    Position position() {
-        return new Position(new EntryId(term, index), members);
+    CommitPoint position() {
+        return new CommitPoint(new EntryId(term, index), members);
     }
 
     /** Whether the state can only come from another node. */
@@ -120,7 +120,7 @@ final class Applier {
     }
 
     private void beginLoading() throws IOException {
-        Position start = Position.NONE;
+        CommitPoint start = CommitPoint.NONE;
         if (store.checkpointIndex() > 0) {
             loading = CheckpointReader.open(context.platform().disk(), store.id());
             loadingOffset = loading.firstOffset();

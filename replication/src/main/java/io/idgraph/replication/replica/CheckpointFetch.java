@@ -1,8 +1,8 @@
 package io.idgraph.replication.replica;
 
+import io.idgraph.replication.model.CommitPoint;
 import io.idgraph.replication.model.Message.Chunk;
 import io.idgraph.replication.model.Message.Fetch;
-import io.idgraph.replication.model.Position;
 import io.idgraph.replication.storage.CheckpointWriter;
 import io.idgraph.wire.ByteReader;
 import org.jspecify.annotations.Nullable;
@@ -79,7 +79,7 @@ final class CheckpointFetch {
     }
 
     private void begin(Chunk chunk) {
-        Position position = Position.read(new ByteReader(chunk.frame()));
+        CommitPoint position = CommitPoint.read(new ByteReader(chunk.frame()));
         if (position.index() >= minIndex && !position.members().voters().isEmpty()) {
             writer = new CheckpointWriter(context.platform(), context.store(), replica.id(), position, this::cancel);
             fileId = chunk.fileId();

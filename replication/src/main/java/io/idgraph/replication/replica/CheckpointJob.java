@@ -1,7 +1,7 @@
 package io.idgraph.replication.replica;
 
 import io.idgraph.replication.StateMachine;
-import io.idgraph.replication.model.Position;
+import io.idgraph.replication.model.CommitPoint;
 import io.idgraph.replication.storage.CheckpointWriter;
 import io.idgraph.replication.storage.GroupStore;
 
@@ -19,7 +19,8 @@ final class CheckpointJob {
     private boolean snapshotOpen = true;
     private boolean over;
 
-    CheckpointJob(NodeContext context, GroupStore store, StateMachine machine, Position position, Runnable onFailure) {
+    CheckpointJob(
+            NodeContext context, GroupStore store, StateMachine machine, CommitPoint position, Runnable onFailure) {
         this.context = context;
         this.store = store;
         this.onFailure = onFailure;

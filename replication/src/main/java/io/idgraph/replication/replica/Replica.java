@@ -2,10 +2,10 @@ package io.idgraph.replication.replica;
 
 import io.idgraph.replication.Group;
 import io.idgraph.replication.StateMachine;
+import io.idgraph.replication.model.CommitPoint;
 import io.idgraph.replication.model.Doubt;
 import io.idgraph.replication.model.Membership;
 import io.idgraph.replication.model.Message;
-import io.idgraph.replication.model.Position;
 import io.idgraph.replication.raft.RaftCore;
 import io.idgraph.replication.raft.RaftOwner;
 import io.idgraph.replication.storage.CheckpointFiles;
@@ -197,7 +197,7 @@ public final class Replica implements RaftOwner {
         fetchIfStranded();
     }
 
-    void install(Position position, long bytes) {
+    void install(CommitPoint position, long bytes) {
         LOG.info("Fetched a checkpoint of group {} at index {}", store.id(), position.index());
         stopRaft();
         store.checkpointed(position, bytes);
@@ -208,7 +208,7 @@ public final class Replica implements RaftOwner {
         restartRaft();
     }
 
-    void dismiss(Position removal) {
+    void dismiss(CommitPoint removal) {
         LOG.info("Group {} has left this node", store.id());
         stopRaft();
         applier.discard();

@@ -1,7 +1,7 @@
 package io.idgraph.replication.storage;
 
 import io.idgraph.platform.Disk;
-import io.idgraph.replication.model.Position;
+import io.idgraph.replication.model.CommitPoint;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.MalformedException;
 import java.io.IOException;
@@ -12,10 +12,10 @@ import java.io.IOException;
  */
 public final class CheckpointReader implements AutoCloseable {
     private final FrameFile file;
-    private final Position position;
+    private final CommitPoint position;
     private final long firstOffset;
 
-    private CheckpointReader(FrameFile file, Position position, long firstOffset) {
+    private CheckpointReader(FrameFile file, CommitPoint position, long firstOffset) {
         this.file = file;
         this.position = position;
         this.firstOffset = firstOffset;
@@ -29,7 +29,7 @@ public final class CheckpointReader implements AutoCloseable {
             if (in.i32() != group) {
                 throw new CorruptFileException("it belongs to another group");
             }
-            return new CheckpointReader(file, Position.read(in), offsetAfter(FrameFile.HEADER_BYTES, frame));
+            return new CheckpointReader(file, CommitPoint.read(in), offsetAfter(FrameFile.HEADER_BYTES, frame));
         } catch (IOException e) {
             file.close();
             throw e;
@@ -43,7 +43,7 @@ public final class CheckpointReader implements AutoCloseable {
         return offset + FrameFile.FRAME_HEADER_BYTES + frame.length;
     }
 
-    public Position position() {
+    public CommitPoint position() {
         return position;
     }
 

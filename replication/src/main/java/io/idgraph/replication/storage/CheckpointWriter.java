@@ -3,7 +3,7 @@ package io.idgraph.replication.storage;
 import io.idgraph.platform.Disk;
 import io.idgraph.platform.Loop;
 import io.idgraph.platform.Platform;
-import io.idgraph.replication.model.Position;
+import io.idgraph.replication.model.CommitPoint;
 import io.idgraph.wire.ByteWriter;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
@@ -22,7 +22,7 @@ public final class CheckpointWriter {
     private final Disk disk;
     private final NodeStore store;
     private final int group;
-    private final Position position;
+    private final CommitPoint position;
     private final Runnable onFailure;
     private final ByteWriter frame = FrameFile.newFrame();
     private @Nullable FrameFile file;
@@ -30,7 +30,7 @@ public final class CheckpointWriter {
     private long syncedSize;
     private boolean closed;
 
-    public CheckpointWriter(Platform platform, NodeStore store, int group, Position position, Runnable onFailure) {
+    public CheckpointWriter(Platform platform, NodeStore store, int group, CommitPoint position, Runnable onFailure) {
         this.loop = platform.loop();
         this.disk = platform.disk();
         this.store = store;
@@ -39,7 +39,7 @@ public final class CheckpointWriter {
         this.onFailure = onFailure;
     }
 
-    public Position position() {
+    public CommitPoint position() {
         return position;
     }
 

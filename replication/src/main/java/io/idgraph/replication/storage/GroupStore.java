@@ -1,10 +1,10 @@
 package io.idgraph.replication.storage;
 
+import io.idgraph.replication.model.CommitPoint;
 import io.idgraph.replication.model.Doubt;
 import io.idgraph.replication.model.Entry;
 import io.idgraph.replication.model.EntryId;
 import io.idgraph.replication.model.Membership;
-import io.idgraph.replication.model.Position;
 import io.idgraph.replication.model.Standing;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
@@ -24,7 +24,7 @@ public final class GroupStore {
     private @Nullable String votedFor;
     private Doubt doubt = Doubt.LOST;
     private @Nullable Standing floor;
-    private Position settled = Position.NONE;
+    private CommitPoint settled = CommitPoint.NONE;
 
     private boolean saved;
     private long commitIndex;
@@ -64,7 +64,7 @@ public final class GroupStore {
     }
 
     /** A recent committed position that is on record. Raft restarts from here, whatever the checkpoints do. */
-    public Position settled() {
+    public CommitPoint settled() {
         return settled;
     }
 
@@ -95,8 +95,8 @@ public final class GroupStore {
         return membersAt(log.lastIndex());
     }
 
-    public Position committed() {
-        return hasLog() ? new Position(log.idAt(commitIndex), membersAt(commitIndex)) : Position.NONE;
+    public CommitPoint committed() {
+        return hasLog() ? new CommitPoint(log.idAt(commitIndex), membersAt(commitIndex)) : CommitPoint.NONE;
     }
 
     public Standing standing() {
@@ -110,7 +110,7 @@ public final class GroupStore {
         StoredEntry first = new StoredEntry(1, Entry.of(0, founders));
         append(first);
         doubt = initialDoubt;
-        adopt(new Position(first.id(), founders));
+        adopt(new CommitPoint(first.id(), founders));
     }
 
     public void vote(int newTerm, @Nullable String candidate) {
@@ -144,7 +144,7 @@ public final class GroupStore {
     }
 
     /** Takes a durable checkpoint into account. A log that does not lead up to it is dropped. */
-    public void checkpointed(Position position, long bytes) {
+    public void checkpointed(CommitPoint position, long bytes) {
         checkpointIndex = position.index();
         checkpointBytes = bytes;
         log.learnBaseTerm(position.entry());
@@ -181,10 +181,10 @@ public final class GroupStore {
     }
 
     /** Drops the log of a replica whose removal is committed at this position. */
-    public void dismiss(Position removal) {
+    public void dismiss(CommitPoint removal) {
         floor = new Standing(term, removal.entry(), removal.members(), removal, Doubt.NONE);
         doubt = doubt == Doubt.NONE ? Doubt.NONE : Doubt.LOST;
-        settled = Position.NONE;
+        settled = CommitPoint.NONE;
         commitIndex = 0;
         checkpointIndex = 0;
         clearLog();
@@ -211,7 +211,7 @@ public final class GroupStore {
     void read(ByteReader in) {
         term = in.smallVarint();
         votedFor = in.optional(ByteReader::string);
-        settled = Position.read(in);
+        settled = CommitPoint.read(in);
         doubt = in.constant(Doubt.values());
         floor = in.optional(Standing::read);
         saved = true;
@@ -226,7 +226,7 @@ public final class GroupStore {
         }
     }
 
-    private void adopt(Position position) {
+    private void adopt(CommitPoint position) {
         if (position.index() > settled.index()) {
             settled = position;
             commitIndex = Math.max(commitIndex, position.index());

@@ -2,17 +2,17 @@ package io.idgraph.replication.replica;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.idgraph.replication.model.CommitPoint;
 import io.idgraph.replication.model.Doubt;
 import io.idgraph.replication.model.EntryId;
 import io.idgraph.replication.model.Membership;
-import io.idgraph.replication.model.Position;
 import io.idgraph.replication.model.Standing;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class RollCallTest {
     private static final Membership MEMBERS = new Membership(List.of("a", "b", "c"), List.of("d"));
-    private static final Standing EMPTY = new Standing(0, EntryId.NONE, Membership.NONE, Position.NONE, Doubt.LOST);
+    private static final Standing EMPTY = new Standing(0, EntryId.NONE, Membership.NONE, CommitPoint.NONE, Doubt.LOST);
 
     @Test
     void aLearnersLongerLogIsNoFloor() {
@@ -47,6 +47,6 @@ class RollCallTest {
 
     private static Standing holding(long lastIndex) {
         return new Standing(
-                1, new EntryId(1, lastIndex), MEMBERS, new Position(new EntryId(1, 5), MEMBERS), Doubt.NONE);
+                1, new EntryId(1, lastIndex), MEMBERS, new CommitPoint(new EntryId(1, 5), MEMBERS), Doubt.NONE);
     }
 }

@@ -78,7 +78,7 @@ final class EventResults {
     private void writeRefused(Remark remark) {
         append(json -> {
             json.writeStringField("status", "refused");
-            Views.remark(json, remark);
+            JsonParts.remark(json, remark);
         });
     }
 
@@ -95,13 +95,13 @@ final class EventResults {
             json.writeStringField("status", discreet ? SAVED : status.text());
             json.writeNumberField("position", all.position(event));
             if (showHeld) {
-                Views.held(json, all.held(event));
+                JsonParts.held(json, all.held(event));
             }
             if (isUnlink && status == Status.APPLIED) {
                 json.writeBooleanField("still_connected", all.stillConnected(event));
             }
             if (remark != null) {
-                Views.remark(json, remark);
+                JsonParts.remark(json, remark);
             }
         });
     }

@@ -34,7 +34,7 @@ record FeedCalls(Tenants tenants) {
         int limit = call.limit(DEFAULT_PAGE, MAX_PAGE);
         return tenants.onLoop(call, tenant -> tenants.service().log(tenant, after, limit))
                 .thenApply(entries ->
-                        Response.json(json -> Views.objects(json, "events", entries, entry -> write(json, entry))));
+                        Response.json(json -> JsonParts.objects(json, "events", entries, entry -> write(json, entry))));
     }
 
     private CompletableFuture<Response> changes(Call call) {
@@ -42,8 +42,8 @@ record FeedCalls(Tenants tenants) {
         int limit = call.limit(DEFAULT_PAGE, MAX_PAGE);
         long waitMillis = 1000 * Math.min(call.number("wait", 0, 0), MAX_WAIT_SECONDS);
         return tenants.onLoop(call, waitMillis, tenant -> tenants.service().changes(tenant, after, limit, waitMillis))
-                .thenApply(changes ->
-                        Response.json(json -> Views.objects(json, "changes", changes, change -> write(json, change))));
+                .thenApply(changes -> Response.json(
+                        json -> JsonParts.objects(json, "changes", changes, change -> write(json, change))));
     }
 
     private CompletableFuture<Response> export(Call call) {
@@ -67,7 +67,7 @@ record FeedCalls(Tenants tenants) {
                 json.writeStringField("op", event.op().text());
                 json.writeStringField("id", event.id());
                 json.writeNumberField("ts", event.ts());
-                Views.texts(json, "identifiers", event.identifiers());
+                JsonParts.texts(json, "identifiers", event.identifiers());
             }
         }
     }
@@ -75,8 +75,8 @@ record FeedCalls(Tenants tenants) {
     private static void write(JsonGenerator json, Change change) throws IOException {
         json.writeNumberField("position", change.position());
         json.writeStringField("kind", change.kind().text());
-        Views.texts(json, "from", change.from());
-        Views.texts(json, "to", change.to());
+        JsonParts.texts(json, "from", change.from());
+        JsonParts.texts(json, "to", change.to());
         json.writeObjectFieldStart("moved");
         for (var moved : change.moved().entrySet()) {
             json.writeStringField(moved.getKey().toString(), moved.getValue());
@@ -101,7 +101,7 @@ record FeedCalls(Tenants tenants) {
             try (JsonGenerator json = JsonFields.generatorOn(out)) {
                 for (ProfileView profile : profiles) {
                     json.writeStartObject();
-                    Views.profile(json, profile);
+                    JsonParts.profile(json, profile);
                     json.writeEndObject();
                     json.writeRaw('\n');
                 }

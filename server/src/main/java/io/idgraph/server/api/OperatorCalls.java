@@ -28,29 +28,29 @@ record OperatorCalls(Api.Backend backend, Metrics metrics) {
     private CompletableFuture<Response> cluster(Call call) {
         return call.onLoop(backend.administration()::cluster)
                 .thenApply(view -> Response.json(json -> {
-                    Views.objects(json, "nodes", view.nodes(), node -> {
+                    JsonParts.objects(json, "nodes", view.nodes(), node -> {
                         json.writeStringField("id", node.id());
                         json.writeStringField("url", node.url());
                         json.writeStringField("state", node.state().name().toLowerCase(Locale.ROOT));
                         json.writeStringField("zone", node.zone());
                         json.writeNumberField("bytes", node.bytes());
                     });
-                    Views.objects(json, "shards", view.shards(), shard -> {
+                    JsonParts.objects(json, "shards", view.shards(), shard -> {
                         json.writeNumberField("id", shard.id());
                         json.writeStringField("leader", shard.leader());
-                        Views.texts(json, "replicas", shard.replicas());
+                        JsonParts.texts(json, "replicas", shard.replicas());
                         json.writeNumberField("bytes", shard.bytes());
                     });
                     json.writeObjectFieldStart("control");
                     json.writeStringField("leader", view.controlLeader());
-                    Views.texts(json, "replicas", view.controlReplicas());
+                    JsonParts.texts(json, "replicas", view.controlReplicas());
                     json.writeEndObject();
                 }));
     }
 
     private CompletableFuture<Response> tenants(Call call) {
         return call.onLoop(backend.administration()::tenants)
-                .thenApply(tenants -> Response.json(json -> Views.texts(
+                .thenApply(tenants -> Response.json(json -> JsonParts.texts(
                         json, "tenants", tenants.stream().map(TenantEntry::name).toList())));
     }
 

@@ -40,7 +40,7 @@ final class PolicyJson {
             json.writeNumberField(limit.getKey(), limit.getValue());
         }
         json.writeEndObject();
-        Views.texts(json, "weak_types", policy.weakTypes());
+        JsonParts.texts(json, "weak_types", policy.weakTypes());
         json.writeBooleanField("auto_repair", policy.autoRepair());
         json.writeStringField("phone_region", policy.phoneRegion());
         json.writeNumberField("partitions", policy.partitions());

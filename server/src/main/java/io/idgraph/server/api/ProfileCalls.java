@@ -56,7 +56,7 @@ record ProfileCalls(Tenants tenants) {
                     found.profiles().isEmpty() ? null : found.profiles().getFirst();
             return profile == null
                     ? unknownIdentifier(found.asOf())
-                    : Response.json(json -> Views.profile(json, profile, found.asOf()));
+                    : Response.json(json -> JsonParts.profile(json, profile, found.asOf()));
         });
     }
 
@@ -89,8 +89,8 @@ record ProfileCalls(Tenants tenants) {
                     asked.forEach(identifier -> profiles.add(identifier == null ? null : next.next()));
                     return Response.json(json -> {
                         json.writeNumberField("as_of", found.asOf());
-                        Views.objects(
-                                json, "profiles", profiles, profile -> Views.profile(json, profile, found.asOf()));
+                        JsonParts.objects(
+                                json, "profiles", profiles, profile -> JsonParts.profile(json, profile, found.asOf()));
                     });
                 });
     }
@@ -103,7 +103,7 @@ record ProfileCalls(Tenants tenants) {
                         return unknown("unknown_profile", "no profile has, or ever had, this ID", found.asOf());
                     }
                     return Response.json(json -> {
-                        Views.profile(json, profile, found.asOf());
+                        JsonParts.profile(json, profile, found.asOf());
                         if (found.redirectedFrom() != null) {
                             json.writeStringField("redirected_from", found.redirectedFrom());
                         }
@@ -115,8 +115,8 @@ record ProfileCalls(Tenants tenants) {
         return read(call, Query.explain(identifier(call, tenant, "from"), identifier(call, tenant, "to")))
                 .thenApply(found -> Response.json(json -> {
                     json.writeNumberField("as_of", found.asOf());
-                    Views.texts(json, "path", found.path());
-                    Views.links(json, found.links());
+                    JsonParts.texts(json, "path", found.path());
+                    JsonParts.links(json, found.links());
                 }));
     }
 
@@ -127,8 +127,8 @@ record ProfileCalls(Tenants tenants) {
                 return unknownIdentifier(found.asOf());
             }
             return Response.json(json -> {
-                Views.profile(json, profile, found.asOf());
-                Views.links(json, found.links());
+                JsonParts.profile(json, profile, found.asOf());
+                JsonParts.links(json, found.links());
                 json.writeBooleanField("truncated", found.truncated());
             });
         });
@@ -138,7 +138,7 @@ record ProfileCalls(Tenants tenants) {
         Identifier only = call.text("identifier") == null ? null : identifier(call, tenant, "identifier");
         return read(call, Query.held(only, call.text("cursor"), call.limit(DEFAULT_PAGE, MAX_PAGE)))
                 .thenApply(page -> Response.json(json -> {
-                    Views.held(json, page.held());
+                    JsonParts.held(json, page.held());
                     json.writeStringField("cursor", page.cursor());
                 }));
     }
@@ -146,7 +146,7 @@ record ProfileCalls(Tenants tenants) {
     private CompletableFuture<Response> blocked(Call call) {
         return read(call, Query.blocked(call.text("cursor"), call.limit(DEFAULT_PAGE, MAX_PAGE)))
                 .thenApply(page -> Response.json(json -> {
-                    Views.texts(json, "blocked", page.blocked());
+                    JsonParts.texts(json, "blocked", page.blocked());
                     json.writeStringField("cursor", page.cursor());
                 }));
     }
@@ -155,11 +155,11 @@ record ProfileCalls(Tenants tenants) {
         return read(call, Query.hotspots())
                 .thenApply(found -> Response.json(json -> {
                     json.writeNumberField("as_of", found.asOf());
-                    Views.objects(json, "largest_profiles", found.largestProfiles(), profile -> {
+                    JsonParts.objects(json, "largest_profiles", found.largestProfiles(), profile -> {
                         json.writeStringField("profile_id", profile.id());
                         json.writeNumberField("size", profile.size());
                     });
-                    Views.objects(json, "busiest_hubs", found.busiestHubs(), hub -> {
+                    JsonParts.objects(json, "busiest_hubs", found.busiestHubs(), hub -> {
                         json.writeStringField("identifier", hub.identifier().toString());
                         json.writeNumberField("partners", hub.partners());
                         json.writeBooleanField("blocked", hub.blocked());

@@ -42,7 +42,7 @@ record TenantCalls(Tenants tenants, Authenticator authenticator) {
 
     private CompletableFuture<Response> refusals(Call call) {
         return tenants.onLoop(call, tenants.service()::refusals)
-                .thenApply(refusals -> Response.json(json -> Views.objects(json, "refusals", refusals, refusal -> {
+                .thenApply(refusals -> Response.json(json -> JsonParts.objects(json, "refusals", refusals, refusal -> {
                     json.writeNumberField("received_at", refusal.receivedMillis());
                     json.writeStringField("source", refusal.source());
                     json.writeStringField("id", refusal.eventId().isEmpty() ? null : refusal.eventId());
@@ -70,7 +70,8 @@ record TenantCalls(Tenants tenants, Authenticator authenticator) {
 
     private CompletableFuture<Response> listKeys(Call call) {
         return call.onLoop(() -> tenants.administration().keys(call.tenant()))
-                .thenApply(keys -> Response.json(json -> Views.objects(json, "keys", keys, key -> write(json, key))));
+                .thenApply(keys ->
+                        Response.json(json -> JsonParts.objects(json, "keys", keys, key -> write(json, key))));
     }
 
     private CompletableFuture<Response> revokeKey(Call call) {

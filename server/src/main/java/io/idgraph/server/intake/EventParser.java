@@ -66,7 +66,7 @@ public final class EventParser {
     }
 
     private static boolean isUnreadable(Remark remark) {
-        return remark.refusal() == Refusal.MALFORMED_JSON || remark.refusal() == Refusal.NOT_AN_OBJECT;
+        return remark.refusal() == RefusalReason.MALFORMED_JSON || remark.refusal() == RefusalReason.NOT_AN_OBJECT;
     }
 
     /** One walk through the body. */
@@ -108,7 +108,7 @@ public final class EventParser {
                         readValue(true);
                     }
                 } catch (MalformedJsonException e) {
-                    events.refuse(Refusal.MALFORMED_JSON);
+                    events.refuse(RefusalReason.MALFORMED_JSON);
                 }
                 start = end + 1;
             }
@@ -118,7 +118,7 @@ public final class EventParser {
             events.begin();
             if (json.peek() != '{') {
                 json.skipValue();
-                events.refuse(Refusal.NOT_AN_OBJECT);
+                events.refuse(RefusalReason.NOT_AN_OBJECT);
                 return;
             }
             format.scan(json, events);

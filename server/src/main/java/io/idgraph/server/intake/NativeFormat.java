@@ -47,9 +47,9 @@ final class NativeFormat implements EventFormat {
     @Override
     public void finish(JsonScanner json, SubmissionBuilder events) {
         if (op == null) {
-            events.refuse(Refusal.UNKNOWN_OP);
+            events.refuse(RefusalReason.UNKNOWN_OP);
         } else if (linksOnly && op != Op.LINK) {
-            events.refuse(Refusal.FORBIDDEN_OP);
+            events.refuse(RefusalReason.FORBIDDEN_OP);
         } else {
             events.accept(op, ts);
         }

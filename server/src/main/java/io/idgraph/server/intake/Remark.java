@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param refusal null if the rest of the event counts
  */
 public record Remark(
-        int index, @Nullable String eventId, @Nullable Refusal refusal, List<Ignored> ignored) {
+        int index, @Nullable String eventId, @Nullable RefusalReason refusal, List<Ignored> ignored) {
     /** An identifier that was left out. The text is for people to read, and a long one is shortened. */
     public record Ignored(String text, Flaw flaw) {}
 }

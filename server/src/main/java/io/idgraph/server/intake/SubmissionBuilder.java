@@ -120,7 +120,7 @@ final class SubmissionBuilder {
 
     /** Ends the event, which is saved unless it breaks a rule. */
     void accept(Op op, long ts) {
-        Refusal refusal = judge(op, ts);
+        RefusalReason refusal = judge(op, ts);
         if (refusal == null) {
             batch.add(op, id.array(), 0, id.size(), ts == Timestamps.ABSENT ? nowMillis : ts, identifiers);
             hasUnlinks |= op == Op.UNLINK;
@@ -129,7 +129,7 @@ final class SubmissionBuilder {
         end(refusal);
     }
 
-    void refuse(Refusal refusal) {
+    void refuse(RefusalReason refusal) {
         end(refusal);
     }
 
@@ -159,35 +159,35 @@ final class SubmissionBuilder {
         return identifiers.overflowed() || ignored.size() > Event.MAX_IDENTIFIERS;
     }
 
-    private @Nullable Refusal judge(Op op, long ts) {
+    private @Nullable RefusalReason judge(Op op, long ts) {
         if (idInvalid) {
-            return Refusal.INVALID_ID;
+            return RefusalReason.INVALID_ID;
         }
         if (op != Op.LINK && id.size() == 0) {
-            return Refusal.MISSING_ID;
+            return RefusalReason.MISSING_ID;
         }
         if (op == Op.LINK && ts == Timestamps.ABSENT) {
-            return Refusal.MISSING_TS;
+            return RefusalReason.MISSING_TS;
         }
         if (ts == Timestamps.INVALID) {
-            return Refusal.INVALID_TS;
+            return RefusalReason.INVALID_TS;
         }
         if (ts > nowMillis + MOST_AHEAD_MILLIS) {
-            return Refusal.FUTURE_TS;
+            return RefusalReason.FUTURE_TS;
         }
         if (isOverfull()) {
-            return Refusal.TOO_MANY_IDENTIFIERS;
+            return RefusalReason.TOO_MANY_IDENTIFIERS;
         }
         if (op != Op.LINK && !ignored.isEmpty()) {
-            return Refusal.INVALID_IDENTIFIER;
+            return RefusalReason.INVALID_IDENTIFIER;
         }
         if (identifiers.size() < op.fewestIdentifiers()) {
-            return identifiers.size() == 0 ? Refusal.NO_IDENTIFIERS : Refusal.TOO_FEW_IDENTIFIERS;
+            return identifiers.size() == 0 ? RefusalReason.NO_IDENTIFIERS : RefusalReason.TOO_FEW_IDENTIFIERS;
         }
         return null;
     }
 
-    private void end(@Nullable Refusal refusal) {
+    private void end(@Nullable RefusalReason refusal) {
         if (refusal != null || !ignored.isEmpty()) {
             String eventId = id.size() == 0 ? null : new String(id.array(), 0, id.size(), UTF_8);
             remarks.add(new Remark(eventCount, eventId, refusal, List.copyOf(ignored)));

@@ -62,7 +62,7 @@ class EventParserTest {
             {"op":"block","id":"b","identifiers":["login:b","x"]}     | INVALID_IDENTIFIER
             {"op":"unlink","id":"u","identifiers":["x:b","X: b"]}     | TOO_FEW_IDENTIFIERS
             """)
-    void refusesOneLineAndKeepsItsNeighbours(String line, Refusal reason) {
+    void refusesOneLineAndKeepsItsNeighbours(String line, RefusalReason reason) {
         Submission parsed = parse(LINK + "\r\n\r\n" + line + "\r\n" + LINK);
         assertThat(parsed.eventCount()).isEqualTo(3);
         assertThat(parsed.batch().count()).isEqualTo(2);
@@ -102,7 +102,7 @@ class EventParserTest {
                 "true"
             })
     void guessesNoTime(String ts) {
-        assertThat(parse(LINK.replace("1", ts)).remarks().getFirst().refusal()).isEqualTo(Refusal.INVALID_TS);
+        assertThat(parse(LINK.replace("1", ts)).remarks().getFirst().refusal()).isEqualTo(RefusalReason.INVALID_TS);
     }
 
     @Test
@@ -119,7 +119,7 @@ class EventParserTest {
     @Test
     void limitsDistinctIdentifiersOnly() {
         assertThat(parse(link(100, 16)).batch().count()).isOne();
-        assertThat(parse(link(17, 17)).remarks().getFirst().refusal()).isEqualTo(Refusal.TOO_MANY_IDENTIFIERS);
+        assertThat(parse(link(17, 17)).remarks().getFirst().refusal()).isEqualTo(RefusalReason.TOO_MANY_IDENTIFIERS);
     }
 
     @Test

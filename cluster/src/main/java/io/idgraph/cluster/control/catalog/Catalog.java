@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Everything the control group stores: nodes, shards, tenants and keys. It is a pure function of its changes, so the
  * group's replicas and every node's copy are the same thing at different versions. Only {@link #tenant(String)} and
- * {@link Keys#find} may be called off the loop.
+ * {@link ApiKeys#find} may be called off the loop.
  */
 public final class Catalog {
     public static final int TENANTS_MAX = 50_000;
@@ -31,7 +31,7 @@ public final class Catalog {
     private final NavigableMap<Integer, ShardEntry> groups = new TreeMap<>();
     private final NavigableMap<Integer, TenantRecord> tenants = new TreeMap<>();
     private final Map<String, TenantRecord> tenantsByName = new ConcurrentHashMap<>();
-    private final Keys keys = new Keys();
+    private final ApiKeys keys = new ApiKeys();
     private final Deque<Change> recent = new ArrayDeque<>();
     private long version;
 
@@ -118,7 +118,7 @@ public final class Catalog {
         return Collections.unmodifiableCollection(tenants.values());
     }
 
-    public Keys keys() {
+    public ApiKeys keys() {
         return keys;
     }
 

@@ -5,7 +5,7 @@ import io.idgraph.cluster.control.Control;
 import io.idgraph.cluster.control.ControlSettings;
 import io.idgraph.cluster.control.catalog.Catalog;
 import io.idgraph.cluster.control.catalog.Change;
-import io.idgraph.cluster.control.message.Handover;
+import io.idgraph.cluster.control.message.LeaderTransfer;
 import io.idgraph.cluster.control.message.Report;
 import io.idgraph.cluster.control.placement.HomeChooser;
 import io.idgraph.cluster.control.placement.Observations;
@@ -35,7 +35,7 @@ public final class Coordinator {
     private final Group group;
     private final Catalog catalog;
     private final Reports reports;
-    private final Map<Integer, Handover> handovers = new HashMap<>();
+    private final Map<Integer, LeaderTransfer> handovers = new HashMap<>();
     private Loop.Timer timer = () -> {};
     private @Nullable HomeChooser homes;
     private boolean caughtUp;
@@ -84,14 +84,14 @@ public final class Coordinator {
     }
 
     /** Takes a heartbeat, and gives the handovers that its sender is to make. */
-    List<Handover> hear(Report report) {
+    List<LeaderTransfer> hear(Report report) {
         reports.take(report, loop.millis());
         if (reports.isNews(report)) {
             hurry();
         }
-        List<Handover> orders = new ArrayList<>();
+        List<LeaderTransfer> orders = new ArrayList<>();
         for (Report.Lead lead : report.leads()) {
-            Handover handover = handovers.remove(lead.group());
+            LeaderTransfer handover = handovers.remove(lead.group());
             if (handover != null) {
                 orders.add(handover);
             }

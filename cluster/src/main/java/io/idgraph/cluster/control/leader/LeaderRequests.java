@@ -4,15 +4,15 @@ import io.idgraph.cluster.call.Failure;
 import io.idgraph.cluster.call.ServiceException;
 import io.idgraph.cluster.control.KeyEntry;
 import io.idgraph.cluster.control.KeyHash;
+import io.idgraph.cluster.control.catalog.ApiKeys;
 import io.idgraph.cluster.control.catalog.Catalog;
 import io.idgraph.cluster.control.catalog.Change;
-import io.idgraph.cluster.control.catalog.Keys;
 import io.idgraph.cluster.control.catalog.TenantRecord;
 import io.idgraph.cluster.control.catalog.Update;
 import io.idgraph.cluster.control.message.Ask;
-import io.idgraph.cluster.control.message.Handover;
+import io.idgraph.cluster.control.message.ClusterViews;
+import io.idgraph.cluster.control.message.LeaderTransfer;
 import io.idgraph.cluster.control.message.Report;
-import io.idgraph.cluster.control.message.Views;
 import io.idgraph.cluster.control.placement.Sizing;
 import io.idgraph.platform.Loop;
 import io.idgraph.wire.ByteReader;
@@ -39,13 +39,13 @@ public final class LeaderRequests {
     public CompletableFuture<ByteWriter> answer(Ask ask, long knownVersion, ByteReader in) {
         Supplier<ByteWriter> update = () -> Update.write(catalog, knownVersion);
         if (ask == Ask.HEARTBEAT) {
-            List<Handover> handovers = coordinator.hear(Report.read(in));
-            return coordinator.whenCaughtUp().thenApply(_ -> update.get().list(handovers, Handover::write));
+            List<LeaderTransfer> handovers = coordinator.hear(Report.read(in));
+            return coordinator.whenCaughtUp().thenApply(_ -> update.get().list(handovers, LeaderTransfer::write));
         }
         return coordinator
                 .barrier()
                 .thenCompose(_ -> perform(ask, in))
-                .thenApply(_ -> ask == Ask.VIEW ? Views.write(coordinator.view(), update.get()) : update.get());
+                .thenApply(_ -> ask == Ask.VIEW ? ClusterViews.write(coordinator.view(), update.get()) : update.get());
     }
 
     private CompletableFuture<Void> perform(Ask ask, ByteReader in) {
@@ -97,7 +97,8 @@ public final class LeaderRequests {
                 .thenRun(() -> require(
                         catalog.keys().find(key.hash()) != null,
                         Failure.CONFLICT,
-                        "a tenant may have at most " + Keys.PER_TENANT_MAX + " keys, and a cluster " + Keys.TOTAL_MAX));
+                        "a tenant may have at most " + ApiKeys.PER_TENANT_MAX + " keys, and a cluster "
+                                + ApiKeys.TOTAL_MAX));
     }
 
     private CompletableFuture<Void> commit(Change change) {

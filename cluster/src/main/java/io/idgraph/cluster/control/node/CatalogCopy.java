@@ -18,7 +18,7 @@ public final class CatalogCopy {
 
     private final Network network;
     private final CatalogFile file;
-    private final Rounds saves;
+    private final PacedJob saves;
     private volatile Catalog catalog;
     private long savedVersion;
     private boolean saveFailed;
@@ -28,7 +28,7 @@ public final class CatalogCopy {
         file = new CatalogFile(platform.disk());
         catalog = file.load();
         savedVersion = catalog.version();
-        saves = new Rounds(platform.loop(), () -> SAVE_REST_MILLIS, this::writeFile);
+        saves = new PacedJob(platform.loop(), () -> SAVE_REST_MILLIS, this::writeFile);
         learnAllAddresses();
     }
 

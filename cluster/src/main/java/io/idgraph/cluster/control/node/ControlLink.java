@@ -30,7 +30,7 @@ public final class ControlLink {
     private final Calls calls;
     private final CatalogCopy copy;
     private final List<String> seeds;
-    private final Rounds refreshes;
+    private final PacedJob refreshes;
     private @Nullable GroupCalls groupCalls;
 
     public ControlLink(Loop loop, Calls calls, CatalogCopy copy, List<String> seeds) {
@@ -39,7 +39,7 @@ public final class ControlLink {
         this.copy = copy;
         this.seeds = seeds;
         // Resting a millisecond per node caps the whole cluster near 1,000 refreshes a second, whatever clients send.
-        refreshes = new Rounds(
+        refreshes = new PacedJob(
                 loop,
                 () -> Math.max(REFRESH_REST_MILLIS_MIN, copy.catalog().nodes().size()),
                 () -> askLeader(Ask.REFRESH, _ -> {}, loop.millis() + ROUND_MILLIS));

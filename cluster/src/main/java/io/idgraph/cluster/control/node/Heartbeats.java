@@ -3,7 +3,7 @@ package io.idgraph.cluster.control.node;
 import io.idgraph.cluster.control.ControlSettings;
 import io.idgraph.cluster.control.catalog.Catalog;
 import io.idgraph.cluster.control.message.Ask;
-import io.idgraph.cluster.control.message.Handover;
+import io.idgraph.cluster.control.message.LeaderTransfer;
 import io.idgraph.cluster.control.message.Report;
 import io.idgraph.cluster.control.placement.Sizing;
 import io.idgraph.platform.Loop;
@@ -92,7 +92,7 @@ public final class Heartbeats {
                     lastHeard = report;
                     firstContact.complete(null);
                     replicas.foundGroups(copy.catalog());
-                    replicas.obey(copy.catalog(), reply.list(Handover::read));
+                    replicas.obey(copy.catalog(), reply.list(LeaderTransfer::read));
                 }));
     }
 }

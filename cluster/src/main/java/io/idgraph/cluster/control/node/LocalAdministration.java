@@ -11,7 +11,7 @@ import io.idgraph.cluster.control.TenantEntry;
 import io.idgraph.cluster.control.catalog.NodeEntry;
 import io.idgraph.cluster.control.catalog.TenantRecord;
 import io.idgraph.cluster.control.message.Ask;
-import io.idgraph.cluster.control.message.Views;
+import io.idgraph.cluster.control.message.ClusterViews;
 import io.idgraph.cluster.control.placement.Observations;
 import io.idgraph.platform.Loop;
 import java.util.Comparator;
@@ -103,7 +103,7 @@ public final class LocalAdministration implements Administration {
     @Override
     public CompletableFuture<ClusterView> cluster() {
         return link.askLeader(Ask.VIEW, _ -> {}, loop.millis() + VIEW_MILLIS)
-                .thenApply(Views::read)
+                .thenApply(ClusterViews::read)
                 .exceptionally(_ -> Observations.NONE.view(copy.catalog(), null));
     }
 

@@ -5,7 +5,7 @@ import io.idgraph.cluster.control.NodeInfo;
 import io.idgraph.cluster.control.ShardLoad;
 import io.idgraph.cluster.control.catalog.Catalog;
 import io.idgraph.cluster.control.catalog.ShardEntry;
-import io.idgraph.cluster.control.message.Handover;
+import io.idgraph.cluster.control.message.LeaderTransfer;
 import io.idgraph.cluster.control.message.Report;
 import io.idgraph.replication.Group;
 import io.idgraph.replication.Member;
@@ -69,14 +69,14 @@ public final class LocalReplicas {
     }
 
     /** Only for a catalog fresh from the control leader: an old one would move replicas back. */
-    void obey(Catalog catalog, List<Handover> handovers) {
+    void obey(Catalog catalog, List<LeaderTransfer> handovers) {
         for (Group group : led()) {
             ShardEntry shard = catalog.group(group.id());
             if (shard != null && !(group.isSettled() && shard.wanted().equals(sortedVoters(group)))) {
                 group.moveTo(shard.wanted());
             }
         }
-        for (Handover handover : handovers) {
+        for (LeaderTransfer handover : handovers) {
             Group group = replicas.group(handover.shard());
             if (group != null && group.isLeader()) {
                 group.transferLeadership(handover.to());

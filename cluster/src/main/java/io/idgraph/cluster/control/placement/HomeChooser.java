@@ -7,7 +7,7 @@ import java.util.List;
 
 /** Deals out homes for new tenants, remembering its own choices so that a burst of them spreads. */
 public final class HomeChooser {
-    private final List<Shard> shards;
+    private final List<PlannedShard> shards;
     private final Weight newcomer;
 
     public HomeChooser(Catalog catalog, Observations seen, ControlSettings settings) {
@@ -26,8 +26,8 @@ public final class HomeChooser {
     }
 
     public int next() {
-        Shard home = shards.stream()
-                .min(Comparator.comparing((Shard shard) -> shard.leader == null)
+        PlannedShard home = shards.stream()
+                .min(Comparator.comparing((PlannedShard shard) -> shard.leader == null)
                         .thenComparingDouble(shard -> shard.contents.costOf(newcomer)))
                 .orElseThrow();
         home.contents.add(newcomer);

@@ -18,7 +18,7 @@ final class Host {
     final Bin leaders;
 
     /** The groups that are here or on their way here. */
-    final List<Shard> shards = new ArrayList<>();
+    final List<PlannedShard> shards = new ArrayList<>();
 
     /** How many copies it is receiving, and how many it is sending as a leader. */
     int receiving;

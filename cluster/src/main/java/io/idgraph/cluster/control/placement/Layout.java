@@ -25,13 +25,13 @@ final class Layout {
     final Sizing sizing;
     final List<Host> hosts = new ArrayList<>();
     final List<Host> availableHosts;
-    final List<Shard> groups = new ArrayList<>();
-    final List<Shard> openShards;
-    final List<Tenant> tenants = new ArrayList<>();
+    final List<PlannedShard> groups = new ArrayList<>();
+    final List<PlannedShard> openShards;
+    final List<PlannedTenant> tenants = new ArrayList<>();
     final List<Change> changes = new ArrayList<>();
 
     private final Map<String, Host> hostsById = new HashMap<>();
-    private final Map<Integer, Shard> groupsById = new HashMap<>();
+    private final Map<Integer, PlannedShard> groupsById = new HashMap<>();
 
     Layout(Catalog catalog, Observations seen, ControlSettings settings) {
         this.settings = settings;
@@ -44,7 +44,7 @@ final class Layout {
         catalog.tenants().forEach(tenant -> add(tenant, seen));
         groups.forEach(group -> weigh(group, seen.bytesOf(group.id())));
         availableHosts = hosts.stream().filter(Host::isAvailable).toList();
-        openShards = groups.stream().filter(Shard::takesTenants).toList();
+        openShards = groups.stream().filter(PlannedShard::takesTenants).toList();
         Bin.share(availableHosts.stream().map(host -> host.replicas).toList(), floor());
         Bin.share(openShards.stream().map(shard -> shard.contents).toList(), floor());
     }
@@ -59,15 +59,15 @@ final class Layout {
     }
 
     /** Whether the shard's leader has the capacity to send one more copy. */
-    boolean canSend(Shard shard) {
+    boolean canSend(PlannedShard shard) {
         return shard.leader != null && !shard.moving && shard.leader.sending < settings.movesPerNode();
     }
 
-    boolean canReceive(Host host, Shard shard) {
+    boolean canReceive(Host host, PlannedShard shard) {
         return host.receiving < settings.movesPerNode() && host.hasRoomFor(shard.weight) && !shard.hosts.contains(host);
     }
 
-    void moveReplica(Shard shard, Host from, Host to) {
+    void moveReplica(PlannedShard shard, Host from, Host to) {
         from.replicas.remove(shard.weight);
         from.shards.remove(shard);
         shard.hosts.remove(from);
@@ -77,13 +77,13 @@ final class Layout {
                 shard.id(), shard.hosts.stream().map(Host::id).toList()));
     }
 
-    void place(Shard shard, Host host) {
+    void place(PlannedShard shard, Host host) {
         shard.hosts.add(host);
         host.shards.add(shard);
         host.replicas.add(shard.weight);
     }
 
-    private void startCopy(Shard shard, Host to) {
+    private void startCopy(PlannedShard shard, Host to) {
         shard.moving = true;
         to.receiving++;
         if (shard.leader != null) {
@@ -104,21 +104,23 @@ final class Layout {
             }
         }
         @Nullable Leadership lead = seen.leaders().get(entry.id());
-        var shard = new Shard(entry, lead == null ? null : hostsById.get(lead.node()), lead != null && lead.settled());
+        var shard = new PlannedShard(
+                entry, lead == null ? null : hostsById.get(lead.node()), lead != null && lead.settled());
         groups.add(shard);
         groupsById.put(entry.id(), shard);
     }
 
     private void add(TenantRecord record, Observations seen) {
         TenantEntry entry = record.entry();
-        List<Shard> slices = entry.wantedShards().stream().map(this::group).toList();
-        var tenant = new Tenant(record, seen.tenants().get(entry.id()), group(entry.wantedHome()), slices);
+        List<PlannedShard> slices =
+                entry.wantedShards().stream().map(this::group).toList();
+        var tenant = new PlannedTenant(record, seen.tenants().get(entry.id()), group(entry.wantedHome()), slices);
         tenants.add(tenant);
         tenant.addToShards();
         tenant.home.leaderWork += tenant.rate;
     }
 
-    private void weigh(Shard shard, long reportedBytes) {
+    private void weigh(PlannedShard shard, long reportedBytes) {
         Weight contents = shard.contents.load();
         shard.weight = new Weight(
                 Math.max((double) reportedBytes, contents.bytes()),
@@ -132,7 +134,7 @@ final class Layout {
         }
     }
 
-    private Shard group(int id) {
+    private PlannedShard group(int id) {
         return Objects.requireNonNull(groupsById.get(id));
     }
 }

@@ -1,6 +1,6 @@
 package io.idgraph.cluster.control.placement;
 
-import io.idgraph.cluster.control.message.Handover;
+import io.idgraph.cluster.control.message.LeaderTransfer;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -22,15 +22,15 @@ final class NodeBalancer {
                 .forEach(this::lighten);
     }
 
-    List<Handover> moveLeaders() {
-        for (Shard shard : layout.openShards) {
+    List<LeaderTransfer> moveLeaders() {
+        for (PlannedShard shard : layout.openShards) {
             if (shard.leader != null) {
                 shard.leader.leaders.add(leadership(shard));
             }
         }
         Bin.share(layout.availableHosts.stream().map(host -> host.leaders).toList(), layout.floor());
-        List<Handover> handovers = new ArrayList<>();
-        for (Shard shard : layout.openShards) {
+        List<LeaderTransfer> handovers = new ArrayList<>();
+        for (PlannedShard shard : layout.openShards) {
             Host leader = shard.leader;
             Weight weight = leadership(shard);
             if (leader != null && leader.isAvailable() && shard.isSound()) {
@@ -41,7 +41,7 @@ final class NodeBalancer {
                         .ifPresent(successor -> {
                             leader.leaders.remove(weight);
                             successor.leaders.add(weight);
-                            handovers.add(new Handover(shard.id(), successor.id()));
+                            handovers.add(new LeaderTransfer(shard.id(), successor.id()));
                         });
             }
         }
@@ -51,7 +51,7 @@ final class NodeBalancer {
     private void lighten(Host host) {
 
         Move best = null;
-        for (Shard shard : host.shards) {
+        for (PlannedShard shard : host.shards) {
             if (shard.takesTenants() && shard.isSound() && layout.canSend(shard)) {
                 // An overfull node sheds data at any price. Its targets have room, so nothing comes back.
                 double gainMin = host.isOverfull() && shard.weight.bytes() > 0 ? Double.NEGATIVE_INFINITY : 0;
@@ -64,7 +64,7 @@ final class NodeBalancer {
         }
     }
 
-    private @Nullable Move bestMove(Shard shard, Host from, double gainMin) {
+    private @Nullable Move bestMove(PlannedShard shard, Host from, double gainMin) {
         double offer = from.replicas.offerFor(shard.weight);
         List<Host> staying =
                 shard.hosts.stream().filter(host -> !host.equals(from)).toList();
@@ -82,9 +82,9 @@ final class NodeBalancer {
         return best;
     }
 
-    private static Weight leadership(Shard shard) {
+    private static Weight leadership(PlannedShard shard) {
         return new Weight(0, shard.leaderWork, 1);
     }
 
-    private record Move(Shard shard, Host to, double gain) {}
+    private record Move(PlannedShard shard, Host to, double gain) {}
 }

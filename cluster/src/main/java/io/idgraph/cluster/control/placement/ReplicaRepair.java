@@ -20,7 +20,7 @@ final class ReplicaRepair {
 
     /** In order of urgency, since all share the same limit on copies. */
     void run() {
-        List<Shard> open =
+        List<PlannedShard> open =
                 layout.groups.stream().filter(group -> group.entry.open()).toList();
         open.forEach(this::callOffIfStuck);
         open.forEach(this::rebuild);
@@ -30,7 +30,7 @@ final class ReplicaRepair {
     }
 
     /** A move cannot end if its target has gone silent, nor if it would drop a live replica and keep a silent one. */
-    private void callOffIfStuck(Shard shard) {
+    private void callOffIfStuck(PlannedShard shard) {
         ShardEntry entry = shard.entry;
         if (!entry.isMoving()) {
             return;
@@ -46,28 +46,28 @@ final class ReplicaRepair {
         }
     }
 
-    private void rebuild(Shard shard) {
+    private void rebuild(PlannedShard shard) {
         shard.hosts.stream()
                 .filter(host -> host.health == Health.GONE || (host.health == Health.DOWN && !host.entry.isActive()))
                 .findFirst()
                 .ifPresent(lost -> replace(shard, lost, 1));
     }
 
-    private void drain(Shard shard) {
+    private void drain(PlannedShard shard) {
         shard.hosts.stream()
                 .filter(host -> !host.entry.isActive() && othersAnswer(shard, host))
                 .findFirst()
                 .ifPresent(leaving -> replace(shard, leaving, 1));
     }
 
-    private void separateZones(Shard shard) {
+    private void separateZones(PlannedShard shard) {
         int zones = Host.zoneCount(shard.hosts);
         if (zones < zonesWanted && shard.isSound()) {
             List.copyOf(shard.hosts).forEach(host -> replace(shard, host, zones + 1));
         }
     }
 
-    private void replace(Shard shard, Host leaving, int zonesMin) {
+    private void replace(PlannedShard shard, Host leaving, int zonesMin) {
         Host target = layout.canSend(shard) ? targetFor(shard, leaving, zonesMin) : null;
         if (target != null) {
             layout.moveReplica(shard, leaving, target);
@@ -75,7 +75,7 @@ final class ReplicaRepair {
     }
 
     /** Waits for a busy node in a better zone rather than copy the shard twice. */
-    private @Nullable Host targetFor(Shard shard, Host leaving, int zonesMin) {
+    private @Nullable Host targetFor(PlannedShard shard, Host leaving, int zonesMin) {
         List<Host> staying =
                 shard.hosts.stream().filter(host -> !host.equals(leaving)).toList();
         List<Host> candidates = Host.apartFrom(
@@ -88,7 +88,7 @@ final class ReplicaRepair {
                 .orElse(null);
     }
 
-    private void retireEmptyNodes(List<Shard> open) {
+    private void retireEmptyNodes(List<PlannedShard> open) {
         Set<String> inUse = new HashSet<>();
         open.forEach(shard -> inUse.addAll(shard.entry.nodes()));
         for (Host host : layout.hosts) {
@@ -98,7 +98,7 @@ final class ReplicaRepair {
         }
     }
 
-    private static boolean othersAnswer(Shard shard, Host leaving) {
+    private static boolean othersAnswer(PlannedShard shard, Host leaving) {
         return shard.hosts.stream()
                 .allMatch(host -> host.equals(leaving) || host.health == Health.UP || host.health == Health.RECOVERING);
     }

@@ -39,7 +39,7 @@ final class ShardSupply {
      * A shard that has lost founders before opening may never open. Its ID is not used again, since those founders
      * may yet return; another shard is made in its stead.
      */
-    private boolean counts(Shard shard) {
+    private boolean counts(PlannedShard shard) {
         return shard.id() != Control.GROUP && (shard.entry.open() || !mayNeverOpen(shard.entry.founders()));
     }
 

@@ -23,15 +23,15 @@ final class TenantPlacement {
     private static final int SHARDS_PER_MOVING_TENANT = 8;
 
     private final Layout layout;
-    private final List<Shard> soundShards;
+    private final List<PlannedShard> soundShards;
 
     TenantPlacement(Layout layout) {
         this.layout = layout;
-        soundShards = layout.openShards.stream().filter(Shard::isSound).toList();
+        soundShards = layout.openShards.stream().filter(PlannedShard::isSound).toList();
     }
 
     void meetPartitions() {
-        for (Tenant tenant : layout.tenants) {
+        for (PlannedTenant tenant : layout.tenants) {
             if (tenant.slices.size() < tenant.partitions && tenant.partitions <= layout.openShards.size()) {
                 widen(tenant, tenant.partitions, layout.openShards);
             }
@@ -42,7 +42,7 @@ final class TenantPlacement {
         if (!layout.sizing.hasSpareNodes()) {
             return;
         }
-        for (Tenant tenant : layout.tenants) {
+        for (PlannedTenant tenant : layout.tenants) {
             if (!tenant.moving) {
                 widen(tenant, Math.max(slicesForSize(tenant), slicesForLoad(tenant)), soundShards);
             }
@@ -51,18 +51,18 @@ final class TenantPlacement {
                 layout.openShards.stream().map(shard -> shard.contents.load()).reduce(Weight.NONE, Weight::plus);
         long allowance = Math.ceilDiv(layout.openShards.size(), SHARDS_PER_MOVING_TENANT)
                 - layout.tenants.stream().filter(tenant -> tenant.moving).count();
-        List<Shard> crowded = soundShards.stream()
+        List<PlannedShard> crowded = soundShards.stream()
                 .filter(shard -> isCrowded(shard, total))
                 .sorted(Comparator.comparingDouble(shard -> -shard.contents.strain()))
                 .toList();
-        for (Shard shard : crowded) {
+        for (PlannedShard shard : crowded) {
             if (allowance > 0 && relieve(shard)) {
                 allowance--;
             }
         }
     }
 
-    private int slicesForSize(Tenant tenant) {
+    private int slicesForSize(PlannedTenant tenant) {
         double shardBytes = layout.sizing.shardBytes();
         double limit = tenant.isWhole()
                 ? layout.sizing.wholeTenantBytes()
@@ -71,7 +71,7 @@ final class TenantPlacement {
     }
 
     /** Only as far as there are other nodes to take the work. */
-    private int slicesForLoad(Tenant tenant) {
+    private int slicesForLoad(PlannedTenant tenant) {
         double core = (double) layout.settings.eventsPerCore();
         if (tenant.sliceWeight(tenant.slices.size()).work() <= SLICE_SHARE_MAX * core) {
             return 1;
@@ -80,16 +80,16 @@ final class TenantPlacement {
         return wanted * ShardEntry.REPLICAS <= layout.availableHosts.size() ? wanted : 1;
     }
 
-    private void widen(Tenant tenant, int count, List<Shard> candidates) {
+    private void widen(PlannedTenant tenant, int count, List<PlannedShard> candidates) {
         if (count <= tenant.slices.size()) {
             return;
         }
         Weight slice = tenant.sliceWeight(count);
-        Set<Shard> present = new HashSet<>(tenant.slices);
-        List<Shard> slices = new ArrayList<>(tenant.slices);
+        Set<PlannedShard> present = new HashSet<>(tenant.slices);
+        List<PlannedShard> slices = new ArrayList<>(tenant.slices);
         candidates.stream()
                 .filter(shard -> !present.contains(shard))
-                .sorted(Comparator.comparing((Shard shard) -> shard.leader == null)
+                .sorted(Comparator.comparing((PlannedShard shard) -> shard.leader == null)
                         .thenComparingDouble(shard -> shard.contents.costOf(slice)))
                 .limit(count - present.size())
                 .forEach(slices::add);
@@ -98,7 +98,7 @@ final class TenantPlacement {
         }
     }
 
-    private boolean isCrowded(Shard shard, Weight total) {
+    private boolean isCrowded(PlannedShard shard, Weight total) {
         Weight load = shard.contents.load();
         double outstanding = TIMES_AVERAGE_WHEN_OUTSTANDING / layout.openShards.size();
         return load.bytes() > FULL_SHARE * layout.sizing.shardBytes()
@@ -107,15 +107,15 @@ final class TenantPlacement {
     }
 
     /** Moves one part away. The heaviest stays, so a giant ends up with the shard to itself and is never copied. */
-    private boolean relieve(Shard shard) {
-        List<Tenant.Part> movable = shard.parts.stream()
+    private boolean relieve(PlannedShard shard) {
+        List<PlannedTenant.Part> movable = shard.parts.stream()
                 .sorted(Comparator.comparingDouble(part -> -shard.contents.strainOf(part.weight())))
                 .skip(1)
                 .filter(part -> !part.tenant().moving
                         && part.weight().bytes() + part.weight().work() > 0)
                 .toList();
-        for (Tenant.Part part : movable) {
-            Shard target = soundShards.stream()
+        for (PlannedTenant.Part part : movable) {
+            PlannedShard target = soundShards.stream()
                     .filter(other -> other.contents.costOf(part.weight()) < shard.contents.offerFor(part.weight()))
                     .filter(other -> canTake(other, part))
                     .min(Comparator.comparingDouble(other -> other.contents.costOf(part.weight())))
@@ -128,16 +128,16 @@ final class TenantPlacement {
         return false;
     }
 
-    private boolean canTake(Shard shard, Tenant.Part part) {
+    private boolean canTake(PlannedShard shard, PlannedTenant.Part part) {
         Weight weight = part.weight();
         return shard.contents.load().bytes() + weight.bytes() <= FULL_SHARE * layout.sizing.shardBytes()
                 && shard.hosts.stream().allMatch(host -> weight.bytes() == 0 || host.hasAmpleRoomFor(weight))
                 && !(part.isSlice() && part.tenant().slices.contains(shard));
     }
 
-    private void move(Tenant.Part part, Shard from, Shard to) {
-        Tenant tenant = part.tenant();
-        List<Shard> slices = tenant.slices.stream()
+    private void move(PlannedTenant.Part part, PlannedShard from, PlannedShard to) {
+        PlannedTenant tenant = part.tenant();
+        List<PlannedShard> slices = tenant.slices.stream()
                 .map(slice -> part.isSlice() && slice.equals(from) ? to : slice)
                 .toList();
         layout.changes.add(tenant.wish(part.isHome() ? to : tenant.home, slices));

@@ -74,8 +74,8 @@ class CatalogTest {
 
     @Test
     void keysStopAtTheLimit() {
-        IntStream.rangeClosed(0, Keys.PER_TENANT_MAX).forEach(i -> catalog.apply(created("key " + i)));
-        assertThat(catalog.keys().of("shop")).hasSize(Keys.PER_TENANT_MAX);
+        IntStream.rangeClosed(0, ApiKeys.PER_TENANT_MAX).forEach(i -> catalog.apply(created("key " + i)));
+        assertThat(catalog.keys().of("shop")).hasSize(ApiKeys.PER_TENANT_MAX);
     }
 
     /** This is also all that is in the directory file behind its checksum. */

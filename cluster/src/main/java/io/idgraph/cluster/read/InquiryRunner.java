@@ -14,8 +14,8 @@ import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 
 /** Takes an {@link Inquiry} through its rounds, with all of a round's questions under way at once. */
-public final class Rounds {
-    private Rounds() {}
+public final class InquiryRunner {
+    private InquiryRunner() {}
 
     /** Completes before returning if every answer is at hand, in which case nothing can change between rounds. */
     public static <R> CompletableFuture<R> run(Inquiry<R> inquiry, Asker asker) {

@@ -11,8 +11,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The pieces of JSON that several answers share. */
-final class Views {
-    private Views() {}
+final class JsonParts {
+    private JsonParts() {}
 
     /** Writes the fields of one item's object. */
     interface Item<T> {

@@ -8,7 +8,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** A tenant, while a plan is being made. It weighs on the shards where it is wanted, even before it has got there. */
-final class Tenant {
+final class PlannedTenant {
     /** An event of a spread tenant costs about three of a whole one: this much at the slices, and one at the home. */
     private static final double SLICE_WORK = 2;
 
@@ -19,12 +19,12 @@ final class Tenant {
     /** Whether the last wish has yet to come true, as far as is known. */
     boolean moving;
 
-    Shard home;
-    List<Shard> slices;
+    PlannedShard home;
+    List<PlannedShard> slices;
 
     private final int id;
 
-    Tenant(TenantRecord record, @Nullable Usage usage, Shard home, List<Shard> slices) {
+    PlannedTenant(TenantRecord record, @Nullable Usage usage, PlannedShard home, List<PlannedShard> slices) {
         id = record.entry().id();
         partitions = record.partitions();
         bytes = usage == null ? 0 : usage.bytes();
@@ -53,7 +53,7 @@ final class Tenant {
         }
     }
 
-    Change wish(Shard nextHome, List<Shard> nextSlices) {
+    Change wish(PlannedShard nextHome, List<PlannedShard> nextSlices) {
         slices.forEach(shard -> shard.remove(slice()));
         if (!isWhole()) {
             home.remove(ordering());
@@ -63,7 +63,7 @@ final class Tenant {
         moving = true;
         addToShards();
         return new Change.PlacementWanted(
-                id, home.id(), slices.stream().map(Shard::id).toList());
+                id, home.id(), slices.stream().map(PlannedShard::id).toList());
     }
 
     private Part slice() {
@@ -75,5 +75,5 @@ final class Tenant {
     }
 
     /** What can be moved on its own: a whole tenant, or a spread one's home, or one of its slices. */
-    record Part(Tenant tenant, Weight weight, boolean isHome, boolean isSlice) {}
+    record Part(PlannedTenant tenant, Weight weight, boolean isHome, boolean isSlice) {}
 }

@@ -7,7 +7,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A shard or the control group, while a plan is being made. */
-final class Shard {
+final class PlannedShard {
     final ShardEntry entry;
     final @Nullable Host leader;
 
@@ -15,7 +15,7 @@ final class Shard {
     final List<Host> hosts = new ArrayList<>();
 
     /** The parts of tenants that are here or on their way here, and their total. */
-    final List<Tenant.Part> parts = new ArrayList<>();
+    final List<PlannedTenant.Part> parts = new ArrayList<>();
 
     final Bin contents = new Bin(new Weight(1, 1, 1));
 
@@ -29,7 +29,7 @@ final class Shard {
 
     private final boolean settled;
 
-    Shard(ShardEntry entry, @Nullable Host leader, boolean settled) {
+    PlannedShard(ShardEntry entry, @Nullable Host leader, boolean settled) {
         this.entry = entry;
         this.leader = leader;
         this.settled = settled;
@@ -55,12 +55,12 @@ final class Shard {
                 .toList();
     }
 
-    void add(Tenant.Part part) {
+    void add(PlannedTenant.Part part) {
         parts.add(part);
         contents.add(part.weight());
     }
 
-    void remove(Tenant.Part part) {
+    void remove(PlannedTenant.Part part) {
         parts.remove(part);
         contents.remove(part.weight());
     }

@@ -7,14 +7,14 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Runs a job on demand, one round at a time with a rest between, however many ask for it. */
-final class Rounds {
+final class PacedJob {
     private final Loop loop;
     private final LongSupplier restMillis;
     private final Supplier<CompletableFuture<?>> job;
     private @Nullable CompletableFuture<Boolean> next;
     private boolean busy;
 
-    Rounds(Loop loop, LongSupplier restMillis, Supplier<CompletableFuture<?>> job) {
+    PacedJob(Loop loop, LongSupplier restMillis, Supplier<CompletableFuture<?>> job) {
         this.loop = loop;
         this.restMillis = restMillis;
         this.job = job;

@@ -9,8 +9,8 @@ import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 
 /** The encoding of a {@link ClusterView}. */
-public final class Views {
-    private Views() {}
+public final class ClusterViews {
+    private ClusterViews() {}
 
     public static ClusterView read(ByteReader in) {
         return new ClusterView(

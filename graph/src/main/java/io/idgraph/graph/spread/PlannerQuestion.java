@@ -1,7 +1,7 @@
 package io.idgraph.graph.spread;
 
 /** What a planner can ask of a slice. The order is part of the wire format. */
-enum Question {
+enum PlannerQuestion {
     PROBE,
     FETCH,
     COPY_RANGE

@@ -3,7 +3,7 @@ package io.idgraph.server.intake;
 import java.util.Locale;
 
 /** Why an event was not saved. */
-public enum Refusal {
+public enum RefusalReason {
     MALFORMED_JSON("the line is not JSON"),
     NOT_AN_OBJECT("an event is a JSON object"),
     UNKNOWN_OP("op is one of link, unlink, release, retry, block and unblock"),
@@ -21,7 +21,7 @@ public enum Refusal {
     private final String code = name().toLowerCase(Locale.ROOT);
     private final String explanation;
 
-    Refusal(String explanation) {
+    RefusalReason(String explanation) {
         this.explanation = explanation;
     }
 

@@ -14,7 +14,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** The tenants' keys. Only {@link #find} may be called off the loop. */
-public final class Keys {
+public final class ApiKeys {
     public static final int PER_TENANT_MAX = 1_000;
     public static final int TOTAL_MAX = 100_000;
     private static final int REVOKED_KEPT = 1_024;

@@ -4,8 +4,8 @@ import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 
 /** A committed entry and the group's members as of that entry. */
-public record Position(EntryId entry, Membership members) {
-    public static final Position NONE = new Position(EntryId.NONE, Membership.NONE);
+public record CommitPoint(EntryId entry, Membership members) {
+    public static final CommitPoint NONE = new CommitPoint(EntryId.NONE, Membership.NONE);
 
     public long index() {
         return entry.index();
@@ -15,7 +15,7 @@ public record Position(EntryId entry, Membership members) {
         return members.write(entry.write(out));
     }
 
-    public static Position read(ByteReader in) {
-        return new Position(EntryId.read(in), Membership.read(in));
+    public static CommitPoint read(ByteReader in) {
+        return new CommitPoint(EntryId.read(in), Membership.read(in));
     }
 }
