@@ -49,3 +49,16 @@ The first 200 fault seeds passed. The next 5,000 had five failures, and 15,000 m
   write came after the witness had left. The counter now always rises, at four small fsyncs a second.
 - **A removed replica can have a higher term than the leader.** It ignored the leader that added it again, and the move
   hung.
+
+## Files overwritten in place
+
+The independent promise check lost an acknowledged write this way: C dies, B's files are copied, A and B take a write,
+A is paused, and B's copy is written back over its files. The `identity` file kept its inode, and C remembered nothing
+later than the copy.
+
+Having C refuse to vouch for a disk it had long lost sight of would close this, but would also stop an honest B and C
+while A is away. Comparing the directory's change time with the log's would raise false alarms, since the node changes
+the directory for other reasons. So the node touches the `identity` file just after each mark is synced, and records the
+mark's wall time in the log. A restore cannot set a change time back. Whether it rewrites that file or skips it, the
+file ends up later than the restored log. A true volume snapshot takes the change time back too, and stays undetectable
+without a witness.

@@ -30,4 +30,9 @@ public interface Disk {
      * no time of birth it also changes with each write, so ask it of a file that is written once.
      */
     long identity(String name) throws IOException;
+
+    /** When the file was last written or touched, by the wall clock. No tool that restores files can set this back. */
+    long changedMillis(String name) throws IOException;
+
+    void touch(String name) throws IOException;
 }

@@ -67,6 +67,20 @@ class ForgetfulDiskTest {
     }
 
     @Test
+    void soIsOneWrittenOverTheFiles() {
+        cluster.machine("c").kill();
+        writeAndRest();
+        Drive.Image old = cluster.drive("b").copy();
+        writeWhileOnlyAAndBHoldIt();
+
+        cluster.drive("b").overwrite(old, cluster.machine("b").wallMillis());
+        cluster.start("b");
+        cluster.start("c");
+
+        assertWaitsForAAndLosesNothing();
+    }
+
+    @Test
     void aVolumeSnapshotOfAnIdleDiskIsCaughtToo() {
         cluster.world.runFor(2000);
         Drive.Image old = cluster.drive("b").copy();

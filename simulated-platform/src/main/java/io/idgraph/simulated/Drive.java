@@ -93,6 +93,12 @@ public final class Drive {
         replaceFiles(copyOf(image.files, sameIdentities));
     }
 
+    /** Writes an old copy over the files, which keep their identities, at this time of the machine's wall clock. */
+    public void overwrite(Image image, long wallMillis) {
+        restore(image, true);
+        files.values().forEach(file -> file.changedMillis = wallMillis);
+    }
+
     public List<String> fileNames() {
         return new ArrayList<>(files.keySet());
     }

@@ -15,6 +15,9 @@ final class Inode {
     private Contents durable = new Contents();
     private long changes;
 
+    /** Only touching and overwriting set it. */
+    long changedMillis;
+
     Inode(World world, long identity) {
         this.world = world;
         this.identity = identity;

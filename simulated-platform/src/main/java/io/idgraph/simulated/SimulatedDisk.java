@@ -72,6 +72,17 @@ final class SimulatedDisk implements Disk {
         return existing(name).identity();
     }
 
+    @Override
+    public long changedMillis(String name) throws IOException {
+        return existing(name).changedMillis;
+    }
+
+    @Override
+    public void touch(String name) throws IOException {
+        requireRunning();
+        existing(name).changedMillis = loop.wallMillis();
+    }
+
     private Inode existing(String name) throws IOException {
         Inode inode = drive.find(name);
         if (inode == null) {

@@ -14,6 +14,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
+import java.nio.file.attribute.FileTime;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -79,6 +80,16 @@ public final class FileDisk implements Disk, AutoCloseable {
                 .creationTime()
                 .to(NANOSECONDS);
         return born * 31 + inode;
+    }
+
+    @Override
+    public long changedMillis(String name) throws IOException {
+        return ((FileTime) Files.getAttribute(path(name), "unix:ctime")).toMillis();
+    }
+
+    @Override
+    public void touch(String name) throws IOException {
+        Files.setLastModifiedTime(path(name), FileTime.fromMillis(System.currentTimeMillis()));
     }
 
     /** Waits for syncs under way, then frees the directory for another process. */

@@ -39,10 +39,7 @@ public final class DiskWitness {
     public void heartbeat() {
         if (!saving) {
             saving = true;
-            history.advance();
-            store.saveHistory();
-            DiskMark mark = history.mark();
-            store.log().afterSync(() -> announce(mark));
+            store.saveNextMark(this::announce);
         }
     }
 

@@ -26,6 +26,9 @@ public final class DiskHistory {
     /** Segments before this one were deleted on purpose. */
     long firstSegment;
 
+    /** The latest wall time at which a mark was made, or 0 if none has been. */
+    long markedMillis;
+
     DiskHistory(long incarnation, long generation) {
         this.incarnation = incarnation;
         this.generation = generation;
@@ -43,7 +46,8 @@ public final class DiskHistory {
         return runs.getLast();
     }
 
-    public void advance() {
+    public void advance(long wallMillis) {
+        markedMillis = Math.max(markedMillis, wallMillis);
         DiskMark last = runs.removeLast();
         runs.add(new DiskMark(generation, last.run(), last.runId(), last.count() + 1));
     }
@@ -88,7 +92,8 @@ public final class DiskHistory {
                 .i64(incarnation)
                 .zigzag(generation)
                 .bool(everForgetful)
-                .varint(firstSegment);
+                .varint(firstSegment)
+                .zigzag(markedMillis);
         out.list(runs, DiskMark::write);
         out.list(peers.entrySet(), (peer, to) -> peer.getValue().write(to.string(peer.getKey())));
     }
@@ -98,6 +103,7 @@ public final class DiskHistory {
         generation = in.zigzag();
         everForgetful = in.bool();
         firstSegment = in.varint();
+        markedMillis = in.zigzag();
         runs.clear();
         runs.addAll(in.list(DiskMark::read));
         peers.clear();

@@ -5,6 +5,7 @@ import io.idgraph.platform.Loop;
 import io.idgraph.platform.Platform;
 import io.idgraph.replication.Member;
 import io.idgraph.replication.ReplicationSettings;
+import io.idgraph.replication.model.DiskMark;
 import io.idgraph.replication.model.Doubt;
 import io.idgraph.wire.ByteWriter;
 import java.io.IOException;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -95,6 +97,18 @@ public final class NodeStore {
 
     public void saveHistory() {
         history.write(log.record());
+    }
+
+    /** Raises the disk's mark, and calls back once that is durable. */
+    public void saveNextMark(Consumer<DiskMark> whenSynced) {
+        history.advance(loop.wallMillis());
+        saveHistory();
+        DiskMark mark = history.mark();
+        long markedMillis = history.markedMillis;
+        log.afterSync(() -> {
+            OverwriteGuard.markSynced(disk, markedMillis, loop.wallMillis());
+            whenSynced.accept(mark);
+        });
     }
 
     /** Puts every group in doubt, and starts a generation of marks that is at least this one. */
