@@ -63,11 +63,7 @@ final class ExportStream implements IdentityService.Export {
     }
 
     private void release(Source source) {
-        calls.call(
-                source.pin().node(),
-                Method.CLOSE_EXPORT,
-                new ByteWriter().i64(source.pin().id()),
-                PULL_MILLIS);
+        source.pin().close(calls);
     }
 
     private record Source(Pin pin, int nextPage) {}

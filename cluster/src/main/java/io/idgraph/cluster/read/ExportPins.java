@@ -29,13 +29,13 @@ public final class ExportPins {
 
     private final Loop loop;
     private final GroupCalls groups;
-    private final String node;
+    private final Calls calls;
     private final Map<Long, Pinned> pinned = new LinkedHashMap<>();
 
     public ExportPins(Loop loop, Calls calls, GroupCalls groups, Questions questions) {
         this.loop = loop;
         this.groups = groups;
-        this.node = calls.localNode();
+        this.calls = calls;
         calls.serve(
                 Method.PIN_EXPORT,
                 (_, in) -> questions
@@ -58,11 +58,17 @@ public final class ExportPins {
                     .varint(home.view().epochOf(shard));
             pins.add(
                     shard == homeShard
-                            ? CompletableFuture.completedFuture(pinSlice(tenant))
+                            ? Futures.attempt(() -> CompletableFuture.completedFuture(pinSlice(tenant)))
                             : groups.toLeader(shard, Method.PIN_EXPORT, request, deadline)
                                     .thenApply(Pin::read));
         }
         return Futures.all(pins)
+                .whenComplete((_, thrown) -> {
+                    if (thrown != null) {
+                        // Otherwise each refused attempt would use up the room that the next one needs.
+                        pins.forEach(pin -> pin.thenAccept(taken -> taken.close(calls)));
+                    }
+                })
                 .thenApply(_ -> pins.stream().map(CompletableFuture::join).toList());
     }
 
@@ -77,7 +83,7 @@ public final class ExportPins {
         var added = new Pinned(tenantId, profiles.get());
         pinned.put(id, added);
         keepAlive(id, added);
-        return new Pin(node, id);
+        return new Pin(calls.localNode(), id);
     }
 
     /** A lost reply or a dead gateway leaves pins that nobody will close. They must not lock the tenant out. */
@@ -136,6 +142,11 @@ public final class ExportPins {
 
         public ByteWriter writeTo(ByteWriter out) {
             return out.string(node).i64(id);
+        }
+
+        /** If the call is lost, the pin expires. */
+        public void close(Calls calls) {
+            calls.call(node, Method.CLOSE_EXPORT, new ByteWriter().i64(id), ABANDONED_MILLIS);
         }
     }
 
