@@ -29,7 +29,7 @@ duplicate.
 The first thought was a bound of 32. A family tablet is held against each of the second person's cookies and would pass
 that, so the bound is 8 KB, about 450 partners. Beyond it the list is dropped, which keeps a hub's record small.
 
-A split queues each piece that has held pairs, up to 2,048. A full queue or a dropped list calls for a *sweep* of all held
+A split queues each piece that has held pairs, up to 1 MiB of identifiers. A full queue or a dropped list calls for a *sweep* of all held
 pairs. A sweep must not retry whatever could link, because an unblock or a raised limit is promised to free nothing by
 itself. So a profile remembers when it was last split, and a sweep takes only pairs that touch one split recently. It
 skips the busiest blocked hubs at the slices, since their pairs may be nearly all there are.
@@ -45,4 +45,4 @@ It ends because retries only merge, and never give anybody a new partner: they q
 ## What it costs
 
 A tenant that keeps splitting a profile with over 512 held pairs sweeps all its held pairs again and again, 2,048 a step.
-That has not been measured at scale.
+[Storms](storms.md) has the time of a sweep among five million.

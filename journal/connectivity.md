@@ -48,8 +48,8 @@ CPU time. It ran on a shared AMD EPYC virtual machine under heavy other load; ru
 | A leaf of a star | 0.02 / 0.07 | 0.01 / 0.05 |
 | Dense halves, 350,000 edges | 20 / 26 | 9.6 / 12 |
 
-Blocking the centre of a star, which makes 50,000 profiles and as many held pairs, takes 65 to 240 ms in one piece. It is
-the longest thing that one event does.
+Blocking the centre of a star, which makes 50,000 profiles and as many held pairs, takes 65 to 240 ms in one piece. Such
+events were later made to pause: see [storms](storms.md).
 
 ## What did not work
 

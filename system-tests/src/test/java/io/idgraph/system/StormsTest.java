@@ -35,7 +35,8 @@ class StormsTest {
     }
 
     @ParameterizedTest
-    @EnumSource
+    // Each of the others differs from one of these only in its shape.
+    @EnumSource(names = {"HUB", "BLOB", "PLACEHOLDER", "RACES", "RING", "SHATTER", "OVERLOAD"})
     void aSmallStormGetsRightAnswersOnOneShardAndSpread(Storm storm) throws IOException {
         for (int partitions : List.of(1, 4)) {
             StormRunner.Report report = runner.run(storm, partitions, _ -> {});

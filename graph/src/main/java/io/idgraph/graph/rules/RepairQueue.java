@@ -44,11 +44,15 @@ public final class RepairQueue {
         }
     }
 
-    private static final int MAX_PIECES = 2048;
+    /** About 50,000 pieces, which is what fifty hubs can leave under the default policy. A sweep is far slower. */
+    private static final int MAX_NAME_BYTES = 1 << 20;
+
     private static final int BYTES_PER_PIECE = 100;
+    private static final int SPLITS_IN_A_ROW = 64;
     private static final long NO_SWEEP = 0;
 
     private final ArrayDeque<Piece> pieces = new ArrayDeque<>(0);
+    private int nameBytes;
     private long piecesDone;
     private Sweep sweep = new Sweep(0, 0, 0, Keys.END);
     private long nextSweepFrom = NO_SWEEP;
@@ -74,8 +78,9 @@ public final class RepairQueue {
     }
 
     void add(Piece piece) {
-        if (pieces.size() < MAX_PIECES) {
+        if (nameBytes < MAX_NAME_BYTES) {
             pieces.add(piece);
+            nameBytes += piece.member.packed().length;
         } else {
             callForSweep(piece.position);
         }
@@ -84,7 +89,7 @@ public final class RepairQueue {
     void advance(RepairProgress progress) {
         boolean isNews = progress.piecesDone() > piecesDone;
         for (; piecesDone < progress.piecesDone() && !pieces.isEmpty(); piecesDone++) {
-            pieces.remove();
+            nameBytes -= pieces.remove().member.packed().length;
         }
         if (progress.sweep() == sweep.number && progress.sweptTo() > sweep.nextKey) {
             sweep = new Sweep(sweep.number, sweep.splitFrom, sweep.splitTo, progress.sweptTo());
@@ -98,12 +103,13 @@ public final class RepairQueue {
     void clear() {
         piecesDone += pieces.size();
         pieces.clear();
+        nameBytes = 0;
         sweep = new Sweep(sweep.number, 0, 0, Keys.END);
         nextSweepFrom = NO_SWEEP;
     }
 
     long bytes() {
-        return (long) BYTES_PER_PIECE * pieces.size();
+        return (long) BYTES_PER_PIECE * pieces.size() + nameBytes;
     }
 
     void writeTo(ByteWriter out) {
@@ -116,11 +122,18 @@ public final class RepairQueue {
         nextSweepFrom = in.varint();
         nextSweepTo = in.varint();
         pieces.addAll(in.list(Piece::read));
+        nameBytes =
+                pieces.stream().mapToInt(piece -> piece.member.packed().length).sum();
         sweep = Sweep.read(in);
     }
 
-    /** A sweep that has begun may have passed this split's pairs already, so the split waits for the next. */
+    /** A sweep that has begun may have passed this split's pairs already, so the split waits for the next. Splits
+     * that come in a row, as when several hubs are blocked together, share one. Its new number voids any step under way. */
     private void callForSweep(long position) {
+        if (sweep.nextKey == 0 && position >= sweep.splitFrom && position < sweep.splitFrom + SPLITS_IN_A_ROW) {
+            sweep = new Sweep(sweep.number + 1, sweep.splitFrom, Math.max(sweep.splitTo, position), 0);
+            return;
+        }
         nextSweepFrom = nextSweepFrom == NO_SWEEP ? position : Math.min(nextSweepFrom, position);
         nextSweepTo = Math.max(nextSweepTo, position);
         startSweepIfDue();

@@ -35,14 +35,16 @@ final class IndexChanges {
         }
     }
 
-    void writeMutations(LongFunction<ByteWriter> streamOfKey) {
-        for (int i = 0; i < changes.size(); i++) {
-            long key = changes.key(i);
-            if (isRemoval(i)) {
-                Mutations.removeFromIndex(streamOfKey.apply(key), key, handle(i));
-            } else {
-                Mutations.addToIndex(streamOfKey.apply(key), key, handle(i));
-            }
+    int size() {
+        return changes.size();
+    }
+
+    void writeMutation(int i, LongFunction<ByteWriter> streamOfKey) {
+        long key = changes.key(i);
+        if (isRemoval(i)) {
+            Mutations.removeFromIndex(streamOfKey.apply(key), key, handle(i));
+        } else {
+            Mutations.addToIndex(streamOfKey.apply(key), key, handle(i));
         }
     }
 

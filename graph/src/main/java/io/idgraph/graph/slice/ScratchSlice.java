@@ -7,6 +7,9 @@ import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntConsumer;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +20,8 @@ import org.jspecify.annotations.Nullable;
  * key with others that may not have been read, so their writes are kept as changes.
  */
 public final class ScratchSlice extends Slice {
+    public static final int MUTATIONS_PER_STEP = 512;
+
     private final LongLinkedOpenHashSet writtenProfiles;
     private final LongLinkedOpenHashSet writtenIds;
     private final IndexChanges indexChanges = new IndexChanges();
@@ -24,6 +29,7 @@ public final class ScratchSlice extends Slice {
     private final ByteWriter entryChanges = new ByteWriter();
 
     private final LongArrayList handles = new LongArrayList();
+    private int entryChangeCount;
     private final WriteWatcher recorder = this::record;
 
     /** The number of events that will go through the rules only sets the first size of the tables. */
@@ -74,17 +80,18 @@ public final class ScratchSlice extends Slice {
         ByteWriter mutation = new ByteWriter();
         Mutations.setEntry(mutation, table, key, name, value);
         entryChanges.i64(key).blob(mutation.toBytes());
+        entryChangeCount++;
     }
 
-    /** Writes the effect of all writes, each mutation to the stream that its key belongs in. */
-    public void writeEffects(LongFunction<ByteWriter> streamOfKey) {
-        indexChanges.writeMutations(streamOfKey);
-        writeLastStates(Table.PROFILES, writtenProfiles, streamOfKey);
-        writeLastStates(Table.IDS, writtenIds, streamOfKey);
+    /** Steps that, run in order, write the effect of all writes, each mutation to the stream that its key belongs in. */
+    public List<Runnable> effects(LongFunction<ByteWriter> streamOfKey) {
+        List<Runnable> steps = new ArrayList<>();
+        addSteps(steps, indexChanges.size(), i -> indexChanges.writeMutation(i, streamOfKey));
+        addLastStates(steps, Table.PROFILES, writtenProfiles, streamOfKey);
+        addLastStates(steps, Table.IDS, writtenIds, streamOfKey);
         ByteReader changes = new ByteReader(entryChanges.array(), 0, entryChanges.size());
-        while (changes.hasMore()) {
-            streamOfKey.apply(changes.i64()).raw(changes.blob());
-        }
+        addSteps(steps, entryChangeCount, _ -> streamOfKey.apply(changes.i64()).raw(changes.blob()));
+        return steps;
     }
 
     /** Saves the content and what has been recorded, for {@link #read}. */
@@ -109,7 +116,9 @@ public final class ScratchSlice extends Slice {
         slice.writtenProfiles.addAll(in.list(ByteReader::i64));
         slice.writtenIds.addAll(in.list(ByteReader::i64));
         slice.indexChanges.read(in);
-        slice.entryChanges.raw(in.blob());
+        for (ByteReader changes = in.nested(); changes.hasMore(); slice.entryChangeCount++) {
+            slice.entryChanges.i64(changes.i64()).blob(changes.blob());
+        }
         return slice;
     }
 
@@ -121,10 +130,11 @@ public final class ScratchSlice extends Slice {
         }
     }
 
-    private void writeLastStates(Table table, LongLinkedOpenHashSet keys, LongFunction<ByteWriter> streamOfKey) {
+    private void addLastStates(
+            List<Runnable> steps, Table table, LongLinkedOpenHashSet keys, LongFunction<ByteWriter> streamOfKey) {
         Entries written = new Entries();
         keys.forEach((long key) -> written.add(key, 0));
-        for (int i = 0; i < written.size(); i++) {
+        addSteps(steps, written.size(), i -> {
             store.touchNext(table, written, i);
             long key = written.key(i);
             if (contains(table, key)) {
@@ -132,6 +142,18 @@ public final class ScratchSlice extends Slice {
             } else {
                 Mutations.delete(streamOfKey.apply(key), table, key);
             }
+        });
+    }
+
+    private static void addSteps(List<Runnable> steps, int mutations, IntConsumer write) {
+        for (int first = 0; first < mutations; first += MUTATIONS_PER_STEP) {
+            int from = first;
+            int to = Math.min(mutations, first + MUTATIONS_PER_STEP);
+            steps.add(() -> {
+                for (int i = from; i < to; i++) {
+                    write.accept(i);
+                }
+            });
         }
     }
 }

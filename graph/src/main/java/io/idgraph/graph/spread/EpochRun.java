@@ -13,8 +13,10 @@ import io.idgraph.wire.ByteWriter;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
+import java.util.Iterator;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs a committed plan on one replica of the home: loads the read set into a scratch slice, runs the rules on it, and
@@ -23,6 +25,8 @@ import java.util.TreeMap;
 public final class EpochRun implements AutoCloseable {
     /** Loading this much of a read set counts as one unit of work. */
     private static final int BYTES_PER_WORK = 64;
+
+    private static final int MUTATIONS_PER_WORK = 4;
 
     /** Hears the result of each run of events, in order. A run is empty if its last event has paused. */
     public interface Listener {
@@ -33,6 +37,10 @@ public final class EpochRun implements AutoCloseable {
     private final Placement before;
     private final EpochPlan plan;
     private final ScratchSlice scratch;
+    // Not saved: a restored run writes its effects from the start.
+    private final ByteWriter[] streams;
+    private @Nullable Iterator<Runnable> effects;
+
     private int loadedParts;
     private int batchIndex;
     private int eventsBeforeBatch;
@@ -48,13 +56,22 @@ public final class EpochRun implements AutoCloseable {
         this.before = before;
         this.plan = plan;
         this.scratch = scratch;
+        streams = new ByteWriter[before.shards().size()];
     }
 
     /** Makes some progress, and stops soon after the budget is spent. Returns true once the epoch is done. */
     public boolean step(long workBudget, Listener listener) {
         long left = Math.max(1, workBudget);
-        while (left > 0 && !isDone()) {
+        while (left > 0 && !allDecided()) {
             left -= loadedParts < plan.readSet.size() ? loadPart() : decide(left, listener);
+        }
+        if (allDecided() && effects == null) {
+            effects = beginEffects();
+        }
+        for (;
+                left > 0 && effects != null && effects.hasNext();
+                left -= ScratchSlice.MUTATIONS_PER_STEP / MUTATIONS_PER_WORK) {
+            effects.next().run();
         }
         return isDone();
     }
@@ -96,6 +113,10 @@ public final class EpochRun implements AutoCloseable {
     }
 
     private boolean isDone() {
+        return effects != null && !effects.hasNext();
+    }
+
+    private boolean allDecided() {
         return batchIndex == plan.batches().size();
     }
 
@@ -123,13 +144,15 @@ public final class EpochRun implements AutoCloseable {
         return work;
     }
 
-    private SortedMap<Integer, byte[]> writesOfEvents() {
-        ByteWriter[] streams = new ByteWriter[before.shards().size()];
+    private Iterator<Runnable> beginEffects() {
         Arrays.setAll(streams, _ -> new ByteWriter());
         for (EpochPlan.ShardMarks marks : plan.marks) {
             streams[Collections.binarySearch(before.shards(), marks.shard())].raw(marks.mutations());
         }
-        scratch.writeEffects(key -> streams[before.shardIndexOfKey(key)]);
+        return scratch.effects(key -> streams[before.shardIndexOfKey(key)]).iterator();
+    }
+
+    private SortedMap<Integer, byte[]> writesOfEvents() {
         SortedMap<Integer, byte[]> writeSets = new TreeMap<>();
         for (int i = 0; i < streams.length; i++) {
             if (streams[i].size() > 0) {

@@ -149,8 +149,13 @@ class RepairTest {
     /** Each person browses first, which puts their cookie in the kiosk's profile, and then logs in. */
     private void visitKiosk(int firstPerson, int end) {
         for (int person = firstPerson; person < end; person++) {
-            tenant.apply(link(1, KIOSK, "cookie:" + person), link(2, "login:" + person, KIOSK, "cookie:" + person));
+            tenant.apply(link(1, KIOSK, cookieOf(person)), link(2, "login:" + person, KIOSK, cookieOf(person)));
         }
+    }
+
+    /** Long, so that a few thousand overflow the queue of pieces. */
+    private static String cookieOf(int person) {
+        return "cookie:" + "~".repeat(400) + person;
     }
 
     private void holdAPairThatNoSplitTouches() {
@@ -163,7 +168,7 @@ class RepairTest {
     private void assertEveryoneIsWhole(int people) {
         for (int person = 0; person < people; person++) {
             assertThat(tenant.resolve("login:" + person).members())
-                    .containsExactlyInAnyOrder(Identifier.of("login:" + person), Identifier.of("cookie:" + person));
+                    .containsExactlyInAnyOrder(Identifier.of("login:" + person), Identifier.of(cookieOf(person)));
         }
     }
 }

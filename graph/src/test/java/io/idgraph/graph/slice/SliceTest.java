@@ -100,7 +100,7 @@ class SliceTest {
             }
         }
         ByteWriter effects = new ByteWriter();
-        scratch.writeEffects(key -> effects);
+        scratch.effects(key -> effects).forEach(Runnable::run);
         slice.apply(effects.toBytes());
 
         assertThat(SliceContent.of(slice)).isEqualTo(SliceContent.of(direct));
@@ -115,7 +115,7 @@ class SliceTest {
             scratch.moveInIndex(1, handle, handle + 1);
         }
         ByteWriter effects = new ByteWriter();
-        scratch.writeEffects(key -> effects);
+        scratch.effects(key -> effects).forEach(Runnable::run);
         slice.apply(effects.toBytes());
 
         assertThat(slice.size(Table.INDEX)).isOne();

@@ -37,6 +37,8 @@ public final class StormRunner {
 
     /** The listener hears of each figure at once, since checking can take longer than the storm. */
     public Report run(Storm storm, int partitions, Consumer<Figure> listener) throws IOException {
+        // The nodes have hung up on connections that lay idle through a long check.
+        api.close();
         var violations = new Violations();
         var figures = new ArrayList<Figure>();
         String prefix = "%s-%d-on-%d-".formatted(storm, seed, partitions);
