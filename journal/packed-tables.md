@@ -48,7 +48,7 @@ entries along. It was replaced by groups of five entries in one cache line, comp
   record, and 16, 32 or 64 events were all within 5% of one another. Not touching records cost 18%.
 - **What a scan holds** was first on the Java heap. A shard's checkpoint opens a scan on every tenant and reads them one
   after another, so by arithmetic a slow disk could fill the heap. It now lives in the pool, and a checkpoint need not
-  copy a profile for a repeat, because replaying the log gives the same marks.
+  copy a profile for a repeat, because replaying the log gives the same marks. That variant was dropped; `speed.md` says why.
 
 ## Result
 

@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
 /** Serves clients from any node by calling the shards that hold their tenant. */
 public final class Gateway implements IdentityService {
     /** Clients are promised an answer within 8 seconds. */
-    static final long CALL_MILLIS_MAX = 7_000;
+    static final long CALL_MILLIS_MAX = 6_500;
 
     private static final long SHED_MILLIS = 50;
     private static final long SPREAD_WAIT_MILLIS = 3_000;

@@ -29,6 +29,7 @@ public final class Shard implements StateMachine {
     private final Listener listener;
     private final Histories histories;
     private final SortedMap<Integer, TenantReplica> tenants = new TreeMap<>();
+    private ByteWriter pieces = new ByteWriter(0);
     private @Nullable Group group;
     private @Nullable Proposer proposer;
     private long workAtSnapshot;
@@ -120,7 +121,7 @@ public final class Shard implements StateMachine {
         parts.add(Snapshots.labelled(Section.LOG.label(), histories.log().snapshot()));
         parts.add(
                 Snapshots.labelled(Section.CHANGES.label(), histories.changes().snapshot()));
-        return Snapshots.concat(parts);
+        return Snapshots.cut(Snapshots.concat(parts), context.settings().chunkBytes(), Section.PIECE.label());
     }
 
     @Override
@@ -131,6 +132,16 @@ public final class Shard implements StateMachine {
             case TENANT -> tenantFor(TenantRef.read(in)).restore(in);
             case LOG -> histories.log().restore(in);
             case CHANGES -> histories.changes().restore(in);
+            case PIECE -> restorePiece(in.bool(), in.raw(in.remaining()));
+        }
+    }
+
+    private void restorePiece(boolean last, byte[] piece) {
+        pieces.raw(piece);
+        if (last) {
+            byte[] whole = pieces.toBytes();
+            pieces = new ByteWriter(0);
+            restore(whole);
         }
     }
 
@@ -173,7 +184,9 @@ public final class Shard implements StateMachine {
     private enum Section {
         TENANT,
         LOG,
-        CHANGES;
+        CHANGES,
+        /** Part of another chunk, such as a giant profile, that would not fit in a message. */
+        PIECE;
 
         ByteWriter label() {
             return new ByteWriter().u8(FORMAT_VERSION).constant(this);

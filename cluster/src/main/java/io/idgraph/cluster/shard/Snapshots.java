@@ -2,6 +2,7 @@ package io.idgraph.cluster.shard;
 
 import io.idgraph.graph.slice.Scan;
 import io.idgraph.replication.StateMachine.Snapshot;
+import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -37,6 +38,31 @@ final class Snapshots {
                                     .array();
                 },
                 part::close);
+    }
+
+    /** Gives a chunk of over {@code bytesMax} in pieces, each after the label and whether it is the last. */
+    static Snapshot cut(Snapshot whole, int bytesMax, ByteWriter label) {
+        Chunks pieces = new Chunks() {
+            private ByteReader rest = new ByteReader(new byte[0]);
+
+            @Override
+            public byte @Nullable [] next() {
+                if (!rest.hasMore()) {
+                    byte[] chunk = whole.next();
+                    if (chunk == null || chunk.length <= bytesMax) {
+                        return chunk;
+                    }
+                    rest = new ByteReader(chunk);
+                }
+                byte[] piece = rest.raw(Math.min(bytesMax, rest.remaining()));
+                return new ByteWriter()
+                        .raw(label.toBytes())
+                        .bool(!rest.hasMore())
+                        .raw(piece)
+                        .toBytes();
+            }
+        };
+        return of(pieces, whole::close);
     }
 
     static Snapshot concat(List<Snapshot> parts) {

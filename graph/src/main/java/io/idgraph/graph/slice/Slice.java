@@ -247,16 +247,7 @@ public class Slice implements AutoCloseable {
 
     /** Gives mutations that {@link #apply} turns into this slice as it is now. */
     public Scan scan() {
-        return new SliceScan(store, memory, true);
-    }
-
-    /**
-     * A {@link #scan} for a checkpoint, after which the same later events will be applied again. It may show marks that
-     * later repeats have raised, which saves copying a profile for each of them. The replay gives the same results: any
-     * other change to a profile ends what the scan sees of it, and a repeat's result does not depend on marks.
-     */
-    public Scan scanForReplay() {
-        return new SliceScan(store, memory, false);
+        return new SliceScan(store, memory);
     }
 
     public void watch(WriteWatcher watcher) {

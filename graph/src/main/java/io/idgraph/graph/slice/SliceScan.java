@@ -25,7 +25,6 @@ final class SliceScan implements Scan, WriteWatcher {
     private static final Table[] TABLES = Table.values();
 
     private final Store store;
-    private final boolean keepsOldMarks;
     private final SlotTable[] doneAhead = new SlotTable[TABLES.length];
     private final Spool ready;
     private final ByteWriter piece = new ByteWriter();
@@ -34,9 +33,8 @@ final class SliceScan implements Scan, WriteWatcher {
     private long cursor;
     private boolean cutShort;
 
-    SliceScan(Store store, Memory memory, boolean keepsOldMarks) {
+    SliceScan(Store store, Memory memory) {
         this.store = store;
-        this.keepsOldMarks = keepsOldMarks;
         ready = new Spool(memory);
         Arrays.setAll(doneAhead, _ -> new SlotTable(memory));
         store.watchers.add(this);
@@ -64,13 +62,6 @@ final class SliceScan implements Scan, WriteWatcher {
             doneAhead[number].add(key, 0);
             store.copyTo(piece, table, key);
             finishPieceIfFull();
-        }
-    }
-
-    @Override
-    public void beforeMarksChange(long profileKey) {
-        if (keepsOldMarks) {
-            beforeWrite(Table.PROFILES, profileKey);
         }
     }
 

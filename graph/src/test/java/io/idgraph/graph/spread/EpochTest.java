@@ -11,7 +11,6 @@ import io.idgraph.graph.rules.Changes;
 import io.idgraph.graph.rules.Home;
 import io.idgraph.graph.rules.PolicyChange;
 import io.idgraph.graph.rules.Rules;
-import io.idgraph.graph.slice.Scan;
 import io.idgraph.graph.slice.Slice;
 import io.idgraph.graph.slice.SliceContent;
 import io.idgraph.graph.slice.Table;
@@ -22,7 +21,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -129,32 +127,6 @@ class EpochTest {
                 .hasSizeGreaterThan(5)
                 .allMatch(size -> size >= 50_000 && size < 70_000);
         assertSameAsOneSlice("moved");
-    }
-
-    @Test
-    void aCheckpointWithLaterMarksReplaysToTheSameResultsAndRecords() {
-        int aheadOfTheirMoment = 0;
-        for (int seed = 0; seed < SEEDS * 3; seed++) {
-            start(seed, new Keys(seed));
-            List<Event> sent = new ArrayList<>();
-            Supplier<EventBatch> batches = () -> EventBatch.of(
-                    Stream.generate(() -> nextEvent(sent, 40)).limit(30).toList());
-            Rules.decide(home, whole, batches.get(), 0, null, Long.MAX_VALUE);
-            var atCheckpoint = SliceContent.of(whole);
-            SpreadTenant.copy(home.scan(), spread.home::restore);
-            Scan checkpoint = whole.scanForReplay();
-            EventBatch later = batches.get();
-            expected.add(Rules.decide(home, whole, later, 0, null, Long.MAX_VALUE));
-
-            Slice restored = new Slice(home.keys(), spread.memory);
-            SpreadTenant.copy(checkpoint, restored::apply);
-            aheadOfTheirMoment += SliceContent.of(restored).equals(atCheckpoint) ? 0 : 1;
-            spread.transcript.add(Rules.decide(spread.home, restored, later, 0, null, Long.MAX_VALUE));
-            assertThat(spread.transcript.results).isEqualTo(expected.results);
-            assertThat(spread.transcript.changes.toBytes()).isEqualTo(expected.changes.toBytes());
-            assertThat(SliceContent.of(restored)).isEqualTo(SliceContent.of(whole));
-        }
-        assertThat(aheadOfTheirMoment).isGreaterThan(SEEDS / 4);
     }
 
     private void start(int seed, Keys keys) {

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 /** Finds a call's tenant. Once the node knows a tenant, this needs no trip to the loop. */
 record Tenants(IdentityService service, Administration administration) {
     /** Each step has its own time limit, and clients are promised an answer to the whole within 8 seconds. */
-    private static final long ALL_STEPS_MILLIS = 7_500;
+    private static final long ALL_STEPS_MILLIS = 7_000;
 
     /** A tenant, with its phone region or the empty string. */
     record Tenant(TenantEntry entry, String phoneRegion) {
