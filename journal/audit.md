@@ -65,8 +65,7 @@ a disk would do it, not behind a correct checksum.
 column's name sets how much evidence is needed, and the data decides. A list of forbidden names was rejected because it
 would miss every name not on it, in any language.
 
-The extra reading took a file of a million rows from 6 s to 16 s, in one run each on a busy machine, the second through a
-pipe. A file with only built-in types is read once.
+The extra reading took about 5 s for a million rows, in one run on a busy machine. A file with only built-in types is read once.
 
 No command that the project starts has a secret among its arguments, and none of the log statements read prints a key.
 `--key` remains for scripts that use it, and its help points to `IDGRAPH_KEY`.

@@ -1,0 +1,81 @@
+package io.idgraph.server.stored;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.idgraph.cluster.NodeSettings;
+import io.idgraph.server.TestClient;
+import io.idgraph.server.TestCluster;
+import java.io.IOException;
+import java.nio.file.FileSystem;
+import java.nio.file.FileSystems;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Opens what each release wrote. If this fails, users cannot upgrade: change the code, never the archive. */
+class SavedDirectoryTest {
+    static List<Path> archives() throws IOException {
+        try (Stream<Path> archives = Files.list(SaveDirectory.ARCHIVES)) {
+            return archives.sorted().toList();
+        }
+    }
+
+    @ParameterizedTest
+    @MethodSource("archives")
+    void opensWholeAndCarriesOn(Path archive) throws IOException {
+        Path directory = unpack(archive);
+        JsonNode facts = TestClient.json(Files.readString(directory.resolve(SaveDirectory.FACTS)));
+        try (var cluster = new TestCluster(directory, NodeSettings.defaults())) {
+            TestClient admin = cluster.admin();
+            JsonNode answers = facts.get("answers");
+            assertThat(answers.findValues("redirected_from")).isNotEmpty();
+            answers.forEachEntry((path, saved) -> assertThat(Answers.shapedLike(saved, Answers.ask(admin, path)))
+                    .as(path)
+                    .isEqualTo(saved));
+            assertThat(admin.get(SaveDirectory.WHOLE).ok().get("shards")).hasSize(1);
+            assertThat(admin.get(SaveDirectory.SPREAD).ok().get("shards")).hasSize(4);
+            checkKeys(cluster, facts);
+
+            for (String tenant : SaveDirectory.TENANTS) {
+                for (String era : Story.ERAS) {
+                    new Story(admin, tenant, era).checkProfiles();
+                    new Story(admin, tenant, era).checkSequel();
+                }
+                String newId = admin.get(tenant + "/resolve?identifier=cookie:old3")
+                        .ok()
+                        .get("profile_id")
+                        .toString();
+                assertThat(answers.get(tenant + "/changes?limit=10000").toString())
+                        .doesNotContain(newId);
+            }
+        }
+    }
+
+    private static void checkKeys(TestCluster cluster, JsonNode facts) {
+        assertThat(List.of(facts.get("keys").size(), facts.get("revoked_keys").size()))
+                .containsExactly(6, 2);
+        facts.get("keys")
+                .forEachEntry((key, scope) -> assertThat(
+                                cluster.client(key).get("/v1/key").ok().get("scope"))
+                        .isEqualTo(scope));
+        facts.get("revoked_keys")
+                .forEach(key -> cluster.client(key.asText()).get("/v1/key").fails(401, "unauthorized"));
+    }
+
+    private static Path unpack(Path archive) throws IOException {
+        Path directory = Files.createTempDirectory("idgraph-saved");
+        try (FileSystem zip = FileSystems.newFileSystem(archive);
+                Stream<Path> packed = Files.walk(zip.getPath("/"))) {
+            for (Path file : packed.filter(Files::isRegularFile).toList()) {
+                Path target = directory.resolve(file.toString().substring(1));
+                Files.createDirectories(target.getParent());
+                Files.copy(file, target);
+            }
+        }
+        return directory;
+    }
+}
