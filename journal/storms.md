@@ -30,6 +30,10 @@ been made part of the checkpoint, but its state is searches and drafts with refe
 in memory, the tenant's reads wait, and a checkpoint that falls in the middle finishes the event first. That rare case is
 still one long step. Write sets are plain bytes, so what is left of one is saved.
 
+With 250,000 members on a spread tenant that was not enough: building the write sets was still one step, neighbours waited 1.9 s and
+the control group held an election (loaded). It now takes steps too, and the longest wait was 0.7 s. Most of what is left is the
+collector, since such an epoch keeps several hundred megabytes on the heap.
+
 The search and the moving of edges pause too. Followers run the same cut a moment after the leader, so an answer that passed
 through one waited for the cut twice. The dense cut's p50 fell from 47 to 24 ms, together with the changes to turns.
 
@@ -51,7 +55,8 @@ threshold for cancelling, and a test rightly failed: a storm of small moves then
 
 A whole tenant looked through up to 524,000 held pairs in one task. A step now takes about 16,000. Twenty hubs blocked together
 also called for two sweeps, since the first was fixed by the first overflow; that took 9.1 s among five million pairs. Splits in a
-row now share a sweep. Its time still grows with all the tenant's held pairs.
+row now share a sweep, but a spread tenant still took 15 s for one (loaded). So the queue of pieces, whose 2,048 places three hubs could
+fill, is now bounded in bytes and holds about 50,000. A sweep's time still grows with all the tenant's held pairs.
 
 ## Split people
 

@@ -31,6 +31,7 @@ final class Neighbours {
     /** With 100,000 people to a storm, 10,000 events and 200 single lookups a second. */
     private static final double EVENTS_PER_PERSON = 0.1;
 
+    private static final double EVENTS_PER_SECOND_MIN = 2500;
     private static final double PROBES_PER_EVENT = 0.02;
     private static final double RATE_KEPT_PERCENT = 90;
     private static final double ALWAYS_FAST_ENOUGH_MILLIS = 100;
@@ -51,7 +52,7 @@ final class Neighbours {
         traffic = new LiveTraffic(population, BATCH_SIZE, 0, 0);
         order = BatchOrder.counting(0, traffic.size(), 1);
         settings = new Driver.Settings(Math.min(SENDERS_MAX, strength.sendersMax()), false, false);
-        rate = Math.max(10 * BATCH_SIZE, strength.people() * EVENTS_PER_PERSON);
+        rate = Math.max(EVENTS_PER_SECOND_MIN, strength.people() * EVENTS_PER_PERSON);
         List<Tenant> tenants = population.tenants();
         for (int i = 0; i < TENANTS; i++) {
             api.require(Request.putTenant(tenants.get(i).name(), Policy.DEFAULT, i % 4 == 1 ? 4 : 1));

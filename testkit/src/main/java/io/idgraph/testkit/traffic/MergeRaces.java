@@ -17,16 +17,19 @@ public final class MergeRaces implements Traffic {
     private static final int UNLINKED_PER_GROUP = 6;
 
     private final Tenant tenant;
-    private final long batches;
 
-    public MergeRaces(Tenant tenant, int merges) {
+    public MergeRaces(Tenant tenant) {
         this.tenant = tenant;
-        this.batches = Math.ceilDiv(merges, MERGES_PER_BATCH);
+    }
+
+    /** About how many batches make this many merges. */
+    public static long batchesFor(long merges) {
+        return Math.ceilDiv(merges, MERGES_PER_BATCH);
     }
 
     @Override
     public long size() {
-        return batches;
+        return Integer.MAX_VALUE;
     }
 
     @Override
