@@ -5,7 +5,7 @@
 The `testkit` model and the real rules were written at the same time and are tested against each other, so they
 could share a misreading. Its checker also leaves normalisation and the judgement of automatic repair to other tests. So
 a second check was written from the published rules alone, in TypeScript, without reading either set of rules.
-[Guarantees](../docs/guarantees.md#the-promise-check) says how to run it.
+[Testing](../docs/testing.md#the-promise-check) says how to run it.
 
 ## What was listed
 
