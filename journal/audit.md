@@ -16,8 +16,8 @@ The code was read against what it relies on, and then every decoder was fed dama
 All are fixed. For pipelining, raising Netty's limit was one line, but it would have let each of 10,000 connections hold a
 whole read's worth of decoded requests. `InputGate` holds the bytes back instead.
 
-The SDKs' source was not read; `node-tests/` runs the Node ones. One mismatch is left: `GZIPInputStream` takes a later
-member with a damaged header for the end of the stream, so the rest of such a body or file is not read.
+The SDKs' source was not read; `node-tests/` runs the Node ones. The JDK's `GZIPInputStream` takes a later member
+with a damaged header for the end of the stream, so gzip is now read with Commons Compress, which refuses it.
 
 ## A bad request from a peer
 

@@ -12,7 +12,7 @@ import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.zip.GZIPInputStream;
+import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 import org.apache.commons.io.IOUtils;
 import org.apache.commons.io.input.ObservableInputStream;
 import org.jspecify.annotations.Nullable;
@@ -31,7 +31,10 @@ public final class ImportSource implements Closeable {
     public InputStream open() throws IOException {
         stream = name.equals("-") ? System.in : Files.newInputStream(Path.of(name));
         if (name.endsWith(".gz")) {
-            stream = new GZIPInputStream(stream, 1 << 16);
+            stream = GzipCompressorInputStream.builder()
+                    .setInputStream(stream)
+                    .setDecompressConcatenated(true)
+                    .get();
         }
         if (name.equals("-") || !Files.isRegularFile(Path.of(name))) {
             // The file is its owner's alone, and on Unix has no name once it is open.

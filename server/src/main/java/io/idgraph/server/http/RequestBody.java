@@ -6,7 +6,7 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Arrays;
-import java.util.zip.GZIPInputStream;
+import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 import org.jspecify.annotations.Nullable;
 
 /** Gathers and unpacks a body, within its size limit and its memory lease. */
@@ -14,8 +14,6 @@ public final class RequestBody {
     private static final byte[] EMPTY = {};
     /** Covers a request's objects, so that requests without bodies are bounded too. */
     private static final int OVERHEAD_BYTES = 2048;
-
-    private static final int INFLATE_BUFFER_BYTES = 8192;
 
     private final int limit;
     private final boolean gzipped;
@@ -71,7 +69,11 @@ public final class RequestBody {
         length = 0;
         bytes = EMPTY;
         resize(guess);
-        try (InputStream in = new GZIPInputStream(packed, INFLATE_BUFFER_BYTES)) {
+        // The JDK's stream takes a damaged later member for the end, which would drop its events in silence.
+        try (InputStream in = GzipCompressorInputStream.builder()
+                .setInputStream(packed)
+                .setDecompressConcatenated(true)
+                .get()) {
             for (int next = in.read(); next >= 0; next = in.read()) {
                 makeRoom(1);
                 bytes[length++] = (byte) next;

@@ -259,6 +259,17 @@ class HttpListenerTest implements Application {
         return clients.getLast();
     }
 
+    @Test
+    void readsEveryGzipMemberOrRefusesTheBody() throws IOException {
+        RawClient client = connect(PATIENT);
+        String member = new String(TestClient.gzip(new byte[10]), ISO_8859_1);
+        String head = head("/echo", "Content-Encoding: gzip", "Content-Length: " + 2 * member.length());
+
+        assertThat(client.send(head + member + member).read().body()).hasSize(20);
+        assertThat(client.send(head + member + "x" + member.substring(1)).read().status())
+                .isEqualTo(400);
+    }
+
     private static String gzipped(int zeros, int bytesCutOff) throws IOException {
         byte[] packed = TestClient.gzip(new byte[zeros]);
         int length = packed.length - bytesCutOff;
