@@ -1,0 +1,90 @@
+# Events per CPU-second
+
+## Problem
+
+The target is twice Valkey's events per server CPU-second, on the same file and with the same durability. The first side
+by side on a quiet machine gave Valkey 115,000 steady and 27,000 on a backfill. idgraph had 112,000 and about 85,000 once
+warm (the latter with the first changes below). So the backfill was safe, and steady traffic needed its cost halved.
+
+Unless marked *quiet*, the figures here come from a 32-core virtual machine at a load of 30 to 50. Variants ran at the same
+time, so that they met the same noise. A difference under 5% there means nothing.
+
+## Where the time goes
+
+async-profiler over all three nodes, steady traffic, 20 million identifiers, 16 connections:
+
+| Part | Share |
+|---|---|
+| The rules, on three replicas | 36%: waiting for memory 16, new links 10, repeats 9 |
+| Kernel: log writes and syncs | 10% |
+| Kernel: sockets, epoll and waking threads | 12% |
+| Parsing and answering events | 10% |
+| Lookups | 8% |
+| HTTP, Raft and calls, for each request | 13% |
+| Checkpoints and the kept log | 8% |
+| JIT compiler and collector | 3% |
+
+No method but the prefetching load has 5%. With 4 connections the rules fall to 21%, because each sync, message and
+wake-up serves fewer events. In a node's first minute the compiler takes another 15 to 30%.
+
+## Tried
+
+| Option | Result | Kept |
+|---|---|---|
+| Keep a busy log's syncs apart (quiet, 4 connections) | 0 ms: 112k per CPU-s at 306k events/s. 4 ms: 140k at 292k. 10 ms: 146k at 165k | 4 ms |
+| Less inlining: `FreqInlineSize` and `InlineSmallCode` | Compiler time of three nodes: 50 s by default, 29 s at 120 and 1000, 21 s at 70 and 500. The last made the code 9% slower | 120 and 1000 |
+| Only the first compiler | 2 s of compiling, but the code costs 75% more | No |
+| No uncommon traps; fewer loop passes | 26 s and 22 s of compiling, code 6 to 9% slower | No |
+| Huge pages for the heap, and no leak detection in Netty | 80k to 84k together, within the noise | Yes, being free |
+| Young generation of 16 MB or 6 MB, to stay in cache | 81k and 75k against 85k at 64 MB. Only the collector's time changed | No |
+| A larger first metaspace | Removes one full collection of 96 ms under the first load | Yes |
+| `sun.misc.Unsafe` for table access | 87k against 84k, and the same compiler time | No |
+| HTTP on the protocol thread | 6% less CPU in those threads | No: a flood of large bodies would hold up heartbeats |
+| Parse each event once for the look-ahead and the rules | The second parse was 1.3 to 2.1% of the profile | Yes |
+| Answer an epoch's small questions from a replica on the home's node | Saves up to six calls an epoch. Not timed alone | Yes |
+| While readers crowd, one leadership check a millisecond | At 12,000 single lookups a second: 174 µs each against 188, and the median waits 0.4 ms longer | Yes |
+| Count a tenant's memory only after it changes | The count was 4.4% of the profile with 2,400 tenants | Yes |
+
+A write and `fdatasync` of 28 KB, in a C loop, in µs of CPU:
+
+| | Appending | After `fallocate` | Over written blocks |
+|---|---|---|---|
+| Through the page cache | 121 | 115 | 70 |
+| `O_DIRECT` | 81 | 72 | 39 |
+
+Once syncs were spaced out, the best of these was worth about 5% of the total. It needs segments filled with zeros first,
+and a second path for file systems without direct I/O, so it was not built.
+
+## Not built
+
+- **Deciding once.** Applying a ready write set costs 320 ns against 750 for the rules, so two followers would save
+  0.9 µs of 7, less the cost of making and logging the write set. It changes what a whole tenant's log holds. It is the
+  largest step left.
+- **`Slice.scanForReplay` for checkpoints.** Replay does reach the same state. But such a checkpoint holds marks from
+  after its position, and a replica may serve `explain` and `links` while it still has that log to run. It would show
+  times from beyond `as_of`.
+- **Fewer copies of a batch.** It is copied about a dozen times on its way to three logs. All the copies together were
+  about 2% of the profile.
+- **The JDK's AOT cache.** In JDK 25 it holds classes and profiles, not compiled code, and needs a training run in each build.
+
+## Restart
+
+Three nodes with 20 million identifiers, killed just after their backfill, took 40 to 52 s to serve again. The guess was
+slow loading of checkpoints. Loading 725 MB of them was 7% of the time, and running the rules over 625 MB of log was 70%.
+Checkpoints were due by the log's size, and a backfill's log is about three times as slow to replay as live traffic's. Now
+the rules' own count of work also brings one on. Checkpointing more often for everyone would have cost steady traffic
+over 1 µs an event, by estimate. The same restart then took 22 s, and 27 s of CPU a node against 45, on a less busy machine.
+The backfill itself went from 69k to 64k events per CPU-second.
+
+## Outcome
+
+Steady events per CPU-second are 1.3 to 1.5 times those of the `baseline` tag, but only 1.2 to 1.4 times Valkey's, so the
+target is missed. So is the one for four shards. The published latency and shapes were measured before the last change,
+the spacing of leadership checks. Two timing runs were lost: one to a typo in its output filter, and one to four load
+drivers that swamped the machine.
+
+## Wrong guesses
+
+- That fresh log files were the main kernel cost. It was the number of syncs, and the messages and wake-ups around each.
+- That checked access to native memory was what kept the compiler busy.
+- That a profile would show one bottleneck. After the syncs, nothing was left that was worth more than a few percent.
