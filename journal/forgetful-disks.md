@@ -62,3 +62,7 @@ the directory for other reasons. So the node touches the `identity` file just af
 mark's wall time in the log. A restore cannot set a change time back. Whether it rewrites that file or skips it, the
 file ends up later than the restored log. A true volume snapshot takes the change time back too, and stays undetectable
 without a witness.
+
+The first version looked only at the `identity` file. The repeated check beat it with a restore that skipped that file,
+of a copy made 70 ms before the node died. So the newest segment's change time counts too. Its price is a false alarm if
+a node crashes just after a stall of over a second, which makes that node wait for both peers.

@@ -11,6 +11,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ForgetfulDiskTest {
     private final TestCluster cluster = TestCluster.ofThree(ReplicationSettings.defaults());
@@ -66,14 +67,15 @@ class ForgetfulDiskTest {
         assertWaitsForAAndLosesNothing();
     }
 
-    @Test
-    void soIsOneWrittenOverTheFiles() {
+    @ParameterizedTest
+    @ValueSource(strings = {"", "identity", "log-"})
+    void soIsOneWrittenOverTheFiles(String changedFiles) {
         cluster.machine("c").kill();
         writeAndRest();
         Drive.Image old = cluster.drive("b").copy();
         writeWhileOnlyAAndBHoldIt();
 
-        cluster.drive("b").overwrite(old, cluster.machine("b").wallMillis());
+        cluster.drive("b").overwrite(old, changedFiles, cluster.machine("b").wallMillis());
         cluster.start("b");
         cluster.start("c");
 

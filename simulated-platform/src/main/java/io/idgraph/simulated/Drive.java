@@ -93,10 +93,10 @@ public final class Drive {
         replaceFiles(copyOf(image.files, sameIdentities));
     }
 
-    /** Writes an old copy over the files, which keep their identities, at this time of the machine's wall clock. */
-    public void overwrite(Image image, long wallMillis) {
+    /** Writes an old copy over the files, which keep their identities. Those with the prefix show the time of it. */
+    public void overwrite(Image image, String namePrefix, long wallMillis) {
         restore(image, true);
-        files.values().forEach(file -> file.changedMillis = wallMillis);
+        files.forEach((name, file) -> file.changedMillis = name.startsWith(namePrefix) ? wallMillis : 0);
     }
 
     public List<String> fileNames() {

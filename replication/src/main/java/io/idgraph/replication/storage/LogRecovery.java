@@ -67,7 +67,9 @@ final class LogRecovery {
             if (!chain.isEmpty() && chain.getFirst().number > history.firstSegment && doubt != Doubt.LOST) {
                 damaged(chain.getFirst().link.previousNumber(), new CorruptFileException("the file is missing"));
             }
-            if (doubt == Doubt.NONE && OverwriteGuard.wasOverwritten(disk, history)) {
+            if (doubt == Doubt.NONE
+                    && !chain.isEmpty()
+                    && OverwriteGuard.wasOverwritten(disk, history, chain.getLast())) {
                 LOG.warn("The data directory was changed after its log's last record, so it may be out of date");
                 doubt = Doubt.OLD;
             }

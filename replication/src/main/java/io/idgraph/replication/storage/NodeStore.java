@@ -175,6 +175,8 @@ public final class NodeStore {
             throw unreadable(e);
         }
         history.startRun(loop.random().nextLong());
+        // Without a fresh mark, this run's first segment would look like a restored one.
+        history.advance(loop.wallMillis());
         saveHistory();
         if (recovery.doubt() != Doubt.NONE) {
             distrust(recovery.doubt(), 0);

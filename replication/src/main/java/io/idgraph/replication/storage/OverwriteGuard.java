@@ -28,8 +28,10 @@ final class OverwriteGuard {
         }
     }
 
-    static boolean wasOverwritten(Disk disk, DiskHistory history) throws IOException {
-        return history.markedMillis != 0
-                && disk.changedMillis(Segment.IDENTITY_NAME) - history.markedMillis > SUSPECT_AFTER_MILLIS;
+    /** The newest segment shows a restore that skipped the identity file, however young the copy was. */
+    static boolean wasOverwritten(Disk disk, DiskHistory history, Segment newest) throws IOException {
+        long changedMillis =
+                Math.max(disk.changedMillis(Segment.IDENTITY_NAME), disk.changedMillis(Segment.name(newest.number)));
+        return history.markedMillis != 0 && changedMillis - history.markedMillis > SUSPECT_AFTER_MILLIS;
     }
 }
