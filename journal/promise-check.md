@@ -30,10 +30,10 @@ and size.
 
 ## Runs
 
-All ran on 32 shared cores, at load averages of 20 to 250. The last took 5 minutes 19 seconds. It recorded 84,823 answers
+All ran on 32 shared cores, at load averages of 20 to 250. The last of the first round took 5 minutes 19 seconds. It recorded 84,823 answers
 and 161,749 log entries, 16,008 of them automatic repairs. All 38 groups of statements passed.
 
-No run of the unaltered system gave a wrong answer. The model agreed with the system from the first comparison.
+No run of the check on the unaltered system gave a wrong answer. The model agreed with the system from the first comparison.
 
 To see that the check can fail, three of the simulator's planted bugs were built into real nodes:
 
@@ -51,9 +51,9 @@ Every run also falsifies its own record in seven ways, and expects each to be no
 |---|---|
 | Three nodes were given new addresses one by one. The last never rejoined: its stale seeds replaced the right addresses in its saved directory | Fixed. A failed dial falls back on the replaced address (`TcpNetworkTest`) |
 | On a wiped node, log, changes, profile and tenant reads took up to 10.4 seconds. Finding the tenant and making the call each had a time limit, and the whole had none. It first looked like a busy machine | Fixed (`StrainedClusterTest`) |
-| In the last run 26 answers took 8.0 to 8.5 seconds, at a load near 90. All began within a quarter of a second of their node's start | Open. The likely cause is a cold JVM before the time limit starts. The `timing` verdict failed, and stays as strict |
-| A disk rolled back in place loses acknowledged writes if its only witness left before the snapshot and the third node is away. Tried once, outside the check: the event was gone, and its position and profile ID were given out again | Open, and a known limit. Refusing would also stop an honest restart with one node away |
-| A node that retries inside a request can save it twice: 139 entries in the last run, none with any effect | Documented |
+| In that run 26 answers took 8.0 to 8.5 seconds, at a load near 90. All began within a quarter of a second of their node's start | Open. The likely cause is a cold JVM before the time limit starts. The `timing` verdict failed, and stays as strict. It passed in the repeat, on a quieter machine |
+| A disk rolled back in place loses acknowledged writes if its only witness left before the snapshot and the third node is away. Tried once, outside the check: the event was gone, and its position and profile ID were given out again | Fixed for a copy written over the files (`OverwriteGuard`), unless that is [within a second](#the-rollback-again) of the copy. Open for a volume snapshot, where refusing would also stop an honest restart with one node away |
+| A node that retries inside a request can save it twice: 139 entries in that run, none with any effect | Documented |
 | Changes were said to be kept as long as their events. They get 64 bytes an event, and expired first | The docs were corrected, and the check follows them |
 | One page gave the largest page of held pairs as 10,000. It is 1,000 | Corrected |
 | Other nodes' refusals are listed about 100 ms late | Documented |
@@ -65,3 +65,57 @@ Every run also falsifies its own record in seven ways, and expects each to be no
 - Homes moved only once the faults were over. Faults now follow the cluster's decisions to move.
 - A flood used `login:0-0`, which is a placeholder, and a link racing with a change of region was not allowed its 503.
 - Outgoing connections took the nodes' ports, which were in the ephemeral range.
+
+## The repeat on the final code
+
+The check ran twice more, unchanged, at a load of about 20: before and after the last fix below. Each time all 84 tests
+passed, which are the fault steps, both clusters' verdicts with `timing`, and the 38 groups of statements.
+
+| Commit | Took | Answers | Log entries |
+|---|---|---|---|
+| `09d611f` | 3 min 29 s | 74,609 | 151,014 |
+| `dcc004a`, the final code | 3 min 47 s | 78,327 | 154,035 |
+
+Some statements that it leaves out were tried by hand on three nodes at `09d611f`, and held:
+
+- On one shard and on four: `links` and its cut at 2,000, the times in `explain`, `hotspots`, pages of `blocked`, and a
+  block at the 20th login but not the 19th.
+- Damaged later gzip members, nesting, the 64 KiB and 64-type limits, listing keys, and no decommissioning below three.
+- Import from standard input, its column options, spreadsheet damage and the `country` guard; `export`, `changes`,
+  `status` and `tenant`.
+- The names of the metrics. The two that count refusals and ignored identifiers were absent while there had been none.
+
+### The rollback again
+
+Each case ran once, on real nodes and ext4. C is killed, B's files are copied, and A and B acknowledge `x`. Then A is
+paused, B is killed and restored, and B and C are started.
+
+*Safe* means that B and C answered 503 until A was back, and `x` was then there. *Lost* means that they served without
+`x`, it never came back, and its position and profile ID were given out again.
+
+| B's files | From copy to kill | From kill to restore | `09d611f` | `dcc004a` |
+|---|---|---|---|---|
+| `cp -a` over them | 0.1 s | 1.5 s | Safe | Safe |
+| The same, and B restarted twice | 3 s | 1.5 s | Safe | Safe |
+| All but `identity` put back, newer files deleted | 3 s | 1.5 s | Safe | Safe |
+| The same, from a copy of a stopped B | 2 s | 1.5 s | Safe | Safe |
+| All but `identity` put back, newer files deleted | 0.1 s, 0.6 s | 1.5 s | **Lost** | Safe |
+| `cp -a` over them | 0.1 s | At once | Not tried | **Lost** |
+
+The first guard looked only at `identity`, and allowed it to be a second later than the log's last mark. So a copy from
+B's last second passed, however late it was restored. The guard now looks at the newest segment too. A restore within a
+second of the copy still passes, and is [listed](../docs/storage.md#what-cannot-be-detected).
+
+With its files left alone, B served with C at both commits: after SIGKILL, SIGTERM, and SIGKILL during a pause. At
+`dcc004a` it also did after SIGKILL just as a pause ended, and at three moments of its start.
+
+### Two tests that were changed after failing
+
+**The `races` storm** fell short of its merges, and now sends up to 19 more rounds. It is as strict about answers. The
+bound and the first round are the same, the model counts each log entry once, and every round is checked. The extra
+rounds are short and run without the neighbours, whose figures cover only the first.
+
+**The flood in `NodeTest`** went from 80 batches through a follower to 160 through the leader, with the same assertions.
+The queue takes 84, so the old flood could not fill it, and still fails with nothing refused. The new test caught each of
+four planted bugs: no bound, a refused batch saved anyway, no separate room for retractions, and no priority for them.
+It no longer sends the flood through a follower. The promise check's flood, which goes through nodes at random, covers that.
