@@ -27,6 +27,7 @@ side; switches in the product were ruled out, and lying disks alone cannot expre
 ## What was wrong with the simulator
 
 - It counted a group that answered nowhere as healthy, and so took a second disk from it. Several "stuck" seeds were this.
+- A client went on pulling an export from a process that had been replaced, and blamed the new one for not answering.
 - A lost message was never reported, so one loss stalled a tenant for 7 seconds and the run tested little else. Most
   seeds now tell both ends that the connection broke, as TCP would.
 - A planted bug that drops a half-run batch from a checkpoint survived 3,000 seeds: tasks took 5 µs, so no checkpoint

@@ -139,10 +139,11 @@ public final class Tenant {
 
     public CompletableFuture<Boolean> export(SimulatedNode via) {
         var opened = new CompletableFuture<IdentityService.Export>();
+        int starts = via.starts();
         long start = world.nanos();
         return ask(via, "export", IdentityService::export, (_, export) -> opened.complete(export))
                 .thenCompose(answered -> answered
-                        ? pull(via, opened.join(), start, new ArrayList<>(), via.starts())
+                        ? pull(via, opened.join(), start, new ArrayList<>(), starts)
                         : CompletableFuture.completedFuture(false));
     }
 
