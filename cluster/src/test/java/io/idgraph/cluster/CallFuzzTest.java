@@ -16,6 +16,7 @@ import io.idgraph.cluster.history.HistoryRequest;
 import io.idgraph.cluster.read.Address;
 import io.idgraph.cluster.read.Query;
 import io.idgraph.cluster.shard.Chunk;
+import io.idgraph.cluster.shard.Chunk.Ends;
 import io.idgraph.cluster.shard.ShardSettings;
 import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.event.Op;
@@ -167,8 +168,8 @@ class CallFuzzTest {
                         .varint(1));
         List<byte[]> chunks = FaultyPeer.homeFrom(tenant.home());
         for (int stranger = 100; stranger < 110; stranger++) {
-            add(Method.ADOPT_HOME, FaultyPeer.transfer(1, stranger, new Chunk(1, 1, 0, false, chunks.get(0))));
-            add(Method.ADOPT_HOME, FaultyPeer.transfer(1, stranger, new Chunk(1, 1, 1, true, chunks.get(1))));
+            add(Method.ADOPT_HOME, FaultyPeer.transfer(1, stranger, new Chunk(1, 1, 0, Ends.ARRAY, chunks.get(0))));
+            add(Method.ADOPT_HOME, FaultyPeer.transfer(1, stranger, new Chunk(1, 1, 1, Ends.TRANSFER, chunks.get(1))));
         }
     }
 

@@ -9,6 +9,7 @@ import io.idgraph.cluster.call.Method;
 import io.idgraph.cluster.control.TenantEntry;
 import io.idgraph.cluster.read.Address;
 import io.idgraph.cluster.shard.Chunk;
+import io.idgraph.cluster.shard.Chunk.Ends;
 import io.idgraph.graph.event.EventBatch;
 import io.idgraph.simulated.Machine;
 import io.idgraph.wire.ByteWriter;
@@ -70,7 +71,7 @@ class MalformedRequestTest {
         "a range without end,     0500 30 000000000000 ffffffffffffffff7f"
     })
     void aWriteSetIsRefused(String flaw, String hex) {
-        var request = FaultyPeer.transfer(tenant.home(), tenant.id(), new Chunk(1, 1, 0, true, bytes(hex)));
+        var request = FaultyPeer.transfer(tenant.home(), tenant.id(), new Chunk(1, 1, 0, Ends.TRANSFER, bytes(hex)));
         assertThat(peer.send(Method.DELIVER_WRITE_SET, request)).as(flaw).contains(Failure.INVALID);
     }
 
@@ -93,20 +94,21 @@ class MalformedRequestTest {
 
     @Test
     void aSecondHomeDoesNotReplaceTheOneInOffice() {
-        var ledger = new Chunk(1, 1, 0, false, FaultyPeer.homeFrom(9).getFirst());
+        var ledger = new Chunk(1, 1, 0, Ends.ARRAY, FaultyPeer.homeFrom(9).getFirst());
         assertThat(peer.send(Method.ADOPT_HOME, FaultyPeer.transfer(tenant.home(), tenant.id(), ledger)))
                 .contains(Failure.INVALID);
     }
 
     @Test
     void aHomeThatCannotBeReadIsRefusedAndMayBeSentAgain() {
-        assertThat(adopt(new Chunk(1, 1, 0, true, bytes("ff")))).isEqualTo(Failure.INVALID);
-        assertThat(adopt(new Chunk(1, 2, 0, false, FaultyPeer.homeFrom(9).getFirst())))
+        assertThat(adopt(new Chunk(1, 1, 0, Ends.TRANSFER, bytes("ff")))).isEqualTo(Failure.INVALID);
+        assertThat(adopt(new Chunk(1, 2, 0, Ends.ARRAY, FaultyPeer.homeFrom(9).getFirst())))
                 .isNull();
-        assertThat(adopt(new Chunk(1, 2, 1, true, bytes("00ff")))).isEqualTo(Failure.INVALID);
-        assertThat(adopt(new Chunk(1, 3, 0, false, FaultyPeer.homeFrom(9).getFirst())))
+        assertThat(adopt(new Chunk(1, 2, 1, Ends.TRANSFER, bytes("00ff")))).isEqualTo(Failure.INVALID);
+        assertThat(adopt(new Chunk(1, 3, 0, Ends.ARRAY, FaultyPeer.homeFrom(9).getFirst())))
                 .isNull();
-        assertThat(adopt(new Chunk(1, 3, 1, true, FaultyPeer.homeFrom(9).getLast())))
+        assertThat(adopt(
+                        new Chunk(1, 3, 1, Ends.TRANSFER, FaultyPeer.homeFrom(9).getLast())))
                 .isNull();
     }
 

@@ -43,13 +43,14 @@ public final class ByteReader {
         return constants[ordinal];
     }
 
-    /** Reads the byte with which a stored format names its version. */
-    public void requireVersion(String format, int known) {
+    /** Reads the byte with which a stored format names its version. Every version from 1 to the newest is known. */
+    public int requireVersion(String format, int newest) {
         int version = u8();
-        if (version != known) {
+        if (version < 1 || version > newest) {
             throw new MalformedException(
-                    format + " has format version " + version + ", but this release reads only " + known);
+                    format + " has format version " + version + ", but this release reads only 1 to " + newest);
         }
+        return version;
     }
 
     public int i32() {

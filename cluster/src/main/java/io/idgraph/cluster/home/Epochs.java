@@ -15,8 +15,8 @@ import io.idgraph.graph.spread.EpochPlan;
 import io.idgraph.graph.spread.EpochPlanner;
 import io.idgraph.graph.spread.Inquiry;
 import io.idgraph.graph.spread.RangeMove;
-import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedSet;
@@ -116,10 +116,9 @@ final class Epochs {
     }
 
     private CompletableFuture<Void> send(int target, byte[] writeSet) {
-        var unsent = new ByteReader(writeSet);
-        int chunkBytes = context.settings().chunkBytes();
+        var unsent = new ArrayDeque<>(List.of(writeSet));
         return new Transfer(context, tenant.ref(), target, Method.DELIVER_WRITE_SET, deliveryEpoch)
-                .send(() -> unsent.hasMore() ? unsent.raw(Math.min(chunkBytes, unsent.remaining())) : null)
+                .send(unsent::poll)
                 .thenAccept(reply -> noteFull(target, reply.bool()));
     }
 

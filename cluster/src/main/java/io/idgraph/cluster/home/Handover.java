@@ -6,21 +6,12 @@ import io.idgraph.cluster.shard.EpochHeader;
 import io.idgraph.cluster.shard.HomeReplica;
 import io.idgraph.cluster.shard.Shard;
 import io.idgraph.cluster.shard.TenantReplica;
-import io.idgraph.graph.rules.Home;
-import io.idgraph.replication.Group;
 import io.idgraph.replication.StateMachine.Snapshot;
 import io.idgraph.wire.ByteWriter;
 import java.util.concurrent.CompletableFuture;
 
 /** Moves a tenant's home to another shard. Its slices stay where they are, so there is little to send. */
 record Handover(HomeContext context, Shard shard, TenantReplica tenant) {
-    private static final long PROFILE_BYTES_MAX = Group.ENTRY_BYTES_MAX / 8 * 7;
-
-    /** A profile travels in one log entry. A home that stopped with a larger one could never be sent, nor go on. */
-    static boolean canSend(Home home) {
-        return home.giants().largestProfileBytes() <= PROFILE_BYTES_MAX;
-    }
-
     /** Stops the home here for good. The last epoch must have been delivered. */
     CompletableFuture<?> stop(HomeReplica home, int successor) {
         var header = EpochHeader.after(home.view()).moving(shard.id(), successor);

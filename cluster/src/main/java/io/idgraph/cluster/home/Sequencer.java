@@ -108,7 +108,7 @@ final class Sequencer {
         if (home != null) {
             repairer.look(home);
             TenantEntry wish = wish();
-            relocationDue = wish != null && (shouldHandOver(home, wish) || nextMove(home, wish) != null);
+            relocationDue = wish != null && (wish.wantedHome() != shard.id() || nextMove(home, wish) != null);
         }
         advance();
     }
@@ -207,13 +207,9 @@ final class Sequencer {
             return epochs.move(home, move);
         }
         relocationDue = false;
-        return wish != null && shouldHandOver(home, wish)
+        return wish != null && wish.wantedHome() != shard.id()
                 ? handover.stop(home, wish.wantedHome())
                 : CompletableFuture.completedFuture(null);
-    }
-
-    private boolean shouldHandOver(HomeReplica home, TenantEntry wish) {
-        return wish.wantedHome() != shard.id() && Handover.canSend(home.rules());
     }
 
     private @Nullable TenantEntry wish() {

@@ -2,30 +2,28 @@ package io.idgraph.cluster.home;
 
 import io.idgraph.cluster.call.Method;
 import io.idgraph.cluster.shard.Chunk;
+import io.idgraph.cluster.shard.Chunk.Ends;
+import io.idgraph.cluster.shard.Pieces;
 import io.idgraph.cluster.shard.TenantRef;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 
 /** Commits chunks to another shard's log, one after another. */
 record Transfer(HomeContext context, TenantRef tenant, int target, Method method, long serial) {
-    /** Completes with the reply to the last chunk. There must be at least one. */
-    CompletableFuture<ByteReader> send(Source source) {
-        return sendFrom(source, context.loop().random().nextLong(), 0, Objects.requireNonNull(source.next()));
+    /** Completes with the reply to the last chunk. There must be at least one array, and each may have any size. */
+    CompletableFuture<ByteReader> send(Pieces.Source arrays) {
+        var cutter = new Pieces.Cutter(arrays, context.settings().chunkBytes());
+        return sendFrom(cutter, context.loop().random().nextLong(), 0, Objects.requireNonNull(cutter.next()));
     }
 
-    private CompletableFuture<ByteReader> sendFrom(Source source, long attempt, int index, byte[] bytes) {
-        byte[] following = source.next();
-        var request = tenant.writeTo(new ByteWriter(bytes.length + 64).varint(target));
-        new Chunk(serial, attempt, index, following == null, bytes).writeTo(request);
+    private CompletableFuture<ByteReader> sendFrom(Pieces.Cutter cutter, long attempt, int index, Pieces.Piece piece) {
+        Pieces.Piece following = cutter.next();
+        Ends ends = following == null ? Ends.TRANSFER : piece.endsArray() ? Ends.ARRAY : Ends.NOTHING;
+        var request = tenant.writeTo(new ByteWriter(piece.bytes().length + 64).varint(target));
+        new Chunk(serial, attempt, index, ends, piece.bytes()).writeTo(request);
         var reply = context.groups().toLeader(target, method, request, context.deadline());
-        return following == null ? reply : reply.thenCompose(_ -> sendFrom(source, attempt, index + 1, following));
-    }
-
-    /** Gives null after the last chunk. */
-    interface Source {
-        byte @Nullable [] next();
+        return following == null ? reply : reply.thenCompose(_ -> sendFrom(cutter, attempt, index + 1, following));
     }
 }

@@ -6,7 +6,7 @@ import io.idgraph.wire.ByteWriter;
 /** One order for one tenant. An entry of a shard's log is {@link #FORMAT_VERSION} and a row of these. */
 public record Command(Kind kind, TenantRef tenant, byte[] array, int offset, int length) {
     /** Entries travel between nodes, so the version of the file that one lies in says nothing about it. */
-    static final int FORMAT_VERSION = 1;
+    static final int FORMAT_VERSION = 2;
 
     private static final Kind[] KINDS = Kind.values();
 

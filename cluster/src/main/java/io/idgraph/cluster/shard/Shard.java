@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One replica of one shard: hands each committed command to its tenant, and checkpoints them all together. */
 public final class Shard implements StateMachine {
-    private static final int FORMAT_VERSION = 1;
+    private static final int FORMAT_VERSION = 2;
     private static final Section[] SECTIONS = Section.values();
 
     /** As in live traffic. A backfill's log takes about three times as long to replay, and a split's far longer. */
@@ -29,7 +29,7 @@ public final class Shard implements StateMachine {
     private final Listener listener;
     private final Histories histories;
     private final SortedMap<Integer, TenantReplica> tenants = new TreeMap<>();
-    private ByteWriter pieces = new ByteWriter(0);
+    private final Pieces.Joiner pieces = new Pieces.Joiner();
     private @Nullable Group group;
     private @Nullable Proposer proposer;
     private long workAtSnapshot;
@@ -137,10 +137,8 @@ public final class Shard implements StateMachine {
     }
 
     private void restorePiece(boolean last, byte[] piece) {
-        pieces.raw(piece);
-        if (last) {
-            byte[] whole = pieces.toBytes();
-            pieces = new ByteWriter(0);
+        byte[] whole = pieces.add(piece, last);
+        if (whole != null) {
             restore(whole);
         }
     }

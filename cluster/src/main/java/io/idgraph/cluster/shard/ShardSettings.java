@@ -6,7 +6,7 @@ package io.idgraph.cluster.shard;
  * @param eventsKept how many events each shard's log keeps; its changes get 64 bytes for each
  * @param workPerTurn how much a tenant may do before others get the loop, in units of about one repeated link
  * @param epochEventsMax the most events in one epoch of a spread tenant
- * @param chunkBytes the most of a write set in one log entry, and of a checkpoint in one chunk;
+ * @param chunkBytes the most of a write set or a moving home in one log entry, and of a checkpoint in one chunk;
  *     a step of a range move carries about half this
  * @param heapBytesMax how much of the Java heap large profiles may take before links are refused
  * @param localQuestionBytes the largest question of an epoch that a replica on the home's node answers. Larger ones go

@@ -10,7 +10,7 @@ import io.idgraph.wire.MalformedException;
 public final class SliceReplica {
     private final Slice records;
     private final Arrival writeSets = new Arrival();
-    private ByteWriter arriving = new ByteWriter(0);
+    private final Pieces.Joiner arriving = new Pieces.Joiner();
     private ByteReader unapplied = new ByteReader(new byte[0]);
     private long position;
     private long lostRangeEpoch;
@@ -45,11 +45,11 @@ public final class SliceReplica {
             return;
         }
         if (chunk.index() == 0) {
-            arriving.resize(0);
+            arriving.discard();
         }
-        arriving.raw(chunk.bytes());
-        if (chunk.last()) {
-            take(epoch(), checkArrived(epochBefore));
+        byte[] whole = arriving.add(chunk.bytes(), chunk.last());
+        if (whole != null) {
+            take(epoch(), checkArrived(whole, epochBefore));
         }
     }
 
@@ -85,26 +85,24 @@ public final class SliceReplica {
     }
 
     /** Chunks are cut anywhere, so a write set can be checked only here, once it is whole. */
-    private WriteSet checkArrived(long epochBefore) {
-        ByteWriter whole = arriving;
-        arriving = new ByteWriter(0);
+    private WriteSet checkArrived(byte[] whole, long epochBefore) {
         try {
-            Mutations.checkWriteSet(WriteSet.read(whole.reader()).mutations());
+            Mutations.checkWriteSet(WriteSet.read(new ByteReader(whole)).mutations());
         } catch (MalformedException flaw) {
             throw writeSets.reject(epochBefore);
         }
-        return WriteSet.read(whole.reader());
+        return WriteSet.read(new ByteReader(whole));
     }
 
     void writeProgress(ByteWriter out) {
-        writeSets.writeTo(out.varint(position).varint(lostRangeEpoch).blob(arriving.toBytes()));
+        writeSets.writeTo(arriving.writeTo(out.varint(position).varint(lostRangeEpoch)));
         out.varint(unapplied.remaining()).raw(unapplied.array(), unapplied.position(), unapplied.remaining());
     }
 
     void readProgress(ByteReader in) {
         position = in.varint();
         lostRangeEpoch = in.varint();
-        arriving.raw(in.blob());
+        arriving.restore(in);
         writeSets.restore(in);
         unapplied = new ByteReader(in.blob());
     }

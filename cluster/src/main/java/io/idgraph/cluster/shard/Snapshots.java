@@ -2,7 +2,6 @@ package io.idgraph.cluster.shard;
 
 import io.idgraph.graph.slice.Scan;
 import io.idgraph.replication.StateMachine.Snapshot;
-import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -42,27 +41,20 @@ final class Snapshots {
 
     /** Gives a chunk of over {@code bytesMax} in pieces, each after the label and whether it is the last. */
     static Snapshot cut(Snapshot whole, int bytesMax, ByteWriter label) {
-        Chunks pieces = new Chunks() {
-            private ByteReader rest = new ByteReader(new byte[0]);
-
-            @Override
-            public byte @Nullable [] next() {
-                if (!rest.hasMore()) {
-                    byte[] chunk = whole.next();
-                    if (chunk == null || chunk.length <= bytesMax) {
-                        return chunk;
-                    }
-                    rest = new ByteReader(chunk);
-                }
-                byte[] piece = rest.raw(Math.min(bytesMax, rest.remaining()));
-                return new ByteWriter()
-                        .raw(label.toBytes())
-                        .bool(!rest.hasMore())
-                        .raw(piece)
-                        .toBytes();
+        var cutter = new Pieces.Cutter(whole::next, bytesMax);
+        Pieces.Source labelled = () -> {
+            boolean continues = cutter.isMidArray();
+            Pieces.Piece piece = cutter.next();
+            if (piece == null || (piece.endsArray() && !continues)) {
+                return piece == null ? null : piece.bytes();
             }
+            return new ByteWriter()
+                    .raw(label.toBytes())
+                    .bool(piece.endsArray())
+                    .raw(piece.bytes())
+                    .toBytes();
         };
-        return of(pieces, whole::close);
+        return of(labelled, whole::close);
     }
 
     static Snapshot concat(List<Snapshot> parts) {
@@ -84,7 +76,7 @@ final class Snapshots {
                 });
     }
 
-    private static Snapshot of(Chunks chunks, Runnable release) {
+    private static Snapshot of(Pieces.Source chunks, Runnable release) {
         return new Snapshot() {
             @Override
             public byte @Nullable [] next() {
@@ -96,9 +88,5 @@ final class Snapshots {
                 release.run();
             }
         };
-    }
-
-    private interface Chunks {
-        byte @Nullable [] next();
     }
 }

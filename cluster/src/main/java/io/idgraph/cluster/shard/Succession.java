@@ -19,6 +19,8 @@ public final class Succession {
 
     private final Supplier<HomeReplica> emptyHome;
     private final Arrival moves = new Arrival();
+    private final Pieces.Joiner pieces = new Pieces.Joiner();
+    private boolean awaitsFirstArray;
     private Phase phase = Phase.NONE;
     private @Nullable HomeReplica home;
     private int successor = EpochHeader.NO_SHARD;
@@ -100,17 +102,26 @@ public final class Succession {
         if (!moves.admit(chunk)) {
             return;
         }
-        HomeReplica arriving = chunk.index() == 0 ? emptyHome.get() : Objects.requireNonNull(home);
+        if (chunk.index() == 0) {
+            pieces.discard();
+            awaitsFirstArray = true;
+        }
+        byte[] array = pieces.add(chunk.bytes(), chunk.ends() != Chunk.Ends.NOTHING);
+        if (array == null) {
+            return;
+        }
+        HomeReplica arriving = awaitsFirstArray ? emptyHome.get() : Objects.requireNonNull(home);
         try {
-            arriving.restore(chunk.bytes());
+            arriving.restore(array);
         } catch (RuntimeException flaw) {
             // Only the unfinished home was touched, and the next attempt replaces that.
-            if (chunk.index() == 0) {
+            if (awaitsFirstArray) {
                 arriving.release();
             }
             throw moves.reject(movesBefore);
         }
-        if (chunk.index() == 0) {
+        if (awaitsFirstArray) {
+            awaitsFirstArray = false;
             enter(Phase.ARRIVING, arriving);
         }
         if (chunk.last()) {
@@ -128,6 +139,7 @@ public final class Succession {
 
     void writeProgress(ByteWriter out) {
         moves.writeTo(out.constant(phase).varint(successor));
+        pieces.writeTo(out).bool(awaitsFirstArray);
     }
 
     void readProgress(ByteReader in) {
@@ -135,6 +147,10 @@ public final class Succession {
         enter(stored, stored == Phase.NONE ? null : emptyHome.get());
         successor = in.smallVarint();
         moves.restore(in);
+        if (in.hasMore()) { // Version 1 ends here.
+            pieces.restore(in);
+            awaitsFirstArray = in.bool();
+        }
     }
 
     Snapshot snapshotHome() {

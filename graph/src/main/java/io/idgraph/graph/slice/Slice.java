@@ -267,11 +267,6 @@ public class Slice implements AutoCloseable {
         return store.bytes();
     }
 
-    /** Roughly the memory of the largest profile, which bounds the chunks of a scan. 0 if all are small. */
-    public long largestProfileBytes() {
-        return profiles.largestBytes();
-    }
-
     /** Gives all pages back to the pool, which leaves the slice empty. Open scans fail. */
     @Override
     public void close() {

@@ -66,11 +66,6 @@ public final class RecordTable {
         return bytes;
     }
 
-    /** Roughly the memory of the largest record on the heap, or 0. */
-    public long largestBytes() {
-        return large.values().stream().mapToLong(Counted::bytes).max().orElse(0);
-    }
-
     public boolean contains(long key) {
         return valueOf(key) != SlotTable.ABSENT;
     }

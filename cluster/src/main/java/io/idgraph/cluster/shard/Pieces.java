@@ -1,0 +1,78 @@
+package io.idgraph.cluster.shard;
+
+import io.idgraph.wire.ByteReader;
+import io.idgraph.wire.ByteWriter;
+import org.jspecify.annotations.Nullable;
+
+/** Carries byte arrays of any size, such as a giant profile, through messages and log entries of bounded size. */
+public final class Pieces {
+    private Pieces() {}
+
+    /** Gives null after the last array. */
+    public interface Source {
+        byte @Nullable [] next();
+    }
+
+    /** Unless it ends its array, the next piece continues that. */
+    public record Piece(byte[] bytes, boolean endsArray) {}
+
+    /** Hands out a source's arrays in order, cutting those that are too large. */
+    public static final class Cutter {
+        private final Source arrays;
+        private final int bytesMax;
+        private ByteReader rest = new ByteReader(new byte[0]);
+
+        public Cutter(Source arrays, int bytesMax) {
+            this.arrays = arrays;
+            this.bytesMax = bytesMax;
+        }
+
+        /** Null after the last piece. */
+        public @Nullable Piece next() {
+            if (!isMidArray()) {
+                byte[] array = arrays.next();
+                if (array == null || array.length <= bytesMax) {
+                    return array == null ? null : new Piece(array, true);
+                }
+                rest = new ByteReader(array);
+            }
+            byte[] bytes = rest.raw(Math.min(bytesMax, rest.remaining()));
+            return new Piece(bytes, !isMidArray());
+        }
+
+        boolean isMidArray() {
+            return rest.hasMore();
+        }
+    }
+
+    /** Puts the arrays together again. */
+    static final class Joiner {
+        private ByteWriter begun = new ByteWriter(0);
+
+        /** The whole array if this piece ends it, and else null. */
+        byte @Nullable [] add(byte[] piece, boolean endsArray) {
+            if (endsArray && begun.size() == 0) {
+                return piece;
+            }
+            begun.raw(piece);
+            if (!endsArray) {
+                return null;
+            }
+            byte[] whole = begun.toBytes();
+            discard();
+            return whole;
+        }
+
+        void discard() {
+            begun = new ByteWriter(0);
+        }
+
+        ByteWriter writeTo(ByteWriter out) {
+            return out.blob(begun.toBytes());
+        }
+
+        void restore(ByteReader in) {
+            begun.raw(in.blob());
+        }
+    }
+}
