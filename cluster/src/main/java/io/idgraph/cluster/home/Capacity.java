@@ -36,6 +36,7 @@ public final class Capacity {
     private final Map<Integer, Long> fullUntil = new HashMap<>();
     private boolean nodeIsFull;
     private boolean reserveIsSpent;
+    private double heapShare;
     private int crowdingTenant = NO_TENANT;
 
     /** A fifth of the memory is left for the heap, buffers and writes under way. */
@@ -67,6 +68,11 @@ public final class Capacity {
         return forLinks ? !isFull(shard) && tenant != crowdingTenant : !reserveIsSpent;
     }
 
+    /** How much of the heap that large profiles may take is taken, from 0 to about 1. */
+    double heapShare() {
+        return heapShare;
+    }
+
     boolean diskTakesWrites() {
         return replicas.canWrite();
     }
@@ -90,6 +96,7 @@ public final class Capacity {
         long bytes = context.memory().usedBytes() + 2 * Math.max(0, heapBytes);
         long margin = tableBytesMax / MARGINS_PER_LIMIT;
         long heapRoom = context.settings().heapBytesMax() - Math.max(0, heapBytes);
+        heapShare = (double) heapBytes / context.settings().heapBytesMax();
         nodeIsFull = bytes > tableBytesMax || heapRoom < 0;
         reserveIsSpent = bytes > tableBytesMax + Math.max(margin, MARGIN_BYTES_OF_CURES_MIN);
         boolean nearlyFull =

@@ -42,6 +42,7 @@ final class Sequencer {
     private final Epochs epochs;
     private final Handover handover;
     private final Repairer repairer;
+    private final LineKeeper lineKeeper;
     private final StillTasks stillTasks = new StillTasks();
 
     private boolean inStep;
@@ -58,6 +59,7 @@ final class Sequencer {
         queue = new WriteQueue(context.loop(), budget);
         epochs = new Epochs(context, shard, tenant);
         repairer = new Repairer(context.loop(), tenant.ref(), this, queue);
+        lineKeeper = new LineKeeper(context, tenant.ref(), this::commitWhileStill);
         handover = new Handover(context, shard, tenant);
     }
 
@@ -107,6 +109,7 @@ final class Sequencer {
         HomeReplica home = tenant.succession().active();
         if (home != null) {
             repairer.look(home);
+            lineKeeper.look(home);
             TenantEntry wish = wish();
             relocationDue = wish != null && (wish.wantedHome() != shard.id() || nextMove(home, wish) != null);
         }

@@ -55,6 +55,8 @@ public record Command(Kind kind, TenantRef tenant, byte[] array, int offset, int
         /** A {@link Chunk} of the home, from the shard that had it. */
         ADOPT,
         /** The number of a move that the successor has confirmed, so that the former home may free its state. */
-        FORGET
+        FORGET,
+        /** The size above which profiles are kept at the home from now on. */
+        MOVE_GIANT_LINE
     }
 }

@@ -86,6 +86,7 @@ final class CommandRunner {
             case POLICY -> changePolicy(PolicyChange.read(body));
             case WRITE_SET -> slice.receive(Chunk.read(body));
             case REPAIRS_DONE -> succession.require().rules().repairsDone(RepairProgress.read(body));
+            case MOVE_GIANT_LINE -> succession.require().rules().giantLine().moveTo(body.smallVarint());
             case HAND_OVER -> succession.handOver(EpochHeader.read(body), slice);
             case ADOPT -> succession.adopt(Chunk.read(body));
             case FORGET -> succession.forget(body.smallVarint());

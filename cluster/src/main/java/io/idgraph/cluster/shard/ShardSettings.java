@@ -11,6 +11,8 @@ package io.idgraph.cluster.shard;
  * @param heapBytesMax how much of the Java heap large profiles may take before links are refused
  * @param localQuestionBytes the largest question of an epoch that a replica on the home's node answers. Larger ones go
  *     to the slice's leader, to spare the home's thread
+ * @param lowGiantLine above this size a spread tenant's profiles stay at its home, once its epochs have been carrying
+ *     larger ones
  */
 public record ShardSettings(
         long eventsKept,
@@ -18,7 +20,8 @@ public record ShardSettings(
         int epochEventsMax,
         int chunkBytes,
         long heapBytesMax,
-        int localQuestionBytes) {
+        int localQuestionBytes,
+        int lowGiantLine) {
     public ShardSettings {
         if (eventsKept < 1 || workPerTurn < 1 || epochEventsMax < 1 || chunkBytes < 1) {
             throw new IllegalArgumentException("every shard setting must be positive");
@@ -27,19 +30,21 @@ public record ShardSettings(
 
     public static ShardSettings defaults() {
         return new ShardSettings(
-                1_000_000, 1_000, 30_000, 2 << 20, Runtime.getRuntime().maxMemory() / 2, 16 << 10);
+                1_000_000, 1_000, 30_000, 2 << 20, Runtime.getRuntime().maxMemory() / 2, 16 << 10, 64);
     }
 
     /** So small that a short test meets half-run batches, split requests and moves of many steps. */
     public static ShardSettings tiny() {
-        return new ShardSettings(1_000_000, 5, 12, 400, Long.MAX_VALUE, 24);
+        return new ShardSettings(1_000_000, 5, 12, 400, Long.MAX_VALUE, 24, 1);
     }
 
     public ShardSettings withEventsKept(long events) {
-        return new ShardSettings(events, workPerTurn, epochEventsMax, chunkBytes, heapBytesMax, localQuestionBytes);
+        return new ShardSettings(
+                events, workPerTurn, epochEventsMax, chunkBytes, heapBytesMax, localQuestionBytes, lowGiantLine);
     }
 
     public ShardSettings withLocalQuestionBytes(int bytes) {
-        return new ShardSettings(eventsKept, workPerTurn, epochEventsMax, chunkBytes, heapBytesMax, bytes);
+        return new ShardSettings(
+                eventsKept, workPerTurn, epochEventsMax, chunkBytes, heapBytesMax, bytes, lowGiantLine);
     }
 }

@@ -1,6 +1,5 @@
 package io.idgraph.graph.rules;
 
-import io.idgraph.graph.profile.Profile;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 
@@ -21,8 +20,8 @@ final class Counters {
         return ++lastId;
     }
 
-    long newHandle(Profile profile) {
-        return ++lastHandle << 1 | (profile.isGiant() ? 1 : 0);
+    long newHandle(boolean giant) {
+        return ++lastHandle << 1 | (giant ? 1 : 0);
     }
 
     /** The ID that {@link #newId} will give after this many others. */

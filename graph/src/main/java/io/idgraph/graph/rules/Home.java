@@ -31,6 +31,7 @@ public final class Home implements AutoCloseable {
 
     private final Slice giants;
     private final Blocklist blocklist;
+    private final GiantLine giantLine = new GiantLine();
     private final RepairQueue repairs = new RepairQueue();
     private final TopList largestProfiles = new TopList();
     private final TopList busiestHubs = new TopList();
@@ -117,6 +118,10 @@ public final class Home implements AutoCloseable {
         return busiestHubs;
     }
 
+    public GiantLine giantLine() {
+        return giantLine;
+    }
+
     /** Holds the profiles whose handles are {@link Slice#isGiant}, and nothing else. */
     public Slice giants() {
         return giants;
@@ -192,7 +197,7 @@ public final class Home implements AutoCloseable {
         repairs.writeTo(out);
         largestProfiles.writeTo(out);
         busiestHubs.writeTo(out);
-        return out.toBytes();
+        return out.varint(giantLine.size()).toBytes();
     }
 
     private void readSummary(ByteReader in) {
@@ -202,5 +207,8 @@ public final class Home implements AutoCloseable {
         repairs.read(in);
         largestProfiles.read(in);
         busiestHubs.read(in);
+        if (in.hasMore()) { // Version 1 ends here.
+            giantLine.moveTo(in.smallVarint());
+        }
     }
 }

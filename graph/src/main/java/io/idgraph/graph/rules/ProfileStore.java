@@ -50,9 +50,10 @@ final class ProfileStore {
             return;
         }
         Profile profile = draft.profile;
+        boolean giant = home.giantLine().place(profile);
         if (draft.isUnborn()) {
-            draft.handle = home.counters.newHandle(profile);
-        } else if (Slice.isGiant(draft.handle) != profile.isGiant()) {
+            draft.handle = home.counters.newHandle(giant);
+        } else if (Slice.isGiant(draft.handle) != giant) {
             long handle = Counters.handleAcrossGiantLine(draft.handle);
             dissolve(draft, handle);
             draft.handle = handle;
@@ -65,7 +66,7 @@ final class ProfileStore {
         if (PackedProfile.fits(profile)) {
             record.resize(0);
             profile.writeTo(record);
-            slice.putProfile(draft.handle, record.array(), 0, record.size());
+            sliceOf(draft.handle).putProfile(draft.handle, record.array(), 0, record.size());
         } else {
             sliceOf(draft.handle).putProfile(draft.handle, profile.equals(draft.spare) ? profile.copy() : profile);
         }

@@ -39,12 +39,15 @@ final class IndexChanges {
         return changes.size();
     }
 
+    /** A removal and the addition that follows it are one mutation, which is written for the addition. */
     void writeMutation(int i, LongFunction<ByteWriter> streamOfKey) {
         long key = changes.key(i);
-        if (isRemoval(i)) {
-            Mutations.removeFromIndex(streamOfKey.apply(key), key, handle(i));
-        } else {
+        if (endsMove(i)) {
+            Mutations.moveInIndex(streamOfKey.apply(key), key, handle(i - 1), handle(i));
+        } else if (!isRemoval(i)) {
             Mutations.addToIndex(streamOfKey.apply(key), key, handle(i));
+        } else if (!endsMove(i + 1)) {
+            Mutations.removeFromIndex(streamOfKey.apply(key), key, handle(i));
         }
     }
 
@@ -80,6 +83,10 @@ final class IndexChanges {
         changes = kept;
         recentRemovals = 0;
         recentRuns = 0;
+    }
+
+    private boolean endsMove(int i) {
+        return i > 0 && i < size() && !isRemoval(i) && isRemoval(i - 1) && changes.key(i) == changes.key(i - 1);
     }
 
     private long handle(int i) {

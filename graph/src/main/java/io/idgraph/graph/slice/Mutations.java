@@ -27,7 +27,8 @@ public final class Mutations {
         DELETE_ENTRY,
         DROP_RANGE,
         RAISE_MARKS,
-        EXPECT
+        EXPECT,
+        MOVE_IN_INDEX
     }
 
     private Mutations() {}
@@ -48,6 +49,10 @@ public final class Mutations {
 
     static void removeFromIndex(ByteWriter out, long key, long handle) {
         start(out, Kind.REMOVE_FROM_INDEX, Table.INDEX, key).varint(handle);
+    }
+
+    static void moveInIndex(ByteWriter out, long key, long fromHandle, long toHandle) {
+        start(out, Kind.MOVE_IN_INDEX, Table.INDEX, key).varint(fromHandle).varint(toHandle);
     }
 
     static void put(ByteWriter out, Table table, long key, ByteWriter record) {
@@ -93,6 +98,7 @@ public final class Mutations {
             long key = readKey(in);
             boolean sound = switch (kind) {
                 case ADD_TO_INDEX, REMOVE_FROM_INDEX -> SlotTable.isValue(in.varint());
+                case MOVE_IN_INDEX -> SlotTable.isValue(in.varint()) && SlotTable.isValue(in.varint());
                 case DROP_RANGE -> {
                     long end = in.varint();
                     yield end >= key && end <= 1L << (KEY_BYTES * Byte.SIZE);
@@ -141,6 +147,7 @@ public final class Mutations {
         switch (kindOf(head)) {
             case ADD_TO_INDEX -> store.addToIndex(key, in.varint());
             case REMOVE_FROM_INDEX -> store.removeFromIndex(key, in.varint());
+            case MOVE_IN_INDEX -> store.moveInIndex(key, in.varint(), in.varint());
             case PUT -> {
                 int length = in.count();
                 store.put(table, key, in.array(), in.skip(length), length);
@@ -162,7 +169,7 @@ public final class Mutations {
                 in.skip(in.count());
                 in.skip(in.count());
             }
-            case EXPECT -> {
+            case EXPECT, MOVE_IN_INDEX -> {
                 in.varint();
                 in.varint();
             }

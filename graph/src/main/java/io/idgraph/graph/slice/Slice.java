@@ -83,10 +83,7 @@ public class Slice implements AutoCloseable {
     }
 
     public void moveInIndex(long key, long fromHandle, long toHandle) {
-        store.beforeWrite(Table.INDEX, key);
-        if (!store.index.replace(key, fromHandle, toHandle)) {
-            store.index.add(key, toHandle);
-        }
+        store.moveInIndex(key, fromHandle, toHandle);
     }
 
     /** Replaces the buffer's content with the profile's record. Returns false if there is none. */

@@ -96,6 +96,13 @@ final class Store {
         index.remove(key, handle);
     }
 
+    void moveInIndex(long key, long fromHandle, long toHandle) {
+        beforeWrite(Table.INDEX, key);
+        if (!index.replace(key, fromHandle, toHandle)) {
+            index.add(key, toHandle);
+        }
+    }
+
     void put(Table table, long key, byte[] source, int offset, int length) {
         beforeWrite(table, key);
         records(table).put(key, source, offset, length);

@@ -38,6 +38,7 @@ final class RulesBenchmark {
     private static final int BATCH = 500;
     private static final int LOOKUPS_PER_BATCH = BATCH * 2 / 15;
     private static final int LOOKUPS = 200_000;
+    private static final int FLOOD = 5_000_000;
     private static final int GIANT = 50_000;
     private static final int HALF = GIANT / 2;
 
@@ -68,15 +69,33 @@ final class RulesBenchmark {
         }
     }
 
+    /** Holds, beside the links that do the same work but for the hold, in tenants of the same size. */
     private static void hub() {
-        List<EventBatch> thrown = IntStream.range(0, 5_000_000 / BATCH)
-                .parallel()
-                .mapToObj(batch -> batchOf(BATCH, i -> link(1, "device:hub", member(batch * BATCH + i))))
-                .toList();
+        for (int run = 0; run < 3; run++) {
+            flood("held", _ -> "device:hub");
+            flood("linked", number -> "device:d" + number);
+        }
+    }
+
+    private static void flood(String fate, IntFunction<String> partner) {
         LocalTenant tenant = new LocalTenant();
-        time("new identifiers held", tenant, thrown);
-        time("redelivered", tenant, thrown);
-        System.out.printf("%s, %d MB%n", tenant.home.counts(), tenant.slice.bytes() >> 20);
+        time(fate + " first", tenant, linksAt(1, partner));
+        long bytes = tenant.slice.bytes();
+        List<EventBatch> later = linksAt(2, partner);
+        time("again, later", tenant, later);
+        time("redelivered", tenant, later);
+        System.out.printf("%d bytes a link%n", bytes / FLOOD);
+        tenant.close();
+    }
+
+    private static List<EventBatch> linksAt(long ts, IntFunction<String> partner) {
+        return IntStream.range(0, FLOOD / BATCH)
+                .parallel()
+                .mapToObj(batch -> batchOf(
+                        BATCH,
+                        i -> link(
+                                1_767_225_600_000L + ts, partner.apply(batch * BATCH + i), member(batch * BATCH + i))))
+                .toList();
     }
 
     private static void splits() {

@@ -92,6 +92,24 @@ class EpochTest {
     }
 
     @Test
+    void movingTheGiantLineChangesNoResult() {
+        int epochsWithGiants = 0;
+        for (int seed = 0; seed < SEEDS / 2; seed++) {
+            start(seed, seed % 3 == 0 ? Keys.colliding(seed, 3) : new Keys(seed));
+            setPolicy(30, Map.of());
+            List<Event> sent = new ArrayList<>();
+            for (int epoch = 0; epoch < 40; epoch++) {
+                spread.home.giantLine().moveTo(random.nextInt(12));
+                submit(Stream.generate(() -> nextEvent(sent, 40)).limit(6).toList());
+                disturb();
+                epochsWithGiants += spread.home.giants().size(Table.PROFILES) > 0 ? 1 : 0;
+            }
+            assertSameResults("seed " + seed);
+        }
+        assertThat(epochsWithGiants).isGreaterThan(SEEDS);
+    }
+
+    @Test
     void repeatsAreSettledInTwoRoundsAndStillRaiseTheirMarks() {
         startWithLinkedPair();
         submit(List.of(event(Op.LINK, 20, "login:a", "cookie:b"), event(Op.LINK, 30, "cookie:b")));
@@ -167,12 +185,16 @@ class EpochTest {
         }
     }
 
-    private void assertSameAsOneSlice(String what) {
+    private void assertSameResults(String what) {
         assertThat(spread.transcript.results).as(what).isEqualTo(expected.results);
         assertThat(Changes.decode(home.keys(), spread.transcript.changes.toBytes()))
                 .as(what)
                 .isEqualTo(Changes.decode(home.keys(), expected.changes.toBytes()));
         assertThat(spread.home.counts()).as(what).isEqualTo(home.counts());
+    }
+
+    private void assertSameAsOneSlice(String what) {
+        assertSameResults(what);
         assertThat(spread.content()).as(what).isEqualTo(SliceContent.of(whole));
         assertThat(SliceContent.of(spread.home.giants())).as(what).isEqualTo(SliceContent.of(home.giants()));
     }

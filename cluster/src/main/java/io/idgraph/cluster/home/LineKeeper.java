@@ -1,0 +1,51 @@
+package io.idgraph.cluster.home;
+
+import io.idgraph.cluster.call.Futures;
+import io.idgraph.cluster.shard.Command;
+import io.idgraph.cluster.shard.HomeReplica;
+import io.idgraph.cluster.shard.TenantRef;
+import io.idgraph.graph.profile.Profile;
+import io.idgraph.graph.rules.GiantLine;
+import io.idgraph.wire.ByteWriter;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/**
+ * Lowers a spread tenant's {@link GiantLine} when its events keep changing large profiles, and puts it back when the
+ * home runs short of heap, so that those profiles return to the slices.
+ */
+final class LineKeeper {
+    private static final double HEAP_SHARE_TO_LOWER = 0.5;
+    private static final double HEAP_SHARE_TO_RAISE = 0.8;
+
+    private final HomeContext context;
+    private final TenantRef tenant;
+    private final Function<Command, CompletableFuture<?>> commit;
+    private boolean underWay;
+
+    LineKeeper(HomeContext context, TenantRef tenant, Function<Command, CompletableFuture<?>> commit) {
+        this.context = context;
+        this.tenant = tenant;
+        this.commit = commit;
+    }
+
+    void look(HomeReplica home) {
+        GiantLine line = home.rules().giantLine();
+        int wanted = wantedSize(line);
+        if (wanted != line.size() && !home.isWhole() && !underWay) {
+            underWay = true;
+            var command = Command.of(Command.Kind.MOVE_GIANT_LINE, tenant, new ByteWriter().varint(wanted));
+            Futures.attempt(() -> commit.apply(command)).whenComplete((_, _) -> underWay = false);
+        }
+    }
+
+    private int wantedSize(GiantLine line) {
+        int low = context.settings().lowGiantLine();
+        long meanSize = line.takeMeanSizeSent(context.settings().epochEventsMax());
+        double heapShare = context.capacity().heapShare();
+        if (heapShare > HEAP_SHARE_TO_RAISE) {
+            return Profile.GIANT_ABOVE;
+        }
+        return meanSize > low && heapShare < HEAP_SHARE_TO_LOWER ? low : line.size();
+    }
+}

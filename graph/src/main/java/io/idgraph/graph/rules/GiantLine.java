@@ -1,0 +1,44 @@
+package io.idgraph.graph.rules;
+
+import io.idgraph.graph.profile.Profile;
+
+/**
+ * The size above which a profile is kept at its tenant's home. Any other travels whole, there and back, in each epoch
+ * that changes it. A profile crosses the line only when it is next changed, and no answer depends on its side.
+ */
+public final class GiantLine {
+    private int size = Profile.GIANT_ABOVE;
+
+    // Not stored: they only advise the home's leader.
+    private long profilesSent;
+    private long membersSent;
+
+    GiantLine() {}
+
+    public int size() {
+        return size;
+    }
+
+    /** Every replica must do this at the same point of the log. Profiles never travel above the line's first place. */
+    public void moveTo(int newSize) {
+        size = Math.min(newSize, Profile.GIANT_ABOVE);
+    }
+
+    /** The mean size of the profiles written to slices since the last call, or 0 if they had fewer members in all. */
+    public long takeMeanSizeSent(long fewestMembers) {
+        long mean = membersSent < fewestMembers ? 0 : membersSent / profilesSent;
+        profilesSent = 0;
+        membersSent = 0;
+        return mean;
+    }
+
+    /** Whether a profile that is being written goes to the home. */
+    boolean place(Profile profile) {
+        if (profile.size() > size) {
+            return true;
+        }
+        profilesSent++;
+        membersSent += profile.size();
+        return false;
+    }
+}
