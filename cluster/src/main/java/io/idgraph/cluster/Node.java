@@ -16,6 +16,7 @@ import io.idgraph.cluster.home.HomeWrites;
 import io.idgraph.cluster.home.Sequencers;
 import io.idgraph.cluster.read.ExportPins;
 import io.idgraph.cluster.read.Questions;
+import io.idgraph.cluster.request.RecentOutcomes;
 import io.idgraph.cluster.shard.ShardContext;
 import io.idgraph.cluster.shard.Shards;
 import io.idgraph.cluster.shard.WorkScheduler;
@@ -45,7 +46,7 @@ public final class Node {
                     throw damage;
                 }));
         var scheduler = new WorkScheduler(loop, settings.shards().workPerTurn());
-        var context = new ShardContext(loop, settings.shards(), new Memory(), scratch, scheduler);
+        var context = new ShardContext(loop, settings.shards(), new Memory(), scratch, scheduler, new RecentOutcomes());
         control = new Control(platform, calls, self, seeds, settings.control());
         shards = new Shards(context);
         replicas = new ReplicaHost(

@@ -8,6 +8,7 @@ import io.idgraph.cluster.call.Failure;
 import io.idgraph.cluster.call.Method;
 import io.idgraph.cluster.control.TenantEntry;
 import io.idgraph.cluster.read.Address;
+import io.idgraph.cluster.request.RequestId;
 import io.idgraph.cluster.shard.Chunk;
 import io.idgraph.cluster.shard.Chunk.Ends;
 import io.idgraph.graph.event.EventBatch;
@@ -56,8 +57,11 @@ class MalformedRequestTest {
         "an identifier twice,   03000000 01 02 000141 000141"
     })
     void aBatchIsRefused(String flaw, String hex) {
-        var request =
-                new Address(tenant.home(), tenant.id()).request().string("").blob(bytes(hex));
+        var request = new Address(tenant.home(), tenant.id())
+                .request()
+                .add(new RequestId(1, 1, 0, 0)::writeTo)
+                .string("")
+                .blob(bytes(hex));
         assertThat(peer.send(Method.WRITE_EVENTS, request)).as(flaw).contains(Failure.INVALID);
     }
 

@@ -31,6 +31,13 @@ public final class ByteReader {
         return bytes[skip(1)] & 0xFF;
     }
 
+    /** Takes the next byte only if it is this one. */
+    public boolean skipIf(int expected) {
+        boolean found = u8() == expected;
+        position -= found ? 0 : 1;
+        return found;
+    }
+
     public boolean bool() {
         return u8() != 0;
     }

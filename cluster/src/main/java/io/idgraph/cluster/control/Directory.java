@@ -15,6 +15,9 @@ public interface Directory {
     /** Asks the control group only on a miss, and fails with {@code UNKNOWN_TENANT} only if that confirms it. */
     CompletableFuture<TenantEntry> tenant(String name, long deadline);
 
+    /** Throws if the cluster is too small to give the tenant this many shards. */
+    void requireRoomFor(String name, int partitions);
+
     /** Creates the tenant if it is new, and sees that at least this many shards are wanted for it. */
     CompletableFuture<TenantEntry> ensureTenant(String name, int partitions, long deadline);
 }

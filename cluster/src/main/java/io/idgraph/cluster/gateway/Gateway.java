@@ -5,7 +5,6 @@ import io.idgraph.cluster.Refusal;
 import io.idgraph.cluster.TenantInfo;
 import io.idgraph.cluster.call.Calls;
 import io.idgraph.cluster.call.Failure;
-import io.idgraph.cluster.call.Futures;
 import io.idgraph.cluster.call.GroupCalls;
 import io.idgraph.cluster.call.Method;
 import io.idgraph.cluster.call.ServiceException;
@@ -14,6 +13,7 @@ import io.idgraph.cluster.control.TenantEntry;
 import io.idgraph.cluster.history.LogEntry;
 import io.idgraph.cluster.read.Query;
 import io.idgraph.cluster.read.Questions;
+import io.idgraph.cluster.request.RequestIds;
 import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.rules.Change;
 import io.idgraph.graph.rules.Outcomes;
@@ -34,14 +34,14 @@ public final class Gateway implements IdentityService {
     static final long CALL_MILLIS_MAX = 6_500;
 
     private static final long SHED_MILLIS = 50;
-    private static final long SPREAD_WAIT_MILLIS = 3_000;
-    private static final long SPREAD_POLL_MILLIS = 25;
 
     private final Loop loop;
     private final Calls calls;
     private final Directory directory;
     private final Questions questions;
     private final HomeRouter router;
+    private final RequestIds requestIds;
+    private final PolicyWriter policies;
     private final HistoryReader history;
     private final Refusals refusals;
     private final Map<Integer, TenantReader> readers = new HashMap<>();
@@ -54,6 +54,9 @@ public final class Gateway implements IdentityService {
         this.directory = directory;
         this.questions = questions;
         router = new HomeRouter(loop, groups);
+        requestIds = new RequestIds(loop, calls.localNode());
+        policies = new PolicyWriter(
+                loop, directory, router, requestIds, (tenant, deadline) -> describe(tenant, LATEST, deadline));
         history = new HistoryReader(loop, router, groups);
         refusals = new Refusals(loop, calls, directory);
     }
@@ -65,18 +68,7 @@ public final class Gateway implements IdentityService {
 
     @Override
     public CompletableFuture<TenantInfo> putTenant(String name, PolicyChange change) {
-        long deadline = deadline();
-        long spreadBy = loop.millis() + SPREAD_WAIT_MILLIS;
-        int partitions = Objects.requireNonNullElse(change.partitions(), 1);
-        return directory
-                .ensureTenant(name, partitions, deadline)
-                .thenCompose(tenant -> router.toLeader(
-                                tenant,
-                                Method.CHANGE_POLICY,
-                                (out, forwarded) ->
-                                        change.writeTo(out.i64(tenant.seed()).bool(!forwarded)),
-                                deadline)
-                        .thenCompose(_ -> describeOnceSpread(tenant, partitions, spreadBy, deadline)));
+        return policies.put(name, change, deadline());
     }
 
     @Override
@@ -113,8 +105,14 @@ public final class Gateway implements IdentityService {
 
     @Override
     public CompletableFuture<Outcomes> write(TenantEntry tenant, String phoneRegion, EventBatch batch) {
-        return router.toLeader(
-                        tenant, Method.WRITE_EVENTS, (out, _) -> batch.writeTo(out.string(phoneRegion)), deadline())
+        return requestIds
+                .open(
+                        tenant.id(),
+                        id -> router.toLeader(
+                                tenant,
+                                Method.WRITE_EVENTS,
+                                (out, _) -> batch.writeTo(id.writeTo(out).string(phoneRegion)),
+                                deadline()))
                 .handle((reply, thrown) -> {
                     if (thrown != null) {
                         throw writeFailure(tenant, batch, ServiceException.of(thrown));
@@ -158,20 +156,10 @@ public final class Gateway implements IdentityService {
         if (error.failure() == Failure.OVERLOADED && batch.hasLinks() && overloaded.add(tenant.id())) {
             loop.schedule(SHED_MILLIS, () -> overloaded.remove(tenant.id()));
         }
-        // The events must be normalised again with the new region, which sending them again does.
+        // Only a new request can help: its events are normalised with a new region, and get outcomes of their own.
         return error.failure() == Failure.CONFLICT
                 ? new ServiceException(Failure.UNAVAILABLE, error.getMessage())
                 : error;
-    }
-
-    /** A small tenant spreads in moments, and its answer should show that. A large one carries on afterwards. */
-    private CompletableFuture<TenantInfo> describeOnceSpread(
-            TenantEntry tenant, int partitions, long spreadBy, long deadline) {
-        return describe(tenant, LATEST, deadline)
-                .thenCompose(info -> info.shards().size() >= partitions || loop.millis() >= spreadBy
-                        ? CompletableFuture.completedFuture(info)
-                        : Futures.sleep(loop, SPREAD_POLL_MILLIS)
-                                .thenCompose(_ -> describeOnceSpread(tenant, partitions, spreadBy, deadline)));
     }
 
     private CompletableFuture<TenantInfo> describe(TenantEntry tenant, long atLeast, long deadline) {

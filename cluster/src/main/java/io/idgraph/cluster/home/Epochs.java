@@ -3,6 +3,7 @@ package io.idgraph.cluster.home;
 import io.idgraph.cluster.call.Futures;
 import io.idgraph.cluster.call.Method;
 import io.idgraph.cluster.read.InquiryRunner;
+import io.idgraph.cluster.request.RequestPart;
 import io.idgraph.cluster.shard.Command;
 import io.idgraph.cluster.shard.EpochHeader;
 import io.idgraph.cluster.shard.HomeReplica;
@@ -67,7 +68,7 @@ final class Epochs {
                         return CompletableFuture.completedFuture(null);
                     }
                     eventsMax = Math.min(context.settings().epochEventsMax(), eventsMax + eventsMax / 4 + 1);
-                    var committed = commit(EpochHeader.after(view), plan);
+                    var committed = commit(EpochHeader.after(view), plan, Write.requests(parts));
                     Write.answer(
                             parts,
                             committed.thenCompose(outcomes -> deliver(home).thenApply(_ -> outcomes)));
@@ -80,7 +81,7 @@ final class Epochs {
         View view = home.view();
         var planner = EpochPlanner.move(move, context.settings().chunkBytes() / 2);
         return plan(view, planner)
-                .thenCompose(plan -> commit(EpochHeader.after(view).moving(move.from(), move.to()), plan))
+                .thenCompose(plan -> commit(EpochHeader.after(view).moving(move.from(), move.to()), plan, List.of()))
                 .thenCompose(_ -> deliver(home));
     }
 
@@ -128,10 +129,11 @@ final class Epochs {
         return Futures.attempt(() -> InquiryRunner.run(planner, asker)).thenCombine(earlierEpoch, (plan, _) -> plan);
     }
 
-    private CompletableFuture<List<Outcomes>> commit(EpochHeader header, EpochPlan plan) {
+    private CompletableFuture<List<Outcomes>> commit(EpochHeader header, EpochPlan plan, List<RequestPart> requests) {
         var body = header.writeTo(new ByteWriter());
         plan.writeTo(body);
-        return Futures.attempt(() -> shard.propose(Command.of(Command.Kind.EPOCH, tenant.ref(), body)));
+        return Futures.attempt(() ->
+                shard.propose(Command.of(Command.Kind.EPOCH, tenant.ref(), body).carrying(requests)));
     }
 
     private void noteFull(int target, boolean full) {

@@ -1,8 +1,13 @@
 package io.idgraph.cluster.home;
 
 import io.idgraph.cluster.call.Calls;
+import io.idgraph.cluster.call.Failure;
 import io.idgraph.cluster.call.Method;
+import io.idgraph.cluster.call.ServiceException;
 import io.idgraph.cluster.read.Address;
+import io.idgraph.cluster.request.Receipts;
+import io.idgraph.cluster.request.RequestId;
+import io.idgraph.cluster.request.RequestPart;
 import io.idgraph.cluster.shard.Chunk;
 import io.idgraph.cluster.shard.Command;
 import io.idgraph.cluster.shard.Shard;
@@ -10,9 +15,11 @@ import io.idgraph.cluster.shard.Shards;
 import io.idgraph.cluster.shard.TenantRef;
 import io.idgraph.cluster.shard.TenantReplica;
 import io.idgraph.graph.event.EventBatch;
+import io.idgraph.graph.rules.Outcomes;
 import io.idgraph.graph.rules.PolicyChange;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -38,15 +45,38 @@ public final class HomeWrites {
     private CompletableFuture<ByteWriter> writeEvents(ByteReader in, boolean fromPeer) {
         var address = Address.read(in);
         Shard shard = shards.leader(address.shard());
+        var id = RequestId.read(in);
         String phoneRegion = in.string();
         var batch = EventBatch.of(in);
         if (fromPeer) {
             // Once committed, a batch that the rules cannot run would stop every replica, and again at each start.
             batch.check();
         }
-        return sequencer(shard, address.tenant())
-                .thenCompose(sequencer -> sequencer.write(batch, phoneRegion))
+        return home(shard, address.tenant())
+                .thenCompose(tenant -> writeUnsaved(shard, tenant, id, batch, phoneRegion))
                 .thenApply(outcomes -> new ByteWriter().add(outcomes::writeTo));
+    }
+
+    /** An earlier copy may have saved some or all of the events. If one is still on its way, the log voids the later. */
+    private CompletableFuture<Outcomes> writeUnsaved(
+            Shard shard, TenantReplica tenant, RequestId id, EventBatch batch, String phoneRegion) {
+        Receipts receipts = tenant.succession().require().receipts();
+        int saved = receipts.savedEvents(id);
+        var request = new RequestPart(id, 0, batch.count());
+        if (saved == 0) {
+            return sequencers.of(shard, tenant).write(batch, request, phoneRegion);
+        }
+        Outcomes earlier = receipts.outcomes(id);
+        if (earlier == null) {
+            throw new ServiceException(Failure.CONFLICT, "the events may be saved, but their results were lost");
+        }
+        if (saved >= batch.count()) {
+            return CompletableFuture.completedFuture(earlier);
+        }
+        return sequencers
+                .of(shard, tenant)
+                .write(batch.slice(saved, batch.count()), request.slice(saved, batch.count()), phoneRegion)
+                .thenApply(rest -> Outcomes.concat(List.of(earlier, rest)));
     }
 
     /** Only the shard that the control group names may create the tenant; a successor must wait to adopt it. */
@@ -55,11 +85,19 @@ public final class HomeWrites {
         Shard shard = shards.leader(address.shard());
         var ref = new TenantRef(address.tenant(), in.i64());
         boolean mayCreate = in.bool();
-        var command = Command.of(Command.Kind.POLICY, ref, new ByteWriter().add(PolicyChange.read(in)::writeTo));
-
+        var id = RequestId.read(in);
+        var body = new ByteWriter().add(PolicyChange.read(in)::writeTo).varint(in.varint());
+        var command = Command.of(Command.Kind.POLICY, ref, body).carrying(List.of(new RequestPart(id, 0, 1)));
         CompletableFuture<?> saved = mayCreate && withHomeHere(shard, ref.id()) == null
                 ? shard.propose(command)
-                : sequencer(shard, ref.id()).thenCompose(sequencer -> sequencer.commitWhileStill(command));
+                : home(shard, ref.id())
+                        .thenCompose(tenant ->
+                                tenant.succession().require().receipts().savedEvents(id) > 0
+                                        ? CompletableFuture.completedFuture(true)
+                                        : sequencers
+                                                .of(shard, tenant)
+                                                .commitWhileStill(command)
+                                                .thenApply(_ -> true));
         return saved.thenApply(_ -> new ByteWriter());
     }
 
@@ -76,14 +114,8 @@ public final class HomeWrites {
     }
 
     /** Saying that the home is not here takes a leadership check; using it does not. */
-    private CompletableFuture<Sequencer> sequencer(Shard shard, int tenantId) {
+    private static CompletableFuture<TenantReplica> home(Shard shard, int tenantId) {
         TenantReplica here = withHomeHere(shard, tenantId);
-        if (here != null) {
-            return CompletableFuture.completedFuture(sequencers.of(shard, here));
-        }
-        return shard.latest(tenantId).thenApply(tenant -> {
-            tenant.succession().require();
-            return sequencers.of(shard, tenant);
-        });
+        return here != null ? CompletableFuture.completedFuture(here) : shard.latest(tenantId);
     }
 }

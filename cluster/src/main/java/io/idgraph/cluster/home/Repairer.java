@@ -1,5 +1,6 @@
 package io.idgraph.cluster.home;
 
+import io.idgraph.cluster.request.RequestPart;
 import io.idgraph.cluster.shard.Command;
 import io.idgraph.cluster.shard.HomeReplica;
 import io.idgraph.cluster.shard.TenantRef;
@@ -58,7 +59,8 @@ final class Repairer {
         if (repairs.events().count() == 0) {
             return CompletableFuture.completedFuture(null);
         }
-        var write = new Write(repairs.events(), home.phoneRegion(), loop.millis());
+        var unrequested = new RequestPart(null, 0, repairs.events().count());
+        var write = new Write(repairs.events(), unrequested, home.phoneRegion(), loop.millis());
         queue.addFirst(write);
         return write.result();
     }

@@ -7,6 +7,7 @@ import io.idgraph.cluster.control.TenantEntry;
 import io.idgraph.cluster.read.Address;
 import io.idgraph.cluster.read.InquiryRunner;
 import io.idgraph.cluster.read.Questions;
+import io.idgraph.cluster.request.RequestPart;
 import io.idgraph.cluster.shard.Command;
 import io.idgraph.cluster.shard.HomeReplica;
 import io.idgraph.cluster.shard.Shard;
@@ -63,7 +64,7 @@ final class Sequencer {
         handover = new Handover(context, shard, tenant);
     }
 
-    CompletableFuture<Outcomes> write(EventBatch batch, String phoneRegion) {
+    CompletableFuture<Outcomes> write(EventBatch batch, RequestPart request, String phoneRegion) {
         if (!context.capacity().diskTakesWrites()) {
             throw ServiceException.tryOtherNode();
         }
@@ -72,7 +73,7 @@ final class Sequencer {
                 || (batch.hasLinks() && epochs.anySliceIsFull(home))) {
             throw new ServiceException(Failure.OVERLOADED, "a shard of this tenant is out of memory; add nodes");
         }
-        var write = new Write(batch, phoneRegion, context.loop().millis());
+        var write = new Write(batch, request, phoneRegion, context.loop().millis());
         queue.admit(write);
         advance();
         return write.result();
@@ -160,7 +161,8 @@ final class Sequencer {
                 var body = new ByteWriter(bytes + 16);
                 part.events().writeTo(body);
                 bytesInFlight += bytes;
-                var decided = Futures.attempt(() -> shard.propose(Command.of(Command.Kind.EVENTS, tenant.ref(), body)));
+                var decided = Futures.attempt(() -> shard.propose(
+                        Command.of(Command.Kind.EVENTS, tenant.ref(), body).carrying(List.of(part.request()))));
                 Write.answer(List.of(part), decided);
                 decided.whenCompleteAsync(
                         (_, thrown) -> {

@@ -1,6 +1,8 @@
 package io.idgraph.cluster.home;
 
 import io.idgraph.cluster.call.ServiceException;
+import io.idgraph.cluster.control.TenantEntry;
+import io.idgraph.cluster.shard.HomeReplica;
 import io.idgraph.cluster.shard.Shard;
 import io.idgraph.cluster.shard.TenantReplica;
 import java.util.List;
@@ -48,7 +50,19 @@ public final class Sequencers {
         for (TenantReplica tenant : List.copyOf(term.shard().tenants())) {
             if (tenant.succession().active() != null || tenant.succession().leaving() != null) {
                 of(term.shard(), tenant).tick();
+                askForPartitions(tenant);
             }
+        }
+    }
+
+    /** The gateway of a PUT does this too, but it may die once the policy is saved. */
+    private void askForPartitions(TenantReplica tenant) {
+        HomeReplica home = tenant.succession().active();
+        int partitions = home == null ? 1 : home.rules().policy().partitions();
+        TenantEntry wish =
+                partitions > 1 ? context.directory().cachedTenant(tenant.ref().id()) : null;
+        if (wish != null) {
+            context.directory().ensureTenant(wish.name(), partitions, context.deadline());
         }
     }
 

@@ -59,9 +59,15 @@ final class StillTasks {
     }
 
     private record Task<T>(Function<HomeReplica, CompletableFuture<T>> work, CompletableFuture<T> result) {
-        CompletableFuture<T> start(HomeReplica home) {
+        CompletableFuture<Boolean> start(HomeReplica home) {
             Futures.forward(Futures.attempt(() -> work.apply(home)), result);
-            return result;
+            return result.handle((_, thrown) -> {
+                ServiceException error = thrown == null ? null : ServiceException.of(thrown);
+                if (error != null && error.failure() == Failure.UNAVAILABLE) {
+                    throw error;
+                }
+                return true;
+            });
         }
     }
 }

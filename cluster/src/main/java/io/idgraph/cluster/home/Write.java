@@ -2,16 +2,17 @@ package io.idgraph.cluster.home;
 
 import io.idgraph.cluster.call.Failure;
 import io.idgraph.cluster.call.ServiceException;
+import io.idgraph.cluster.request.RequestPart;
 import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.rules.Outcomes;
 import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** One request's events on their way into the log. A large request takes several epochs, in order. */
 final class Write {
     private final EventBatch batch;
+    private final RequestPart request;
     private final String phoneRegion;
     private final long arrivedAt;
     private final List<Outcomes> outcomes = new ArrayList<>();
@@ -19,7 +20,8 @@ final class Write {
     private int taken;
     private int saved;
 
-    Write(EventBatch batch, String phoneRegion, long arrivedAt) {
+    Write(EventBatch batch, RequestPart request, String phoneRegion, long arrivedAt) {
+        this.request = request;
         this.batch = batch;
         this.phoneRegion = phoneRegion;
         this.arrivedAt = arrivedAt;
@@ -35,17 +37,15 @@ final class Write {
                 parts.forEach(part -> part.write().result().completeExceptionally(unknown));
                 return;
             }
-            Iterator<Outcomes> remaining = pieces.iterator();
-            for (Part part : parts) {
-                List<Outcomes> own = new ArrayList<>();
-                for (int events = 0;
-                        events < part.events().count();
-                        events += own.getLast().count()) {
-                    own.add(remaining.next());
-                }
-                part.saved(own);
+            List<Outcomes> shares = RequestPart.share(requests(parts), pieces);
+            for (int i = 0; i < parts.size(); i++) {
+                parts.get(i).saved(shares.get(i));
             }
         });
+    }
+
+    static List<RequestPart> requests(List<Part> parts) {
+        return parts.stream().map(Part::request).toList();
     }
 
     EventBatch batch() {
@@ -75,17 +75,18 @@ final class Write {
     Part take(int eventsMax) {
         int from = taken;
         taken += Math.min(eventsMax, batch.count() - from);
-        return new Part(this, taken - from == batch.count() ? batch : batch.slice(from, taken));
+        return new Part(
+                this, taken - from == batch.count() ? batch : batch.slice(from, taken), request.slice(from, taken));
     }
 
     /** Some consecutive events of a write. */
-    record Part(Write write, EventBatch events) {
+    record Part(Write write, EventBatch events, RequestPart request) {
         void putBack() {
             write.taken -= events.count();
         }
 
-        void saved(List<Outcomes> pieces) {
-            write.outcomes.addAll(pieces);
+        void saved(Outcomes outcomes) {
+            write.outcomes.add(outcomes);
             write.saved += events.count();
             if (write.saved == write.batch.count()) {
                 write.result.complete(Outcomes.concat(write.outcomes));

@@ -1,37 +1,61 @@
 package io.idgraph.cluster.shard;
 
+import io.idgraph.cluster.request.RequestPart;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
+import java.util.List;
 
-/** One order for one tenant. An entry of a shard's log is {@link #FORMAT_VERSION} and a row of these. */
-public record Command(Kind kind, TenantRef tenant, byte[] array, int offset, int length) {
+/**
+ * One order for one tenant. An entry of a shard's log is {@link #FORMAT_VERSION} and a row of these.
+ *
+ * @param requestBytes the {@link #requests} whose events it carries. It is void if any of them are in the log already
+ */
+public record Command(Kind kind, TenantRef tenant, byte[] requestBytes, byte[] array, int offset, int length) {
     /** Entries travel between nodes, so the version of the file that one lies in says nothing about it. */
     static final int FORMAT_VERSION = 2;
 
+    /** In place of a kind, says that requests come first. Version 1 has none. */
+    private static final int REQUESTS = 0xFF;
+
+    private static final byte[] NO_REQUESTS = {};
     private static final Kind[] KINDS = Kind.values();
 
     /** Takes the rest of the reader, without copying. */
     public static Command of(Kind kind, TenantRef tenant, ByteReader body) {
-        return new Command(kind, tenant, body.array(), body.position(), body.remaining());
+        return new Command(kind, tenant, NO_REQUESTS, body.array(), body.position(), body.remaining());
     }
 
     public static Command of(Kind kind, TenantRef tenant, ByteWriter body) {
-        return new Command(kind, tenant, body.array(), 0, body.size());
+        return new Command(kind, tenant, NO_REQUESTS, body.array(), 0, body.size());
     }
 
     static Command read(ByteReader in) {
+        byte[] requests = in.skipIf(REQUESTS) ? in.raw(in.i32()) : NO_REQUESTS;
         Kind kind = in.constant(KINDS);
         var tenant = TenantRef.read(in);
         int length = in.i32();
-        return new Command(kind, tenant, in.array(), in.skip(length), length);
+        return new Command(kind, tenant, requests, in.array(), in.skip(length), length);
+    }
+
+    public Command carrying(List<RequestPart> parts) {
+        byte[] requests = new ByteWriter().list(parts, RequestPart::writeTo).toBytes();
+        return new Command(kind, tenant, requests, array, offset, length);
+    }
+
+    List<RequestPart> requests() {
+        return requestBytes.length == 0 ? List.of() : new ByteReader(requestBytes).list(RequestPart::read);
     }
 
     void writeTo(ByteWriter out) {
+        if (requestBytes.length > 0) {
+            out.u8(REQUESTS).i32(requestBytes.length).raw(requestBytes);
+        }
         tenant.writeTo(out.constant(kind)).i32(length).raw(array, offset, length);
     }
 
     int byteSize() {
-        return 1 + TenantRef.BYTES + Integer.BYTES + length;
+        int requests = requestBytes.length > 0 ? 1 + Integer.BYTES + requestBytes.length : 0;
+        return requests + 1 + TenantRef.BYTES + Integer.BYTES + length;
     }
 
     ByteReader body() {
@@ -42,7 +66,7 @@ public record Command(Kind kind, TenantRef tenant, byte[] array, int offset, int
     public enum Kind {
         /** An {@code EventBatch} of a tenant whose only slice is on its home. Gives its {@code Outcomes}. */
         EVENTS,
-        /** A {@code PolicyChange}. Creates the tenant if the shard has never been its home. */
+        /** A {@code PolicyChange}, and the position its sender saw. Creates the tenant if it is new to the shard. */
         POLICY,
         /** An {@link EpochHeader} and its plan. Gives the {@code Outcomes} of each batch. */
         EPOCH,

@@ -2,6 +2,7 @@ package io.idgraph.cluster.shard;
 
 import io.idgraph.cluster.call.Failure;
 import io.idgraph.cluster.call.ServiceException;
+import io.idgraph.cluster.request.RequestPart;
 import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.rules.Decided;
 import io.idgraph.graph.rules.Home;
@@ -50,12 +51,27 @@ final class CommandRunner {
 
     /** Starts or continues the command, and says whether it has ended. */
     boolean step(Command command, long budget, long freshAt) {
+        HomeReplica home = succession.active();
+        if (home != null && isBetweenCommands()) {
+            home.receipts().requireUnsaved(command.requests());
+        }
         if (!slice.isMidWriteSet()) {
             run(command, budget, freshAt);
         }
         if (slice.isMidWriteSet()) {
             work += slice.applySome(Math.min(budget, Integer.MAX_VALUE) * BYTES_PER_WORK_UNIT) / BYTES_PER_WORK_UNIT;
         }
+        if (!isBetweenCommands()) {
+            return false;
+        }
+        List<RequestPart> saved = command.requests();
+        if (!saved.isEmpty()) {
+            succession.require().receipts().file(saved, outcomes);
+        }
+        return true;
+    }
+
+    private boolean isBetweenCommands() {
         return nextEvent == 0 && !isMidChange();
     }
 
@@ -83,7 +99,7 @@ final class CommandRunner {
         switch (command.kind()) {
             case EVENTS -> stepEvents(EventBatch.of(body), budget);
             case EPOCH -> stepEpoch(EpochHeader.read(body), body, budget, freshAt);
-            case POLICY -> changePolicy(PolicyChange.read(body));
+            case POLICY -> changePolicy(PolicyChange.read(body), body);
             case WRITE_SET -> slice.receive(Chunk.read(body));
             case REPAIRS_DONE -> succession.require().rules().repairsDone(RepairProgress.read(body));
             case MOVE_GIANT_LINE -> succession.require().rules().giantLine().moveTo(body.smallVarint());
@@ -169,13 +185,18 @@ final class CommandRunner {
         work += piece.work();
     }
 
-    private void changePolicy(PolicyChange change) {
-        Home rules = succession.requireOrCreate().rules();
+    private void changePolicy(PolicyChange change, ByteReader positionSeen) {
+        HomeReplica home = succession.requireOrCreate();
+        if (positionSeen.hasMore()) { // Version 1 has none.
+            home.receipts().requireNoPolicyAfter(positionSeen.varint());
+        }
+        Home rules = home.rules();
         String objection = rules.objectionTo(change);
         if (objection != null) {
             throw new ServiceException(Failure.CONFLICT, objection);
         }
         rules.changePolicy(change);
+        home.receipts().policyChangedAt(rules.position());
         histories.policyChanged(tenant, rules.position(), rules.policy());
     }
 }

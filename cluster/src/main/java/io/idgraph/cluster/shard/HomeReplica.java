@@ -2,6 +2,7 @@ package io.idgraph.cluster.shard;
 
 import io.idgraph.cluster.call.Failure;
 import io.idgraph.cluster.call.ServiceException;
+import io.idgraph.cluster.request.Receipts;
 import io.idgraph.graph.rules.Home;
 import io.idgraph.graph.spread.Placement;
 import io.idgraph.replication.StateMachine.Snapshot;
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 public final class HomeReplica {
     private final int shard;
     private final Home rules;
+    private final Receipts receipts;
     private final List<FormerHome> formerHomes = new ArrayList<>();
     private SortedMap<Integer, byte[]> outbox = new TreeMap<>();
     private View view;
@@ -29,7 +31,8 @@ public final class HomeReplica {
     private @Nullable View previousView;
     private long previousViewFreshAt;
 
-    HomeReplica(int shard, Home rules) {
+    HomeReplica(int shard, Home rules, Receipts receipts) {
+        this.receipts = receipts;
         this.shard = shard;
         this.rules = rules;
         this.view = new View(0, 0, 0, Placement.single(shard), new TreeMap<>());
@@ -37,6 +40,10 @@ public final class HomeReplica {
 
     public Home rules() {
         return rules;
+    }
+
+    public Receipts receipts() {
+        return receipts;
     }
 
     /** Empty for none. */
@@ -116,6 +123,7 @@ public final class HomeReplica {
         view.writeTo(ledger, -1);
         ledger.list(formerHomes, FormerHome::writeTo).varint(outbox.size());
         outbox.forEach((target, writeSet) -> ledger.varint(target).blob(writeSet));
+        receipts.writeTo(ledger);
         users++;
         return Snapshots.concat(
                 List.of(Snapshots.of(ledger), Snapshots.of(rules.scan()), Snapshots.onClose(this::release)));
@@ -139,6 +147,9 @@ public final class HomeReplica {
         formerHomes.addAll(in.list(FormerHome::read));
         for (int targets = in.count(); targets > 0; targets--) {
             outbox.put(in.smallVarint(), in.blob());
+        }
+        if (in.hasMore()) { // Version 1 ends here.
+            receipts.restore(in);
         }
     }
 }

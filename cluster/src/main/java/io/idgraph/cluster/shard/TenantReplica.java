@@ -2,6 +2,7 @@ package io.idgraph.cluster.shard;
 
 import io.idgraph.cluster.call.Failure;
 import io.idgraph.cluster.call.ServiceException;
+import io.idgraph.cluster.request.Receipts;
 import io.idgraph.graph.rules.Home;
 import io.idgraph.graph.rules.Outcomes;
 import io.idgraph.graph.slice.Slice;
@@ -41,7 +42,8 @@ public final class TenantReplica implements WorkScheduler.Worker {
         keys = new Keys(ref.seed());
         scheduler = context.scheduler();
         slice = new SliceReplica(new Slice(keys, context.memory()));
-        succession = new Succession(() -> new HomeReplica(shard, new Home(keys, context.memory())));
+        succession = new Succession(
+                () -> new HomeReplica(shard, new Home(keys, context.memory()), new Receipts(context.recentOutcomes())));
         runner = new CommandRunner(ref.id(), slice, succession, histories, context.memory());
         waiters = new Waiters(context.loop());
     }

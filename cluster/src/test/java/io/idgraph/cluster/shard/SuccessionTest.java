@@ -2,6 +2,8 @@ package io.idgraph.cluster.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.idgraph.cluster.request.Receipts;
+import io.idgraph.cluster.request.RecentOutcomes;
 import io.idgraph.cluster.shard.Chunk.Ends;
 import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.event.Op;
@@ -45,7 +47,7 @@ class SuccessionTest {
     }
 
     private HomeReplica emptyHome() {
-        return new HomeReplica(1, new Home(new Keys(1), memory));
+        return new HomeReplica(1, new Home(new Keys(1), memory), new Receipts(new RecentOutcomes()));
     }
 
     private HomeReplica homeWithLargeProfile() {

@@ -4,21 +4,24 @@ import io.idgraph.testkit.model.Event;
 import io.idgraph.testkit.model.Op;
 import io.idgraph.testkit.model.Outcome;
 import io.idgraph.testkit.model.Status;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Holds the log against the writes: every acknowledged event is where its result says, and nothing is
- * there that nobody sent. An event may be there more than once, since a node may send a request again.
+ * there more often than it was sent.
  */
 final class LogAudit {
 
     private record Claim(Event event, Outcome outcome) {}
 
     private final TreeMap<Long, Claim> claims = new TreeMap<>();
+    private final Map<Event, Integer> sendsInDoubt = new HashMap<>();
     private final Set<Event> admitted = new HashSet<>();
     private final Set<Event> turnedAway = new HashSet<>();
     private final Violations violations;
@@ -29,7 +32,7 @@ final class LogAudit {
         for (Write write : writes) {
             switch (write.reply()) {
                 case ANSWERED -> addAnswered(write, timeline);
-                case UNKNOWN -> write.events().forEach(event -> admitted.add(comparable(event)));
+                case UNKNOWN -> write.events().forEach(this::addInDoubt);
                 case OVERLOADED -> write.events().forEach(event -> turnedAway.add(comparable(event)));
             }
         }
@@ -48,8 +51,10 @@ final class LogAudit {
         }
         if (claim != null) {
             violations.add(Promise.SAVED, claim.event() + " was acknowledged where the log has " + logged);
-        } else if (logged.entry() instanceof Event event && !event.isAutomatic() && !wasSent(event, admitted)) {
-            if (wasSent(event, turnedAway)) {
+        } else if (logged.entry() instanceof Event event && !event.isAutomatic() && !takeSendInDoubt(event)) {
+            if (wasSent(event, admitted)) {
+                violations.add(Promise.ONCE, logged + " is in the log more often than it was sent");
+            } else if (wasSent(event, turnedAway)) {
                 violations.add(Promise.EXPLICIT, logged + " was saved though its sender was told that it was not");
             } else {
                 violations.add(Promise.PREFIX, logged + " was never sent");
@@ -61,6 +66,16 @@ final class LogAudit {
     void finish() {
         claims.forEach((position, claim) -> violations.add(
                 Promise.SAVED, claim.event() + " was acknowledged at " + position + ", which the log lacks"));
+    }
+
+    private void addInDoubt(Event event) {
+        admitted.add(comparable(event));
+        sendsInDoubt.merge(comparable(event), 1, Integer::sum);
+    }
+
+    private boolean takeSendInDoubt(Event logged) {
+        return sendsInDoubt.merge(comparable(logged), -1, Integer::sum) >= 0
+                || sendsInDoubt.merge(logged.withoutTs(), -1, Integer::sum) >= 0;
     }
 
     private void addAnswered(Write write, Timeline timeline) {

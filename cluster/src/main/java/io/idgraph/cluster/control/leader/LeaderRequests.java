@@ -59,11 +59,7 @@ public final class LeaderRequests {
     }
 
     private CompletableFuture<Void> ensureTenant(String name, int partitions) {
-        int partitionsMax = Sizing.partitionsMax(catalog.activeNodeCount());
-        require(
-                partitions <= partitionsMax,
-                Failure.INVALID,
-                "partitions may be at most " + partitionsMax + " in a cluster of this size");
+        Sizing.requireRoomFor(partitions, catalog.activeNodeCount());
         require(!catalog.openShards().isEmpty(), Failure.UNAVAILABLE, "the cluster has no shard yet");
         return commit(new Change.TenantAsked(name, loop.random().nextLong(), coordinator.chooseHome(), partitions))
                 .thenCompose(_ -> {

@@ -8,6 +8,7 @@ import io.idgraph.cluster.control.TenantEntry;
 import io.idgraph.cluster.control.catalog.ShardEntry;
 import io.idgraph.cluster.control.catalog.TenantRecord;
 import io.idgraph.cluster.control.message.Ask;
+import io.idgraph.cluster.control.placement.Sizing;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -53,6 +54,14 @@ public final class LocalDirectory implements Directory {
         return cached != null
                 ? CompletableFuture.completedFuture(cached)
                 : link.refreshUnless(() -> cachedTenant(name) != null, deadline).thenApply(_ -> require(name));
+    }
+
+    @Override
+    public void requireRoomFor(String name, int partitions) {
+        TenantRecord cached = copy.catalog().tenant(name);
+        if (cached == null || cached.partitions() < partitions) {
+            Sizing.requireRoomFor(partitions, copy.catalog().activeNodeCount());
+        }
     }
 
     @Override

@@ -1,5 +1,7 @@
 package io.idgraph.cluster.control.placement;
 
+import io.idgraph.cluster.call.Failure;
+import io.idgraph.cluster.call.ServiceException;
 import io.idgraph.cluster.control.NodeInfo;
 import io.idgraph.cluster.control.catalog.ShardEntry;
 import java.util.List;
@@ -32,8 +34,12 @@ public record Sizing(int shards, double shardBytes, double wholeTenantBytes, boo
         return new Sizing(shards, Math.max(1, shardBytes), wholeTenantBytes, nodes.size() > ShardEntry.REPLICAS);
     }
 
-    public static int partitionsMax(int nodes) {
-        return Math.max(PARTITIONS_ALWAYS_ALLOWED, PARTITIONS_PER_NODE * nodes);
+    public static void requireRoomFor(int partitions, int nodes) {
+        int most = Math.max(PARTITIONS_ALWAYS_ALLOWED, PARTITIONS_PER_NODE * nodes);
+        if (partitions > most) {
+            throw new ServiceException(
+                    Failure.INVALID, "partitions may be at most " + most + " in a cluster of this size");
+        }
     }
 
     static int slots(NodeInfo node) {

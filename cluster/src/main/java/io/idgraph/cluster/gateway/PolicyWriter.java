@@ -1,0 +1,86 @@
+package io.idgraph.cluster.gateway;
+
+import io.idgraph.cluster.TenantInfo;
+import io.idgraph.cluster.call.Failure;
+import io.idgraph.cluster.call.Futures;
+import io.idgraph.cluster.call.Method;
+import io.idgraph.cluster.call.ServiceException;
+import io.idgraph.cluster.control.Directory;
+import io.idgraph.cluster.control.TenantEntry;
+import io.idgraph.cluster.request.RequestId;
+import io.idgraph.cluster.request.RequestIds;
+import io.idgraph.graph.rules.PolicyChange;
+import io.idgraph.platform.Loop;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Creates tenants and changes their policies. A change names the position that the gateway last saw, and the home
+ * refuses it if another has come since. Only a gateway that is still waiting then sends it again.
+ */
+record PolicyWriter(Loop loop, Directory directory, HomeRouter router, RequestIds requestIds, Describer describer) {
+    private static final long SPREAD_WAIT_MILLIS = 3_000;
+    private static final long SPREAD_POLL_MILLIS = 25;
+
+    /** Shards are asked for last, since they are never given back and the home may refuse the change. */
+    CompletableFuture<TenantInfo> put(String name, PolicyChange change, long deadline) {
+        long spreadBy = loop.millis() + SPREAD_WAIT_MILLIS;
+        int partitions = Objects.requireNonNullElse(change.partitions(), 1);
+        return Futures.attempt(() -> {
+                    directory.requireRoomFor(name, partitions);
+                    return directory.ensureTenant(name, 1, deadline);
+                })
+                .thenCompose(tenant -> requestIds.open(tenant.id(), id -> save(tenant, id, change, deadline)))
+                .thenCompose(_ -> directory.ensureTenant(name, partitions, deadline))
+                .thenCompose(tenant -> describeOnceSpread(tenant, partitions, spreadBy, deadline));
+    }
+
+    private CompletableFuture<Void> save(TenantEntry tenant, RequestId id, PolicyChange change, long deadline) {
+        return position(tenant, deadline)
+                .thenCompose(seen -> router.toLeader(
+                        tenant,
+                        Method.CHANGE_POLICY,
+                        (out, forwarded) -> id.writeTo(out.i64(tenant.seed()).bool(!forwarded))
+                                .add(change::writeTo)
+                                .varint(seen),
+                        deadline))
+                .thenAccept(_ -> {})
+                .exceptionallyCompose(thrown -> {
+                    if (ServiceException.of(thrown).failure() != Failure.OVERTAKEN) {
+                        return CompletableFuture.failedFuture(thrown);
+                    }
+                    return loop.millis() < deadline
+                            ? save(tenant, id, change, deadline)
+                            : ServiceException.failed(Failure.UNAVAILABLE, "the policy kept changing");
+                });
+    }
+
+    /** 0 before the first change of policy has created the home. */
+    private CompletableFuture<Long> position(TenantEntry tenant, long deadline) {
+        return describer.latest(tenant, deadline).handle((info, thrown) -> {
+            if (thrown == null) {
+                return info.position();
+            }
+            var error = ServiceException.of(thrown);
+            if (error.failure() != Failure.UNKNOWN_TENANT) {
+                throw error;
+            }
+            return 0L;
+        });
+    }
+
+    /** A small tenant spreads in moments, and its answer should show that. A large one carries on afterwards. */
+    private CompletableFuture<TenantInfo> describeOnceSpread(
+            TenantEntry tenant, int partitions, long spreadBy, long deadline) {
+        return describer
+                .latest(tenant, deadline)
+                .thenCompose(info -> info.shards().size() >= partitions || loop.millis() >= spreadBy
+                        ? CompletableFuture.completedFuture(info)
+                        : Futures.sleep(loop, SPREAD_POLL_MILLIS)
+                                .thenCompose(_ -> describeOnceSpread(tenant, partitions, spreadBy, deadline)));
+    }
+
+    interface Describer {
+        CompletableFuture<TenantInfo> latest(TenantEntry tenant, long deadline);
+    }
+}
