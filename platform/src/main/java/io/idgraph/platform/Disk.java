@@ -15,6 +15,9 @@ public interface Disk {
     /** Opens a file, creating it empty if there is none. */
     DiskFile open(String name) throws IOException;
 
+    /** Writes on from this position of a file whose bytes up to there are synced. Open handles see what it wrote. */
+    Appender appendTo(String name, long position) throws IOException;
+
     /** Replaces any file of the new name in one step. Open handles stay valid. */
     void rename(String from, String to) throws IOException;
 

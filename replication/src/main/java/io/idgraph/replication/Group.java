@@ -36,6 +36,17 @@ public interface Group {
      */
     long stalenessMillis();
 
+    /** A follower may hear of commits some tens of milliseconds late. This asks for them at once, for a short while. */
+    void hurry();
+
+    /** Returns the same future, having called {@link #hurry} if it has to wait. */
+    default <T> CompletableFuture<T> hurryFor(CompletableFuture<T> progress) {
+        if (!progress.isDone()) {
+            hurry();
+        }
+        return progress;
+    }
+
     /** Whether there are three voters, on the wanted nodes, none known to be recovering, and no change under way. */
     boolean isSettled();
 

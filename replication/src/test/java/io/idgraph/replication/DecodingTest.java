@@ -27,7 +27,7 @@ class DecodingTest {
     void everyKindOfMessageRoundTripsAndFailsOnlyAsMalformed() {
         SplittableRandom random = new SplittableRandom(1);
         Map<String, byte[]> samples = sampleMessages();
-        assertThat(samples).hasSize(13);
+        assertThat(samples).hasSize(14);
 
         for (byte[] sample : samples.values()) {
             assertThat(Envelope.decode(sample).encode()).isEqualTo(sample);
@@ -106,6 +106,7 @@ class DecodingTest {
         cluster.lead("a");
         cluster.machine("c").kill();
         cluster.write(0, 5, 10);
+        cluster.group("b", 0).hurry();
         cluster.lead("b");
         cluster.start("c");
         cluster.move(0, List.of("b", "c", "d"));

@@ -13,6 +13,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Proposals, reads and elections. All times are simulated. */
 class ReplicationTest {
+    private static final int LUMP_MILLIS = 25;
+
     private final TestCluster cluster = TestCluster.ofThree(ReplicationSettings.defaults());
 
     @Test
@@ -75,10 +77,15 @@ class ReplicationTest {
 
     @Test
     void followersLearnOfACommitWithoutWaitingForAHeartbeat() {
-        cluster.write(1);
-        cluster.world.runFor(10);
+        for (int i = 0; i < 10; i++) {
+            cluster.write(1);
+            cluster.world.runFor(2 * LUMP_MILLIS + 10);
 
-        assertThat(cluster.ledger("b", 0).size()).isEqualTo(cluster.history(0).size());
+            assertThat(cluster.ledger("b", 0).size())
+                    .isEqualTo(cluster.history(0).size());
+            assertThat(cluster.ledger("c", 0).size())
+                    .isEqualTo(cluster.history(0).size());
+        }
     }
 
     @Test

@@ -1,5 +1,6 @@
 package io.idgraph.simulated;
 
+import io.idgraph.platform.Appender;
 import io.idgraph.platform.Disk;
 import io.idgraph.platform.DiskFile;
 import java.io.EOFException;
@@ -35,6 +36,11 @@ final class SimulatedDisk implements Disk {
             drive.changeDirectory(null, name, inode);
         }
         return new OpenFile(inode);
+    }
+
+    @Override
+    public Appender appendTo(String name, long position) throws IOException {
+        return new PaddingAppender(new OpenFile(existing(name)), position);
     }
 
     @Override
@@ -106,6 +112,38 @@ final class SimulatedDisk implements Disk {
             }
         });
         return done;
+    }
+
+    /** Like the real one, it sometimes writes over its own zeros and sometimes makes the file longer. */
+    private static final class PaddingAppender implements Appender {
+        private static final int PADDING_BYTES = 512;
+
+        private final DiskFile file;
+        private long end;
+
+        PaddingAppender(DiskFile file, long position) {
+            this.file = file;
+            this.end = position;
+        }
+
+        @Override
+        public CompletableFuture<Void> append(byte[] source, int length) {
+            try {
+                int padded = length + Math.floorMod(-end - length, PADDING_BYTES);
+                byte[] bytes = new byte[padded];
+                System.arraycopy(source, 0, bytes, 0, length);
+                file.write(end, bytes, 0, padded);
+            } catch (IOException e) {
+                return CompletableFuture.failedFuture(e);
+            }
+            end += length;
+            return file.sync();
+        }
+
+        @Override
+        public void close() {
+            file.close();
+        }
     }
 
     private final class OpenFile implements DiskFile {

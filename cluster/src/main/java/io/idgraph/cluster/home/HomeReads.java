@@ -128,7 +128,7 @@ public final class HomeReads {
         if (tenant.freshAt(shard.logFreshAt()) < freshnessRequired()) {
             throw ServiceException.tryOtherNode();
         }
-        return tenant.homeAtLeast(atLeast).thenCompose(home -> read.apply(tenant, home));
+        return shard.group().hurryFor(tenant.homeAtLeast(atLeast)).thenCompose(home -> read.apply(tenant, home));
     }
 
     private long freshnessRequired() {

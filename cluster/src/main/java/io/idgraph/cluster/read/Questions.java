@@ -105,14 +105,16 @@ public final class Questions {
 
     private CompletableFuture<ByteWriter> answerForHome(ByteReader in) {
         var address = Address.read(in);
-        TenantReplica tenant = shards.replica(address.shard()).requireTenant(address.tenant());
-        return tenant.homeAtLeast(in.varint())
+        Shard shard = shards.replica(address.shard());
+        return shard.group()
+                .hurryFor(shard.requireTenant(address.tenant()).homeAtLeast(in.varint()))
                 .thenApply(home -> read(home, in.blob()).encode());
     }
 
     private CompletableFuture<TenantReplica> sliceHaving(Address address, long epoch) {
-        TenantReplica tenant = shards.replica(address.shard()).requireTenant(address.tenant());
-        return tenant.untilSliceHas(epoch).thenApply(_ -> tenant);
+        Shard shard = shards.replica(address.shard());
+        TenantReplica tenant = shard.requireTenant(address.tenant());
+        return shard.group().hurryFor(tenant.untilSliceHas(epoch)).thenApply(_ -> tenant);
     }
 
     private static Answer read(SliceReplica slice, byte[] question) {

@@ -6,21 +6,27 @@ import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import io.idgraph.platform.Appender;
 import io.idgraph.platform.Disk;
 import io.idgraph.platform.DiskFile;
 import io.idgraph.platform.Loop;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.FileTime;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A data directory, locked against other processes for as long as it is open. */
 public final class FileDisk implements Disk, AutoCloseable {
+
+    private static final Logger LOG = LoggerFactory.getLogger(FileDisk.class);
 
     private final Path directory;
     private final DirectoryLock lock;
@@ -50,6 +56,11 @@ public final class FileDisk implements Disk, AutoCloseable {
     @Override
     public DiskFile open(String name) throws IOException {
         return new ChannelFile(OwnerOnly.open(path(name), CREATE, READ, WRITE), threads);
+    }
+
+    @Override
+    public Appender appendTo(String name, long position) throws IOException {
+        return new BlockAppender(openPastCache(path(name)), position, threads);
     }
 
     @Override
@@ -112,6 +123,29 @@ public final class FileDisk implements Disk, AutoCloseable {
             unlink.run();
         } finally {
             threads.closeLater(lastHandle);
+        }
+    }
+
+    /** Direct I/O spares the kernel a new page and a copy for every block. Not every file system has it. */
+    private FileChannel openPastCache(Path file) throws IOException {
+        try {
+            if (BlockAppender.BLOCK_BYTES % Files.getFileStore(file).getBlockSize() == 0) {
+                return FileChannel.open(file, READ, WRITE, directOption());
+            }
+        } catch (IOException | UnsupportedOperationException e) {
+            LOG.debug("Writing through the page cache", e);
+        }
+        return FileChannel.open(file, READ, WRITE);
+    }
+
+    /** The JDK exports it, but javac warns of any use by name, and @SuppressWarnings does not stop it. */
+    private static OpenOption directOption() {
+        try {
+            return (OpenOption) Class.forName("com.sun.nio.file.ExtendedOpenOption")
+                    .getField("DIRECT")
+                    .get(null);
+        } catch (ReflectiveOperationException e) {
+            throw new UnsupportedOperationException(e);
         }
     }
 

@@ -4,11 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
+import io.idgraph.platform.Appender;
 import io.idgraph.platform.DiskFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.Arrays;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AutoClose;
@@ -45,6 +47,29 @@ class FileDiskTest {
 
         assertThat(read).isEqualTo(written);
         assertThatIOException().isThrownBy(() -> file.read(8, read, 0, read.length));
+    }
+
+    @Test
+    void appendsOfAnySizeFollowOneAnotherAndLeaveOnlyZerosAfter() throws IOException {
+        byte[] written = new byte[4_000_000];
+        new SplittableRandom(2).nextBytes(written);
+        DiskFile file = disk.open("log");
+        int end = 5_000;
+        file.write(0, written, 0, end);
+        Appender appender = disk.appendTo("log", end);
+
+        for (int length : new int[] {1, 3_191, 4_096, 100_000, 1_500_001, 7, 524_288, 120_000, 120_000, 9}) {
+            appender.append(Arrays.copyOfRange(written, end, end + length + 8), length)
+                    .join();
+            end += length;
+
+            byte[] read = new byte[(int) file.size()];
+            file.read(0, read, 0, read.length);
+            assertThat(Arrays.mismatch(read, Arrays.copyOf(Arrays.copyOf(written, end), read.length)))
+                    .isEqualTo(-1);
+            assertThat(read.length).isGreaterThanOrEqualTo(end);
+        }
+        appender.close();
     }
 
     @Test

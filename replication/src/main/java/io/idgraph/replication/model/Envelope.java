@@ -7,6 +7,7 @@ import io.idgraph.replication.model.Message.Ballot;
 import io.idgraph.replication.model.Message.Call;
 import io.idgraph.replication.model.Message.Chunk;
 import io.idgraph.replication.model.Message.Fetch;
+import io.idgraph.replication.model.Message.Hurry;
 import io.idgraph.replication.model.Message.Marks;
 import io.idgraph.replication.model.Message.Probe;
 import io.idgraph.replication.model.Message.ProbeAck;
@@ -37,7 +38,8 @@ public record Envelope(int group, Message message) {
         ANSWER,
         FETCH,
         CHUNK,
-        MARKS
+        MARKS,
+        HURRY
     }
 
     public byte[] encode() {
@@ -74,6 +76,7 @@ public record Envelope(int group, Message message) {
                         .bool(m.isReady())
                         .bool(m.canWrite());
             }
+            case Hurry _ -> out.constant(Kind.HURRY);
             case Call m -> m.caller().write(out.constant(Kind.CALL).i64(m.nonce()));
             case Answer m -> {
                 m.standing().write(out.constant(Kind.ANSWER).i64(m.nonce()));
@@ -116,6 +119,7 @@ public record Envelope(int group, Message message) {
             case PROBE -> new Probe(in.smallVarint(), in.varint(), readStamp(in), index(in));
             case PROBE_ACK ->
                 new ProbeAck(in.smallVarint(), in.varint(), readStamp(in), index(in), index(in), in.bool(), in.bool());
+            case HURRY -> new Hurry();
             case CALL -> new Call(in.i64(), Standing.read(in));
             case ANSWER -> new Answer(in.i64(), Standing.read(in), DiskMark.read(in));
             case FETCH -> new Fetch(index(in), in.i64(), index(in));

@@ -54,6 +54,9 @@ public sealed interface Message {
             int term, long round, Stamp now, long commitIndex, long appliedIndex, boolean isReady, boolean canWrite)
             implements Message {}
 
+    /** A reader is waiting at the sender, so its leader should hold back no entries or news of commits. */
+    record Hurry() implements Message {}
+
     record Call(long nonce, Standing caller) implements Message {}
 
     /** The answer to a roll call, with the newest mark that the answering node has of the caller's disk. */

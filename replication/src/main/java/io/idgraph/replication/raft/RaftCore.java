@@ -57,6 +57,7 @@ public final class RaftCore {
     private int syncedTerm;
     private int unsentBallots;
     private long standFromMillis;
+    private long nextHurryMillis = Long.MIN_VALUE;
 
     public RaftCore(
             Platform platform, ReplicationSettings settings, NodeStore disk, GroupStore store, RaftOwner owner) {
@@ -135,6 +136,22 @@ public final class RaftCore {
         }
     }
 
+    /** On a leader: sends this follower what was being held back for a lump, and holds nothing back for a while. */
+    public void hurry(String follower) {
+        if (sender != null) {
+            sender.hurry(follower);
+        }
+    }
+
+    /** On a follower: asks the leader for {@link #hurry}. If that is lost, the next lump comes soon enough. */
+    public void askToHurry() {
+        String leader = leader();
+        if (leader != null && !isLeader() && loop.millis() >= nextHurryMillis) {
+            nextHurryMillis = loop.millis() + AppendSender.HURRY_MILLIS;
+            owner.send(leader, new Message.Hurry());
+        }
+    }
+
     /** A hint only: the trial vote fails while the others still hear the leader. */
     public void suspect(String unreachable) {
         if (!isLeader() && unreachable.equals(leader())) {
@@ -188,7 +205,7 @@ public final class RaftCore {
     private void afterHandling(String from, Message.Raft message) {
         handling = null;
         if (message instanceof Message.Appended && sender != null) {
-            sender.resume(from);
+            sender.acknowledged(from);
         }
     }
 

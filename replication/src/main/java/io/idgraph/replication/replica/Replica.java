@@ -103,6 +103,11 @@ public final class Replica implements RaftOwner {
                     leadership.acknowledged(from, m);
                 }
             }
+            case Message.Hurry _ -> {
+                if (raft != null) {
+                    raft.hurry(from);
+                }
+            }
             case Message.Call m -> {
                 if (leadership != null && m.caller().doubt() != Doubt.NONE) {
                     leadership.rounds().follower(from).isRecovering = true;
@@ -165,6 +170,12 @@ public final class Replica implements RaftOwner {
 
     int id() {
         return store.id();
+    }
+
+    void askToHurry() {
+        if (raft != null) {
+            raft.askToHurry();
+        }
     }
 
     boolean isRaftLeader() {

@@ -65,6 +65,11 @@ final class ReplicaGroup implements Group {
     }
 
     @Override
+    public void hurry() {
+        replica.askToHurry();
+    }
+
+    @Override
     public boolean isSettled() {
         Membership members = store.members();
         Leadership leadership = replica.openLeadership();

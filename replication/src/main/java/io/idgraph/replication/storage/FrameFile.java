@@ -72,13 +72,18 @@ final class FrameFile {
 
     /** Writes a frame begun by {@link #newFrame} and returns the offset after it. */
     long writeFrame(long offset, ByteWriter frame) throws IOException {
+        seal(offset, frame);
+        file.write(offset, frame.array(), 0, frame.size());
+        return offset + frame.size();
+    }
+
+    /** Fills in the header of a frame that is to be written at this offset. */
+    void seal(long offset, ByteWriter frame) {
         byte[] bytes = frame.array();
         int length = frame.size() - FRAME_HEADER_BYTES;
-        LittleEndian.putLong(bytes, 0, seal(offset, length));
+        LittleEndian.putLong(bytes, 0, sealOf(offset, length));
         LittleEndian.putInt(bytes, 8, length);
         LittleEndian.putInt(bytes, 12, Checksum.of(bytes, FRAME_HEADER_BYTES, length));
-        file.write(offset, bytes, 0, frame.size());
-        return offset + frame.size();
     }
 
     /** The content of the frame at this offset. */
@@ -134,10 +139,10 @@ final class FrameFile {
     }
 
     private boolean isSealed(byte[] bytes, int at, long offset) {
-        return LittleEndian.getLong(bytes, at) == seal(offset, LittleEndian.getInt(bytes, at + 8));
+        return LittleEndian.getLong(bytes, at) == sealOf(offset, LittleEndian.getInt(bytes, at + 8));
     }
 
-    private long seal(long offset, int length) {
+    private long sealOf(long offset, int length) {
         return salt + offset + length * 0x9E3779B97F4A7C15L;
     }
 

@@ -1,5 +1,6 @@
 package io.idgraph.replication.storage;
 
+import io.idgraph.platform.Appender;
 import io.idgraph.platform.Disk;
 import io.idgraph.platform.Loop;
 import io.idgraph.platform.Platform;
@@ -46,6 +47,7 @@ public final class SharedLog {
     private @Nullable Batch syncing;
     private @Nullable ByteWriter spareFrame;
     private @Nullable Segment draft;
+    private @Nullable Appender appender;
     private long nextNumber;
     private boolean hasOwnSegment;
     private boolean failing;
@@ -151,11 +153,15 @@ public final class SharedLog {
 
     private CompletableFuture<Void> writeLastSegment(Batch batch) throws IOException {
         Segment last = segments.getLast();
-        last.file.writeFrame(last.length, batch.frame);
-        return last.file.sync();
+        if (appender == null) {
+            appender = disk.appendTo(Segment.name(last.number), last.length);
+        }
+        last.file.seal(last.length, batch.frame);
+        return appender.append(batch.frame.array(), batch.frame.size());
     }
 
     private CompletableFuture<Void> writeNewSegment(Batch batch) throws IOException {
+        closeAppender();
         return hasOwnSegment || segments.isEmpty()
                 ? publishSegment(batch)
                 : IoSteps.then(segments.getLast().rewriteLastFrame(), () -> publishSegment(batch));
@@ -181,9 +187,17 @@ public final class SharedLog {
             draft.file.close();
             draft = null;
         } else if (!startsSegment) {
+            closeAppender();
             cutUnsyncedTail();
         }
         loop.schedule(settings.heartbeatMillis(), () -> write(batch, startsSegment));
+    }
+
+    private void closeAppender() {
+        if (appender != null) {
+            appender.close();
+            appender = null;
+        }
     }
 
     /** After a failed sync the kernel may show bytes that it will never write. A restart must not believe them. */
