@@ -44,21 +44,26 @@ public final class EventCursor {
         }
         byte[] bytes = in.array();
         index = walk.taken++;
-        header = in.u8();
-        ts = in.zigzag();
-        idOffset = in.position();
+        // The batch has been checked, so its bytes are read without the reader's own checks.
+        int at = in.position();
+        header = bytes[at++];
+        long zigzag = 0;
+        for (int shift = 0, next = -1; next < 0; shift += 7) {
+            next = bytes[at++];
+            zigzag |= (next & 0x7FL) << shift;
+        }
+        ts = zigzag >>> 1 ^ -(zigzag & 1);
+        idOffset = at;
         if (hasId()) {
-            int encoding = in.u8();
-            in.skip(PackedText.length(encoding, bytes, in.position()));
+            at += 1 + PackedText.length(bytes[at], bytes, at + 1);
         }
         int count = identifierCount();
-        int at = in.position();
         for (int i = 0; i < count; i++) {
             offsets[i] = at;
             at += PackedIdentifier.length(bytes, at);
         }
         offsets[count] = at;
-        in.skip(at - offsets[0]);
+        in.skip(at - in.position());
         return true;
     }
 

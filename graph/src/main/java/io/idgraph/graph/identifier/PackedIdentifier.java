@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
+import io.idgraph.wire.LittleEndian;
 import io.idgraph.wire.MalformedException;
 import java.util.Arrays;
 
@@ -90,6 +91,27 @@ public final class PackedIdentifier {
         int length = length(a, offsetA);
         return length <= b.length - offsetB
                 && Arrays.equals(a, offsetA, offsetA + length, b, offsetB, offsetB + length);
+    }
+
+    /** Whether the identifier at {@code offset} is the one that has this length in the other array. */
+    public static boolean isAt(byte[] bytes, int offset, byte[] other, int start, int length) {
+        if (length > bytes.length - offset) {
+            return false;
+        }
+        if (length < Long.BYTES) {
+            return Arrays.equals(bytes, offset, offset + length, other, start, start + length);
+        }
+        // No identifier is a prefix of another, so the lengths need no comparing.
+        if (LittleEndian.getLong(bytes, offset) != LittleEndian.getLong(other, start)) {
+            return false;
+        }
+        int last = length - Long.BYTES;
+        long difference = 0;
+        for (int at = Long.BYTES; at < last; at += Long.BYTES) {
+            difference |= LittleEndian.getLong(bytes, offset + at) ^ LittleEndian.getLong(other, start + at);
+        }
+        return difference == 0
+                && LittleEndian.getLong(bytes, offset + last) == LittleEndian.getLong(other, start + last);
     }
 
     /** Strongest first: by kind, then by the type's name, then by the value's UTF-8 bytes. */

@@ -192,9 +192,7 @@ public final class IdentifierList {
     }
 
     private boolean matches(int number, byte[] array, int offset, int length) {
-        int start = offsets[number];
-        return bytes[start] == array[offset]
-                && Arrays.equals(bytes, start, offsets[number + 1], array, offset, offset + length);
+        return PackedIdentifier.isAt(bytes, offsets[number], array, offset, length);
     }
 
     private boolean isCrowded(int[] cells) {

@@ -4,7 +4,6 @@ import io.idgraph.graph.identifier.PackedIdentifier;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import io.idgraph.wire.LittleEndian;
-import java.util.Arrays;
 
 /**
  * Works in place on the packed form of a {@link ProfileRecord}. An edge is one long: a byte for each end, and 48 bits
@@ -51,11 +50,10 @@ public final class PackedProfile {
     public static int indexOf(byte[] record, int offset, byte[] array, int start, int end) {
         int at = offset + headLength(record, offset);
         for (int member = 0, members = record[offset]; member < members; member++) {
-            int next = at + PackedIdentifier.length(record, at);
-            if (record[at] == array[start] && Arrays.equals(record, at, next, array, start, end)) {
+            if (PackedIdentifier.isAt(record, at, array, start, end - start)) {
                 return member;
             }
-            at = next;
+            at += PackedIdentifier.length(record, at);
         }
         return IdentifierList.ABSENT;
     }

@@ -1,6 +1,5 @@
 package io.idgraph.graph.rules;
 
-import io.idgraph.graph.event.Event;
 import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.event.EventCursor;
 import io.idgraph.graph.slice.Slice;
@@ -18,27 +17,23 @@ import org.jspecify.annotations.Nullable;
  * nothing but the profile. If it is new, the rest of what the event needs is fetched too.
  */
 final class LookAhead {
-    private static final int MOST_EVENTS = 32;
+    private static final int MOST_EVENTS = Slice.TOUCH_KEYS;
 
     private final Counters counters;
     private final Slice slice;
     private final Keys keys;
     private final @Nullable BitSet settled;
+    private final Scouted[] window;
 
-    /** The events scouted last, parsed once for both this class and the rules. */
-    private final EventCursor[] events;
+    // The identifiers to fetch next: each one's key, its event's place in the window, and then its profile.
+    private final long[] wanted = new long[Slice.TOUCH_KEYS];
+    private final byte[] wantedBy = new byte[Slice.TOUCH_KEYS];
+    private final long[] handles = new long[Slice.TOUCH_KEYS];
+    private int wantedCount;
 
-    /** For those that are not settled. */
-    private final long[] weakestKeys;
-
-    private final long[] handles;
-    private final long[] keysToTouch;
-
-    private int gathered;
     private int scouted;
     private int next;
     private int unsettled;
-    private int nextUnsettled;
     private int fullEvents;
 
     LookAhead(Counters counters, Slice slice, EventBatch batch, int firstEvent, @Nullable BitSet settled) {
@@ -47,32 +42,17 @@ final class LookAhead {
         this.keys = slice.keys();
         this.settled = settled;
         EventCursor first = batch.cursor(firstEvent);
-        events = new EventCursor[Math.clamp(batch.count() - firstEvent, 1, MOST_EVENTS)];
-        Arrays.setAll(events, i -> i == 0 ? first : first.sibling());
-        weakestKeys = new long[events.length];
-        handles = new long[events.length];
-        keysToTouch = new long[Math.min(Slice.TOUCH_KEYS, events.length * Event.MAX_IDENTIFIERS)];
+        window = new Scouted[Math.clamp(batch.count() - firstEvent, 1, MOST_EVENTS)];
+        Arrays.setAll(window, i -> new Scouted(i == 0 ? first : first.sibling()));
     }
 
     /** Null after the last event. */
     @Nullable
-    EventCursor nextEvent() {
+    Scouted nextEvent() {
         if (next == scouted) {
             scoutMore();
         }
-        return next < scouted ? events[next++] : null;
-    }
-
-    boolean isSettled(EventCursor event) {
-        return settled != null && settled.get(event.index());
-    }
-
-    /**
-     * A profile that held the event's weakest identifier a moment ago, or {@link Slice#NO_HANDLE}. Call it once for
-     * each event that is not settled.
-     */
-    long likelyProfile() {
-        return handles[nextUnsettled++];
+        return next < scouted ? window[next++] : null;
     }
 
     /** Notes that an event was no repeat. While most are not, everything is fetched for every event. */
@@ -83,63 +63,71 @@ final class LookAhead {
     private void scoutMore() {
         boolean everything = fullEvents * 2 > unsettled;
         next = 0;
-        nextUnsettled = 0;
-        unsettled = 0;
         fullEvents = 0;
-        for (scouted = 0; scouted < events.length && events[scouted].next(); scouted++) {
-            EventCursor event = events[scouted];
-            if (!isSettled(event)) {
-                weakestKeys[unsettled++] = keyOf(event, event.identifierCount() - 1);
+        for (scouted = 0; scouted < window.length && window[scouted].event.next(); scouted++) {
+            Scouted one = window[scouted];
+            one.settled = settled != null && settled.get(one.event.index());
+            if (!one.settled) {
+                want(one.hashWeakest(keys), scouted);
             }
         }
+        unsettled = wantedCount;
+        wantedCount = 0;
         if (unsettled > 0) {
-            slice.touch(weakestKeys, unsettled, handles);
-            touchTheRest(everything);
+            slice.touch(wanted, unsettled, handles);
+            for (int i = 0; i < unsettled; i++) {
+                window[wantedBy[i]].likelyProfile = handles[i];
+            }
+            fetchTheRest(everything);
         }
     }
 
-    private void touchTheRest(boolean ofEveryEvent) {
-        int unknown = 0;
-        for (int i = 0, place = 0; i < scouted; i++) {
-            if (!isSettled(events[i])) {
-                boolean isNew = handles[place++] == Slice.NO_HANDLE;
-                if (isNew || ofEveryEvent) {
-                    gatherKeysOf(events[i]);
-                    unknown += isNew ? 1 : 0;
-                }
+    private void fetchTheRest(boolean ofEveryEvent) {
+        int newProfiles = 0;
+        for (int place = 0; place < scouted; place++) {
+            Scouted one = window[place];
+            if ((ofEveryEvent || one.likelyProfile == Slice.NO_HANDLE) && !one.settled) {
+                newProfiles += one.likelyProfile == Slice.NO_HANDLE ? 1 : 0;
+                wantStronger(one, place);
             }
         }
-        touchGathered();
-        touchPlacesOfNewProfiles(unknown);
+        fetchWanted();
+        touchPlacesOfNewProfiles(newProfiles);
     }
 
-    private void gatherKeysOf(EventCursor event) {
-        int stronger = event.identifierCount() - 1;
-        if (gathered + stronger > keysToTouch.length) {
-            touchGathered();
+    private void wantStronger(Scouted one, int place) {
+        int stronger = one.event.identifierCount() - 1;
+        if (wantedCount + stronger > wanted.length) {
+            fetchWanted();
         }
+        long[] eventKeys = one.keys(keys);
         for (int i = 0; i < stronger; i++) {
-            keysToTouch[gathered++] = keyOf(event, i);
+            want(eventKeys[i], place);
         }
     }
 
-    private void touchGathered() {
-        slice.touch(keysToTouch, gathered);
-        gathered = 0;
+    private void want(long key, int place) {
+        wanted[wantedCount] = key;
+        wantedBy[wantedCount++] = (byte) place;
+    }
+
+    private void fetchWanted() {
+        slice.touch(wanted, wantedCount, handles);
+        for (int i = 0; i < wantedCount; i++) {
+            Scouted one = window[wantedBy[i]];
+            one.likelyProfile = handles[i] == one.likelyProfile ? handles[i] : Slice.NO_HANDLE;
+        }
+        wantedCount = 0;
     }
 
     private void touchPlacesOfNewProfiles(int count) {
         for (int i = 0; i < count; i++) {
-            keysToTouch[i] = keys.profile(counters.comingHandle(i));
+            wanted[i] = keys.profile(counters.comingHandle(i));
         }
-        slice.touch(Table.PROFILES, keysToTouch, count);
+        slice.touch(Table.PROFILES, wanted, count);
         for (int i = 0; i < count; i++) {
-            keysToTouch[i] = keys.id(counters.comingId(i));
+            wanted[i] = keys.id(counters.comingId(i));
         }
-        slice.touch(Table.IDS, keysToTouch, count);
-    }
-
-    private long keyOf(EventCursor event, int identifier) {
-        return keys.identifier(event.array(), event.identifierOffset(identifier), event.identifierLength(identifier));
+        slice.touch(Table.IDS, wanted, count);
     }
 }

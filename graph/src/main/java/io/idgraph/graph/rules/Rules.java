@@ -75,13 +75,13 @@ public final class Rules {
     private Decided run(EventBatch batch, int firstEvent, @Nullable BitSet settledRepeats, long workBudget) {
         outcomes.start(firstPosition);
         LookAhead lookAhead = new LookAhead(home.counters, slice, batch, firstEvent, settledRepeats);
-        for (EventCursor event = lookAhead.nextEvent(); event != null; event = lookAhead.nextEvent()) {
+        for (Scouted next = lookAhead.nextEvent(); next != null; next = lookAhead.nextEvent()) {
             home.counters.position++;
-            if (lookAhead.isSettled(event) || applyRepeat(event, lookAhead.likelyProfile())) {
+            if (next.settled || applyRepeat(next.event, next.likelyProfile)) {
                 outcomes.add(Status.APPLIED);
                 work.addRepeat();
             } else {
-                applyInFull(event);
+                applyInFull(next.event, next.keys(slice.keys()));
                 work.addFullEvent();
                 lookAhead.noteFullEvent();
                 if (!takeSteps(workBudget)) {
@@ -126,7 +126,7 @@ public final class Rules {
                 && repeats.apply(ProfileStore.sliceOf(home, slice, handle), handle, event);
     }
 
-    private void applyInFull(EventCursor event) {
+    private void applyInFull(EventCursor event, long[] identifierKeys) {
         if (event.op() != Op.LINK && !remember(event)) {
             outcomes.add(Status.DUPLICATE);
             return;
@@ -135,7 +135,7 @@ public final class Rules {
             decision = Decision.over(home, slice, outcomes, changes, work);
         }
         decision.profiles().beginEvent();
-        decision.workspace().load(event);
+        decision.workspace().load(event, identifierKeys);
         switch (event.op()) {
             case LINK, RELEASE, RETRY -> linker(decision).apply(event.op(), event.ts());
             case UNLINK -> cutter(decision).unlink(event.ts());

@@ -27,16 +27,14 @@ final class Workspace {
     }
 
     /** Looks up each of the event's identifiers. */
-    void load(EventCursor event) {
+    void load(EventCursor event, long[] keys) {
         draftCount = 0;
         endCount = event.identifierCount();
         for (int i = 0; i < endCount; i++) {
             if (ends[i] == null) {
                 ends[i] = new End();
             }
-            int offset = event.identifierOffset(i);
-            int length = event.identifierLength(i);
-            ends[i].pointAt(event.array(), offset, length, slice.keys().identifier(event.array(), offset, length));
+            ends[i].pointAt(event.array(), event.identifierOffset(i), event.identifierLength(i), keys[i]);
             locate(ends[i]);
         }
     }
@@ -67,10 +65,15 @@ final class Workspace {
     /** Moves all of one draft's members into another, and drops the emptied one. */
     void pour(Draft guest, Draft host) {
         boolean renumbered = host.profile.makeRoomFor(guest.profile);
+        int base = host.profile.members().slots();
+        boolean inOrder = guest.profile.members().slots() == guest.profile.size();
         host.profile.absorb(guest.profile);
         for (int i = 0; i < endCount; i++) {
-            if (guest.equals(ends[i].draft) || (renumbered && host.equals(ends[i].draft))) {
-                placeIfMember(ends[i], host);
+            End end = ends[i];
+            if (inOrder && guest.equals(end.draft)) {
+                end.placeIn(host, base + end.member);
+            } else if (guest.equals(end.draft) || (renumbered && host.equals(end.draft))) {
+                placeIfMember(end, host);
             }
         }
         Collections.swap(drafts, drafts.indexOf(guest), --draftCount);

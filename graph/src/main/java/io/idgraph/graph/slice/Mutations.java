@@ -98,7 +98,10 @@ public final class Mutations {
             long key = readKey(in);
             boolean sound = switch (kind) {
                 case ADD_TO_INDEX, REMOVE_FROM_INDEX -> SlotTable.isValue(in.varint());
-                case MOVE_IN_INDEX -> SlotTable.isValue(in.varint()) && SlotTable.isValue(in.varint());
+                case MOVE_IN_INDEX -> {
+                    long from = in.varint();
+                    yield SlotTable.isValue(in.varint()) && SlotTable.isValue(from);
+                }
                 case DROP_RANGE -> {
                     long end = in.varint();
                     yield end >= key && end <= 1L << (KEY_BYTES * Byte.SIZE);

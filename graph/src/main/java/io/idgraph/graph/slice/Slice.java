@@ -197,12 +197,11 @@ public class Slice implements AutoCloseable {
 
     /** Also gives, for each key, one of its candidates or {@link #NO_HANDLE}. Which one is not defined. */
     public void touch(long[] indexKeys, int count, long[] handles) {
-        store.touch(Table.INDEX, indexKeys, count);
+        store.index.get(indexKeys, count, handles);
         long[] profileKeys = store.keysToTouch();
         int found = 0;
         for (int i = 0; i < count; i++) {
-            long handle = store.index.get(indexKeys[i]);
-            handles[i] = handle;
+            long handle = handles[i];
             profileKeys[found] = keys.profile(handle);
             found += handle == NO_HANDLE ? 0 : 1;
         }

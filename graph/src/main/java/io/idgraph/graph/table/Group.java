@@ -1,12 +1,13 @@
 package io.idgraph.graph.table;
 
 /**
- * Up to five entries of a {@link SlotTable} in one cache line, searched without a branch.
+ * Up to five entries of a {@link SlotTable} in one cache line. One word tells which of them may have a key.
  *
  * <pre>
- * 5 longs  each entry's key, then the top 16 bits of its value
- * 5 ints   the rest of each value
- * 1 int    a byte for the number of entries, then four counts of entries that found the group full and went on
+ * 1 long       a tag for each entry, which is its key's lowest byte; 3 bits for the number of entries; and four counts
+ *              of entries that found the group full and went on
+ * 5 longs      the rest of each key, then the low 24 bits of its value
+ * 5 x 3 bytes  the rest of each value
  * </pre>
  *
  * A key's lowest bits choose its count, so most searches stop here even after an overflow. A count that reaches its
@@ -16,62 +17,82 @@ final class Group {
     static final int BYTES = Native.CACHE_LINE_BYTES;
     static final int ENTRIES = 5;
 
-    private static final int TAILS_AT = ENTRIES * Long.BYTES;
-    private static final int HEADER_AT = TAILS_AT + ENTRIES * Integer.BYTES;
-    private static final int KEY_SHIFT = Long.SIZE - Keys.BITS;
-    private static final int SIZE_MASK = 0xFF;
-    private static final int OVERFLOW_BITS = 6;
+    private static final int HEADS_AT = Long.BYTES;
+    private static final int TAILS_AT = HEADS_AT + ENTRIES * Long.BYTES;
+    private static final int TAIL_BYTES = 3;
+    private static final int PART_BITS = TAIL_BYTES * Byte.SIZE;
+    private static final int PART_MASK = (1 << PART_BITS) - 1;
+
+    private static final long EACH_TAG = 0x01_01_01_01_01L;
+    private static final long LOW_BITS = 0x7F * EACH_TAG;
+    private static final long TOP_BITS = 0x80 * EACH_TAG;
+    private static final int SIZE_SHIFT = ENTRIES * Byte.SIZE;
+    private static final int SIZE_BITS = 3;
+    private static final int OVERFLOW_BITS = 5;
     private static final int MOST_OVERFLOWS = (1 << OVERFLOW_BITS) - 1;
 
     private Group() {}
 
     static void clear(long group) {
-        Native.putInt(group + HEADER_AT, 0);
+        Native.putLong(group, 0);
     }
 
-    static int size(long group) {
-        return header(group) & SIZE_MASK;
+    /** The group's first word, which is all that a search needs to begin with. */
+    static long header(long group) {
+        return Native.getLong(group);
     }
 
-    /** A bit for each entry with this key. */
-    static int matches(long group, long key) {
-        int found = match(group, 0, key)
-                | match(group, 1, key)
-                | match(group, 2, key)
-                | match(group, 3, key)
-                | match(group, 4, key);
-        return found & ((1 << size(group)) - 1);
+    static int size(long header) {
+        return (int) (header >>> SIZE_SHIFT) & ((1 << SIZE_BITS) - 1);
+    }
+
+    /** A bit for each entry that has this key's tag. {@link #firstOf} gives the lowest one's index. */
+    static long tagged(long header, long key) {
+        long differences = header ^ ((key & 0xFF) * EACH_TAG);
+        long unequal = ((differences & LOW_BITS) + LOW_BITS) | differences;
+        return ~unequal & TOP_BITS & ((1L << (size(header) * Byte.SIZE)) - 1);
+    }
+
+    static int firstOf(long tagged) {
+        return Long.numberOfTrailingZeros(tagged) >>> 3;
+    }
+
+    /** For an entry that is {@link #tagged}. */
+    static boolean hasKey(long place, long key) {
+        return Native.getLong(headAt(place)) >>> PART_BITS == key >>> Byte.SIZE;
     }
 
     /** Whether an entry with this key may have gone on to the next group. */
-    static boolean overflowed(long group, long key) {
-        return overflows(header(group), key) != 0;
+    static boolean overflowed(long header, long key) {
+        return overflows(header, key) != 0;
     }
 
-    static void countOverflow(long group, long key, int change) {
-        int header = header(group);
+    static void countOverflow(long group, long key, long change) {
+        long header = header(group);
         if (overflows(header, key) != MOST_OVERFLOWS) {
-            Native.putInt(group + HEADER_AT, header + (change << overflowShift(key)));
+            Native.putLong(group, header + (change << overflowShift(key)));
         }
     }
 
     /** Returns false if the group is full. */
     static boolean add(long group, long key, long value) {
-        int header = header(group);
-        int size = header & SIZE_MASK;
+        long header = header(group);
+        int size = size(header);
         if (size == ENTRIES) {
             return false;
         }
+        Native.putLong(group, withTag(header, size, key) + (1L << SIZE_SHIFT));
         set(group + size, key, value);
-        Native.putInt(group + HEADER_AT, header + 1);
         return true;
     }
 
     static void remove(long place) {
         long group = of(place);
-        long last = group + size(group) - 1;
-        set(place, key(last), value(last));
-        Native.putInt(group + HEADER_AT, header(group) - 1);
+        long header = header(group);
+        long last = group + size(header) - 1;
+        long key = key(last);
+        set(place, key, value(last));
+        Native.putLong(group, withTag(header, index(place), key) - (1L << SIZE_SHIFT));
     }
 
     static long of(long place) {
@@ -79,42 +100,45 @@ final class Group {
     }
 
     static long key(long place) {
-        return Native.getLong(headAt(place)) >>> KEY_SHIFT;
+        long tag = (header(of(place)) >>> (index(place) * Byte.SIZE)) & 0xFF;
+        return Native.getLong(headAt(place)) >>> PART_BITS << Byte.SIZE | tag;
     }
 
     static long value(long place) {
-        long top = Native.getLong(headAt(place)) & ((1L << KEY_SHIFT) - 1);
-        return top << Integer.SIZE | Integer.toUnsignedLong(Native.getInt(tailAt(place)));
+        long high = Native.getInt(tailAt(place)) & PART_MASK;
+        return high << PART_BITS | (Native.getLong(headAt(place)) & PART_MASK);
     }
 
+    /** The key must have the entry's tag. */
     static void set(long place, long key, long value) {
-        Native.putLong(headAt(place), key << KEY_SHIFT | value >>> Integer.SIZE);
-        Native.putInt(tailAt(place), (int) value);
+        Native.putLong(headAt(place), key >>> Byte.SIZE << PART_BITS | (value & PART_MASK));
+        long tail = tailAt(place);
+        Native.putShort(tail, (short) (value >>> PART_BITS));
+        Native.putByte(tail + Short.BYTES, (byte) (value >>> (PART_BITS + Short.SIZE)));
     }
 
-    /** Only a difference of zero turns negative when one is taken from it. */
-    private static int match(long group, int index, long key) {
-        long difference = (Native.getLong(group + (long) index * Long.BYTES) >>> KEY_SHIFT) ^ key;
-        return (int) ((difference - 1) >>> (Long.SIZE - 1)) << index;
+    private static long withTag(long header, int index, long key) {
+        int shift = index * Byte.SIZE;
+        return (header & ~(0xFFL << shift)) | (key & 0xFF) << shift;
     }
 
-    private static int header(long group) {
-        return Native.getInt(group + HEADER_AT);
-    }
-
-    private static int overflows(int header, long key) {
-        return (header >>> overflowShift(key)) & MOST_OVERFLOWS;
+    private static int overflows(long header, long key) {
+        return (int) (header >>> overflowShift(key)) & MOST_OVERFLOWS;
     }
 
     private static int overflowShift(long key) {
-        return Byte.SIZE + ((int) key & 3) * OVERFLOW_BITS;
+        return SIZE_SHIFT + SIZE_BITS + ((int) key & 3) * OVERFLOW_BITS;
+    }
+
+    private static int index(long place) {
+        return (int) place & (BYTES - 1);
     }
 
     private static long headAt(long place) {
-        return of(place) + (place & (BYTES - 1)) * Long.BYTES;
+        return of(place) + HEADS_AT + (long) index(place) * Long.BYTES;
     }
 
     private static long tailAt(long place) {
-        return of(place) + TAILS_AT + (place & (BYTES - 1)) * Integer.BYTES;
+        return of(place) + TAILS_AT + (long) index(place) * TAIL_BYTES;
     }
 }

@@ -20,7 +20,6 @@ public final class Memory {
     private static final Cleaner CLEANER = Cleaner.create();
 
     final Prefetch prefetch = new Prefetch();
-    final Entries entriesInTransit = new Entries();
 
     private final LongArrayList[] freeBlocks = new LongArrayList[BLOCK_SIZES];
     private long nextPage;

@@ -5,6 +5,7 @@ import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_INT_UNALIGNED;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
+import static java.lang.foreign.ValueLayout.JAVA_SHORT_UNALIGNED;
 
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
@@ -61,8 +62,12 @@ final class Native {
         return ALL.get(JAVA_INT_UNALIGNED, address);
     }
 
-    static void putInt(long address, int value) {
-        ALL.set(JAVA_INT_UNALIGNED, address, value);
+    static void putShort(long address, short value) {
+        ALL.set(JAVA_SHORT_UNALIGNED, address, value);
+    }
+
+    static void putByte(long address, byte value) {
+        ALL.set(JAVA_BYTE, address, value);
     }
 
     static void read(long address, byte[] target, int offset, int length) {

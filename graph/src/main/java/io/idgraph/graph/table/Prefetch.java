@@ -10,34 +10,28 @@ public final class Prefetch {
     /** How far past an address a load may reach. {@link Memory} leaves this much spare after its last page. */
     static final int REACH_BYTES = 4 * Native.CACHE_LINE_BYTES;
 
-    private final long[] addresses = new long[MOST_KEYS];
-    private int count;
+    /** What to load. Whoever fills it uses it at once. */
+    final long[] addresses = new long[MOST_KEYS];
 
     @SuppressWarnings("UnusedVariable") // Keeps the compiler from dropping the loads.
     private int sum;
 
-    void add(long address) {
-        addresses[count++] = address;
-    }
-
     /** Two cache lines from each address: a group, and the next one, where its overflow goes. */
-    void loadGroups() {
+    void loadGroups(int count) {
         int loaded = 0;
         for (int i = 0; i < count; i++) {
             loaded += twoLines(addresses[i]);
         }
         sum = loaded;
-        count = 0;
     }
 
     /** Four cache lines from each address, which hold a typical profile. */
-    void loadRecords() {
+    void loadRecords(int count) {
         int loaded = 0;
         for (int i = 0; i < count; i++) {
             loaded += twoLines(addresses[i]) + twoLines(addresses[i] + REACH_BYTES / 2);
         }
         sum = loaded;
-        count = 0;
     }
 
     private static int twoLines(long address) {

@@ -150,15 +150,16 @@ public final class RecordTable {
 
     /** Starts to load these records into the processor's cache. */
     public void touch(long[] keys, int count) {
-        slots.touch(keys, count);
+        long[] cells = memory.prefetch.addresses;
+        slots.get(keys, count, cells);
+        int found = 0;
         for (int i = 0; i < count; i++) {
-            long value = slots.get(keys[i]);
+            long value = cells[i];
             remember(keys[i], value);
-            if (value > ON_HEAP) {
-                memory.prefetch.add(value << ALIGNMENT_BITS);
-            }
+            cells[found] = value << ALIGNMENT_BITS;
+            found += value > ON_HEAP ? 1 : 0;
         }
-        memory.prefetch.loadRecords();
+        memory.prefetch.loadRecords(found);
     }
 
     public void clear() {

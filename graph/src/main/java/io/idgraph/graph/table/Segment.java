@@ -13,7 +13,7 @@ final class Segment {
     private static final int PAGE_GROUPS = Memory.PAGE_BYTES / Group.BYTES;
     private static final int PAGE_SHIFT = Integer.numberOfTrailingZeros(PAGE_GROUPS);
     private static final int HOME_BITS = 24;
-    private static final double FULLEST = 0.72;
+    private static final double FULLEST = 0.78;
     private static final double FULL_AFTER_RESIZE = 0.58;
     private static final double EMPTIEST = 0.2;
 
@@ -67,13 +67,14 @@ final class Segment {
         int group = home;
         do {
             long address = address(group);
-            for (int matches = Group.matches(address, key); matches != 0; matches &= matches - 1) {
-                long place = address + Integer.numberOfTrailingZeros(matches);
-                if (value == ANY_VALUE || Group.value(place) == value) {
+            long header = Group.header(address);
+            for (long tagged = Group.tagged(header, key); tagged != 0; tagged &= tagged - 1) {
+                long place = address + Group.firstOf(tagged);
+                if (Group.hasKey(place, key) && (value == ANY_VALUE || Group.value(place) == value)) {
                     return place;
                 }
             }
-            group = Group.overflowed(address, key) ? next(group) : home;
+            group = Group.overflowed(header, key) ? next(group) : home;
         } while (group != home);
         return NOT_FOUND;
     }
@@ -83,10 +84,14 @@ final class Segment {
         int group = home;
         do {
             long address = address(group);
-            for (int matches = Group.matches(address, key); matches != 0; matches &= matches - 1) {
-                out.add(Group.value(address + Integer.numberOfTrailingZeros(matches)));
+            long header = Group.header(address);
+            for (long tagged = Group.tagged(header, key); tagged != 0; tagged &= tagged - 1) {
+                long place = address + Group.firstOf(tagged);
+                if (Group.hasKey(place, key)) {
+                    out.add(Group.value(place));
+                }
             }
-            group = Group.overflowed(address, key) ? next(group) : home;
+            group = Group.overflowed(header, key) ? next(group) : home;
         } while (group != home);
     }
 
@@ -110,12 +115,36 @@ final class Segment {
     void collect(long from, long to, Entries out) {
         for (int group = 0; group < groups; group++) {
             long address = address(group);
-            int entries = Group.size(address);
+            int entries = Group.size(Group.header(address));
             out.reserve(Group.ENTRIES);
             for (int i = 0; i < Group.ENTRIES; i++) {
                 long key = Group.key(address + i);
                 long wanted = (i - entries) & (from - 1 - key) & (key - to);
                 out.addIfNegative(wanted, key, Group.value(address + i));
+            }
+        }
+    }
+
+    /** How many keys have this bit. */
+    int countWith(long bit) {
+        int count = 0;
+        for (int group = 0; group < groups; group++) {
+            long address = address(group);
+            for (int i = Group.size(Group.header(address)) - 1; i >= 0; i--) {
+                count += Long.bitCount(Group.key(address + i) & bit);
+            }
+        }
+        return count;
+    }
+
+    /** Adds each entry to the lower segment or, if its key has this bit, to the upper. */
+    void copyTo(Segment lower, Segment upper, long bit) {
+        Segment[] targets = {lower, upper};
+        for (int group = 0; group < groups; group++) {
+            long address = address(group);
+            for (int i = Group.size(Group.header(address)) - 1; i >= 0; i--) {
+                long key = Group.key(address + i);
+                targets[Long.bitCount(key & bit)].add(key, Group.value(address + i));
             }
         }
     }

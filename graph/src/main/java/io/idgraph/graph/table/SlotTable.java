@@ -6,7 +6,7 @@ import java.util.Arrays;
 /**
  * A multimap from hashed 48-bit keys to 46-bit values, in which an entry may occur more than once.
  *
- * <p>The top bits of a key choose its {@link Segment}. A segment grows by a quarter at a time and splits in half at
+ * <p>The top bits of a key choose its {@link Segment}. A segment grows by a third at a time and splits in half at
  * about 16 pages, so no step copies more than some 300 KB, and the table is equally full at every size. Segments cover
  * ranges of keys, which is what lets a cursor walk the table while it changes.
  */
@@ -130,14 +130,40 @@ public final class SlotTable {
         return end;
     }
 
+    /** Like {@link #get} for each key, but waits for all their cache misses at once. */
+    public void get(long[] keys, int count, long[] values) {
+        if (size == 0) {
+            Arrays.fill(values, 0, count, ABSENT);
+            return;
+        }
+        long[] groups = loadHomes(keys, count);
+        for (int i = 0; i < count; i++) {
+            long key = keys[i];
+            long header = Group.header(groups[i]);
+            long tagged = Group.tagged(header, key);
+            long place = groups[i] + Group.firstOf(tagged);
+            if (tagged != 0 && Group.hasKey(place, key)) {
+                values[i] = Group.value(place);
+            } else {
+                values[i] = tagged != 0 || Group.overflowed(header, key) ? get(key) : ABSENT;
+            }
+        }
+    }
+
     /** Starts to load the places of these keys into the processor's cache. */
     public void touch(long[] keys, int count) {
         if (size > 0) {
-            for (int i = 0; i < count; i++) {
-                memory.prefetch.add(segmentOf(keys[i]).homeAddress(keys[i]));
-            }
-            memory.prefetch.loadGroups();
+            loadHomes(keys, count);
         }
+    }
+
+    private long[] loadHomes(long[] keys, int count) {
+        long[] homes = memory.prefetch.addresses;
+        for (int i = 0; i < count; i++) {
+            homes[i] = segmentOf(keys[i]).homeAddress(keys[i]);
+        }
+        memory.prefetch.loadGroups(count);
+        return homes;
     }
 
     public void clear() {
@@ -179,21 +205,20 @@ public final class SlotTable {
             Arrays.setAll(directory, i -> shallower[i / 2]);
             shift--;
         }
-        Entries entries = memory.entriesInTransit;
-        long width = Keys.END >>> depth;
         long start = anyKey & -width(old);
-        for (long first = start; first < start + width(old); first += width) {
-            entries.clear();
-            old.collect(first, first + width, entries);
-            Segment segment = new Segment(memory, depth, entries.size() + more);
-            for (int i = 0; i < entries.size(); i++) {
-                segment.add(entries.key(i), entries.value(i));
-            }
-            Arrays.fill(directory, (int) (first >>> shift), (int) ((first + width) >>> shift), segment);
-            bytes += segment.bytes();
-        }
+        long half = width(old) / 2;
+        int upperSize = depth == old.depth ? 0 : old.countWith(half);
+        Segment lower = place(start, new Segment(memory, depth, old.size() - upperSize + more));
+        Segment upper = depth == old.depth ? lower : place(start + half, new Segment(memory, depth, upperSize + more));
+        old.copyTo(lower, upper, half);
         old.free(memory);
         bytes -= old.bytes();
+    }
+
+    private Segment place(long firstKey, Segment segment) {
+        Arrays.fill(directory, (int) (firstKey >>> shift), (int) ((firstKey + width(segment)) >>> shift), segment);
+        bytes += segment.bytes();
+        return segment;
     }
 
     private static long width(Segment segment) {

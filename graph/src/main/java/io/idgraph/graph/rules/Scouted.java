@@ -1,0 +1,45 @@
+package io.idgraph.graph.rules;
+
+import io.idgraph.graph.event.Event;
+import io.idgraph.graph.event.EventCursor;
+import io.idgraph.graph.slice.Slice;
+import io.idgraph.graph.table.Keys;
+
+/** An event that the {@link LookAhead} has parsed, and what it has found out about it. Reused. */
+final class Scouted {
+    final EventCursor event;
+
+    /** Whether the event is known to be a repeat whose marks are raised by other means. */
+    boolean settled;
+
+    /** The profile in which the event was a likely repeat a moment ago, or {@link Slice#NO_HANDLE}. */
+    long likelyProfile;
+
+    /** The key of each identifier, though at first only the weakest's. */
+    private final long[] keys = new long[Event.MAX_IDENTIFIERS];
+
+    private boolean hashed;
+
+    Scouted(EventCursor event) {
+        this.event = event;
+    }
+
+    /** Must come first for each event. */
+    long hashWeakest(Keys hashes) {
+        hashed = false;
+        return hash(hashes, event.identifierCount() - 1);
+    }
+
+    long[] keys(Keys hashes) {
+        for (int i = 0; !hashed && i < event.identifierCount() - 1; i++) {
+            hash(hashes, i);
+        }
+        hashed = true;
+        return keys;
+    }
+
+    private long hash(Keys hashes, int i) {
+        keys[i] = hashes.identifier(event.array(), event.identifierOffset(i), event.identifierLength(i));
+        return keys[i];
+    }
+}
