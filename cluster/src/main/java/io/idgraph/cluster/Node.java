@@ -1,5 +1,8 @@
 package io.idgraph.cluster;
 
+import io.idgraph.cluster.home.Delivery;
+import io.idgraph.cluster.home.Drafting;
+import io.idgraph.cluster.home.Helpers;
 import io.idgraph.cluster.call.Calls;
 import io.idgraph.cluster.call.GroupCalls;
 import io.idgraph.cluster.control.Administration;
@@ -57,7 +60,10 @@ public final class Node {
         var groups = new GroupCalls(loop, calls, replicas, control.directory()::nodesOf);
         var questions = new Questions(shards, calls, groups, settings.shards().localQuestionBytes());
         var capacity = new Capacity(context, shards, calls, groups, replicas, self.memoryBytes());
-        var homes = new HomeContext(loop, settings.shards(), groups, questions, control.directory(), capacity);
+        var helpers = new Helpers(loop, calls, control.directory(), settings.shards().busyEpochBytes());
+        var homes = new HomeContext(loop, settings.shards(), groups, questions, control.directory(), capacity, helpers);
+        new Drafting(homes).serve(calls);
+        new Delivery(homes).serve(calls);
         var sequencers = new Sequencers(homes);
         new HomeWrites(shards, sequencers, capacity).serve(calls);
         new HomeReads(homes, shards, sequencers, new ExportPins(loop, calls, groups, questions)).serve(calls);

@@ -1,5 +1,10 @@
 package io.idgraph.cluster;
 
+import io.idgraph.cluster.shard.Outbox;
+import io.idgraph.cluster.shard.View;
+import io.idgraph.cluster.shard.TenantRef;
+import io.idgraph.graph.spread.Placement;
+import java.util.TreeMap;
 import static io.idgraph.cluster.IdentityService.LATEST;
 import static io.idgraph.cluster.TestCluster.identifiers;
 import static io.idgraph.cluster.TestCluster.link;
@@ -166,6 +171,13 @@ class CallFuzzTest {
                         .constant(Method.NAME_LEADER)
                         .zigzag(100)
                         .varint(1));
+        var ref = new TenantRef(tenant.id(), tenant.seed());
+        ByteWriter draft = ref.writeTo(new ByteWriter());
+        new View(0, 0, 0, Placement.single(tenant.home()), new TreeMap<>()).writeTo(draft, View.NO_PLACEMENT_KNOWN);
+        var batch = EventBatch.of(List.of(link(1, "login:1", "cookie:1")));
+        add(Method.DRAFT_EPOCH, draft.list(List.of(batch), EventBatch::writeTo));
+        var outbox = new Outbox(1, new TreeMap<>(Map.of(tenant.home(), new byte[] {1, 0})));
+        add(Method.PASS_ON_WRITE_SETS, ref.writeTo(new ByteWriter()).varint(1).add(outbox::writeTo));
         List<byte[]> chunks = FaultyPeer.homeFrom(tenant.home());
         for (int stranger = 100; stranger < 110; stranger++) {
             add(Method.ADOPT_HOME, FaultyPeer.transfer(1, stranger, new Chunk(1, 1, 0, Ends.ARRAY, chunks.get(0))));

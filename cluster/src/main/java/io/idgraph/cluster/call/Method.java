@@ -24,5 +24,7 @@ public enum Method {
     CLOSE_EXPORT,
     SHARD_FULL,
     PING,
-    RELAY
+    RELAY,
+    DRAFT_EPOCH,
+    PASS_ON_WRITE_SETS
 }

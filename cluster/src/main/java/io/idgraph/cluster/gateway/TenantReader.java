@@ -140,7 +140,7 @@ final class TenantReader {
     private CompletableFuture<ByteReader> callHome(
             @Nullable Query<?> query, @Nullable View known, long atLeast, long deadline) {
         HomeRouter.Body body = (out, _) -> {
-            out.zigzag(atLeast).zigzag(known == null ? -1 : known.placedEpoch());
+            out.zigzag(atLeast).zigzag(known == null ? View.NO_PLACEMENT_KNOWN : known.placedEpoch());
             if (query != null) {
                 query.writeTo(out);
             }

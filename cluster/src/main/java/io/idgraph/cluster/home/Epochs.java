@@ -1,7 +1,6 @@
 package io.idgraph.cluster.home;
 
 import io.idgraph.cluster.call.Futures;
-import io.idgraph.cluster.call.Method;
 import io.idgraph.cluster.read.InquiryRunner;
 import io.idgraph.cluster.request.RequestPart;
 import io.idgraph.cluster.shard.Command;
@@ -12,121 +11,151 @@ import io.idgraph.cluster.shard.TenantReplica;
 import io.idgraph.cluster.shard.View;
 import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.rules.Outcomes;
+import io.idgraph.graph.spread.EpochDraft;
 import io.idgraph.graph.spread.EpochPlan;
 import io.idgraph.graph.spread.EpochPlanner;
-import io.idgraph.graph.spread.Inquiry;
 import io.idgraph.graph.spread.RangeMove;
+import io.idgraph.graph.spread.Written;
 import io.idgraph.wire.ByteWriter;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
-import java.util.SortedSet;
-import java.util.TreeSet;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Takes a spread tenant through one epoch at a time: ask the slices, commit the plan, deliver the write sets. An epoch
- * may be planned while the one before is being delivered, but is committed only afterwards. So the home never owes more
- * than one epoch, and a new leader has only that one to send again.
+ * Takes a spread tenant's writes through epochs: draft, commit and run, deliver. Only the middle stage takes one epoch
+ * at a time. Under load the next few are being drafted meanwhile, and each is brought up to date when its turn comes.
  */
 final class Epochs {
     private static final int BYTES_MAX = 4 << 20;
+    private static final int UNDER_WAY_MAX = 4;
 
     private final HomeContext context;
     private final Shard shard;
     private final TenantReplica tenant;
-    private final SortedSet<Integer> fullShards = new TreeSet<>();
-    private CompletableFuture<Void> delivery = CompletableFuture.completedFuture(null);
-    private long deliveryEpoch = -1;
+    private final WriteQueue queue;
+    private final Courier courier;
+    private final Consumer<@Nullable Throwable> onProgress;
+    /** In the order in which they will be committed. */
+    private final Deque<Epoch> underWay = new ArrayDeque<>();
+
+    private long begun;
     private int eventsMax;
 
-    Epochs(HomeContext context, Shard shard, TenantReplica tenant) {
+    /** {@code onProgress} hears when there may be room for another epoch, or why all under way were given up. */
+    Epochs(
+            HomeContext context,
+            Shard shard,
+            TenantReplica tenant,
+            WriteQueue queue,
+            Courier courier,
+            Consumer<@Nullable Throwable> onProgress) {
         this.context = context;
         this.shard = shard;
         this.tenant = tenant;
+        this.queue = queue;
+        this.courier = courier;
+        this.onProgress = onProgress;
         eventsMax = context.settings().epochEventsMax();
     }
 
-    /** Completes once the epoch is decided. Its writes are acknowledged later, when every slice has its part. */
-    CompletableFuture<Void> decide(HomeReplica home, WriteQueue queue) {
-        List<Write.Part> parts = queue.take(eventsMax, BYTES_MAX, home.phoneRegion());
-        if (parts.isEmpty()) {
-            return CompletableFuture.completedFuture(null);
-        }
-        View view = home.view();
-        List<EventBatch> batches = parts.stream().map(Write.Part::events).toList();
-        return plan(view, new EpochPlanner(tenant.keys(), view.placement(), batches))
-                .whenComplete((plan, thrown) -> {
-                    if (thrown != null || plan.tooLarge()) {
-                        queue.putBack(parts);
-                    }
-                })
-                .thenCompose(plan -> {
-                    if (plan.tooLarge()) {
-                        eventsMax = Math.max(
-                                1, batches.stream().mapToInt(EventBatch::count).sum() / 4);
-                        return CompletableFuture.completedFuture(null);
-                    }
-                    eventsMax = Math.min(context.settings().epochEventsMax(), eventsMax + eventsMax / 4 + 1);
-                    var committed = commit(EpochHeader.after(view), plan, Write.requests(parts));
-                    Write.answer(
-                            parts,
-                            committed.thenCompose(outcomes -> deliver(home).thenApply(_ -> outcomes)));
-                    return committed.thenAccept(_ -> {});
-                });
+    /** While this holds, nothing else may enter the tenant's log. */
+    boolean isBusy() {
+        return !underWay.isEmpty();
     }
 
-    /** Moves the first part of a range to another shard. */
+    /** Begins as many epochs as are worth having. Their writes are acknowledged when every slice has its part. */
+    void begin(HomeReplica home) {
+        while (!queue.isEmpty() && (underWay.isEmpty() || isWorthOverlapping())) {
+            List<Write.Part> parts = queue.take(eventsMax, BYTES_MAX, home.phoneRegion());
+            if (parts.isEmpty()) {
+                return;
+            }
+            List<EventBatch> batches = parts.stream().map(Write.Part::events).toList();
+            var draft = new Drafting(context).draft(shard.id(), tenant.ref(), home.view(), batches, begun++);
+            underWay.add(new Epoch(parts, draft));
+            if (underWay.size() == 1) {
+                decideFirst(home);
+            }
+        }
+    }
+
+    /** Moves the first part of a range to another shard. Every epoch before must have been delivered. */
     CompletableFuture<Void> move(HomeReplica home, RangeMove move) {
         View view = home.view();
         var planner = EpochPlanner.move(move, context.settings().chunkBytes() / 2);
-        return plan(view, planner)
+        var asker = context.questions().forPlanner(tenant.ref().id(), view, context.deadline());
+        return InquiryRunner.run(planner, asker)
                 .thenCompose(plan -> commit(EpochHeader.after(view).moving(move.from(), move.to()), plan, List.of()))
-                .thenCompose(_ -> deliver(home));
+                .thenCompose(_ -> courier.deliver(home));
     }
 
-    /** Completes once every slice has the last epoch. */
-    CompletableFuture<Void> deliver(HomeReplica home) {
-        if (deliveryEpoch != home.view().epoch() || delivery.isCompletedExceptionally()) {
-            deliveryEpoch = home.view().epoch();
-            List<CompletableFuture<Void>> sent = new ArrayList<>();
-            home.outbox().forEach((target, writeSet) -> sent.add(send(target, writeSet)));
-            delivery = Futures.all(sent);
+    /** Not if a draft is already waiting for its turn: another would only grow stale behind it. */
+    private boolean isWorthOverlapping() {
+        return queue.bytes() >= context.settings().busyEpochBytes()
+                && underWay.size() < UNDER_WAY_MAX
+                && underWay.stream().allMatch(epoch -> epoch.proposed || !epoch.draft.isDone());
+    }
+
+    private void decideFirst(HomeReplica home) {
+        Epoch epoch = underWay.getFirst();
+        epoch.draft
+                .thenCombine(courier.makeRoom(home), (draft, _) -> draft)
+                .thenCompose(draft -> decide(home, epoch, draft))
+                .whenCompleteAsync(
+                        (decided, thrown) -> {
+                            if (thrown == null && decided) {
+                                finishFirst(home);
+                            } else {
+                                giveUp();
+                            }
+                            onProgress.accept(thrown);
+                        },
+                        context.loop());
+    }
+
+    /** Gives false if the epoch was too large. */
+    private CompletableFuture<Boolean> decide(HomeReplica home, Epoch epoch, Optional<EpochDraft> draft) {
+        EpochPlan plan = draft.map(found -> found.finish(tenant.keys(), epoch.missed, EpochPlanner.READ_SET_BYTES))
+                .orElse(null);
+        if (plan == null) {
+            int events = epoch.parts.stream()
+                    .mapToInt(part -> part.events().count())
+                    .sum();
+            eventsMax = Math.max(1, events / 4);
+            return CompletableFuture.completedFuture(false);
         }
-        return delivery;
+        eventsMax = Math.min(context.settings().epochEventsMax(), eventsMax + eventsMax / 4 + 1);
+        epoch.proposed = true;
+        var committed = commit(EpochHeader.after(home.view()), plan, Write.requests(epoch.parts));
+        Write.answer(
+                epoch.parts,
+                committed.thenCompose(outcomes -> courier.deliver(home).thenApply(_ -> outcomes)));
+        context.loop().execute(() -> onProgress.accept(null));
+        return committed.thenApply(_ -> true);
     }
 
-    boolean deliveryFailed() {
-        return delivery.isCompletedExceptionally();
-    }
-
-    boolean isFull(int target) {
-        return fullShards.contains(target);
-    }
-
-    boolean anySliceIsFull(HomeReplica home) {
-        return !fullShards.isEmpty()
-                && home.view().placement().shards().stream().anyMatch(this::isFull);
-    }
-
-    /** Nothing is delivered to a full shard, so it has to be asked whether it still is. */
-    void recheckFullShards() {
-        for (int target : List.copyOf(fullShards)) {
-            context.capacity().exchange(target, false).thenAccept(full -> noteFull(target, full));
+    private void finishFirst(HomeReplica home) {
+        underWay.removeFirst();
+        if (!underWay.isEmpty()) {
+            var written = new Written(home.outboxes().getLast().mutations());
+            underWay.forEach(later -> later.missed.add(written));
+            decideFirst(home);
         }
     }
 
-    private CompletableFuture<Void> send(int target, byte[] writeSet) {
-        var unsent = new ArrayDeque<>(List.of(writeSet));
-        return new Transfer(context, tenant.ref(), target, Method.DELIVER_WRITE_SET, deliveryEpoch)
-                .send(unsent::poll)
-                .thenAccept(reply -> noteFull(target, reply.bool()));
-    }
-
-    private CompletableFuture<EpochPlan> plan(View view, Inquiry<EpochPlan> planner) {
-        var asker = context.questions().forPlanner(shard.id(), tenant, view, context.deadline());
-        CompletableFuture<Void> earlierEpoch = deliver(tenant.succession().require());
-        return Futures.attempt(() -> InquiryRunner.run(planner, asker)).thenCombine(earlierEpoch, (plan, _) -> plan);
+    /** The later epochs go too, since they may hold the rest of a request. */
+    private void giveUp() {
+        while (!underWay.isEmpty()) {
+            Epoch epoch = underWay.removeLast();
+            if (!epoch.proposed) {
+                queue.putBack(epoch.parts);
+            }
+        }
     }
 
     private CompletableFuture<List<Outcomes>> commit(EpochHeader header, EpochPlan plan, List<RequestPart> requests) {
@@ -136,11 +165,17 @@ final class Epochs {
                 shard.propose(Command.of(Command.Kind.EPOCH, tenant.ref(), body).carrying(requests)));
     }
 
-    private void noteFull(int target, boolean full) {
-        if (full) {
-            fullShards.add(target);
-        } else {
-            fullShards.remove(target);
+    private static final class Epoch {
+        final List<Write.Part> parts;
+        final CompletableFuture<Optional<EpochDraft>> draft;
+        /** What was ahead of it when its draft began, and has run since. */
+        final List<Written> missed = new ArrayList<>();
+
+        boolean proposed;
+
+        Epoch(List<Write.Part> parts, CompletableFuture<Optional<EpochDraft>> draft) {
+            this.parts = parts;
+            this.draft = draft;
         }
     }
 }

@@ -13,7 +13,8 @@ public record HomeContext(
         GroupCalls groups,
         Questions questions,
         Directory directory,
-        Capacity capacity) {
+        Capacity capacity,
+        Helpers helpers) {
     private static final long STEP_MILLIS_MAX = 5_000;
 
     /** The deadline for calls to other shards that start now. */

@@ -76,13 +76,12 @@ public final class HomeReads {
         });
     }
 
-    /** A reader who allows it also gets the view before, which slices can serve while one of them has no leader. */
+    /** A reader who allows it also gets an older view, which slices can serve while one of them has no leader. */
     private void writeViews(HomeReplica home, long atLeast, long placedEpochKnown, ByteWriter reply) {
         View view = home.view();
         view.writeTo(reply, placedEpochKnown);
-        View previous = atLeast == IdentityService.LATEST ? null : home.previousView(freshnessRequired());
         reply.optional(
-                previous != null && previous.position() >= atLeast ? previous : null,
+                atLeast == IdentityService.LATEST ? null : home.olderView(atLeast, freshnessRequired()),
                 (older, out) -> older.writeTo(out, view.placedEpoch()));
     }
 

@@ -28,8 +28,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Decides what enters one tenant's log next, for as long as this node leads its home. A whole tenant's batches flow
- * freely. Everything else is a <em>step</em> that has the tenant to itself, and steps take turns with the writes.
+ * Decides what enters one tenant's log next, for as long as this node leads its home. Writes flow freely, as
+ * batches or as epochs. Everything else is a <em>step</em> that has the tenant to itself, and steps take turns with the writes.
  */
 final class Sequencer {
     private static final Logger LOG = LoggerFactory.getLogger(Sequencer.class);
@@ -40,6 +40,7 @@ final class Sequencer {
     private final Shard shard;
     private final TenantReplica tenant;
     private final WriteQueue queue;
+    private final Courier courier;
     private final Epochs epochs;
     private final Handover handover;
     private final Repairer repairer;
@@ -58,7 +59,8 @@ final class Sequencer {
         this.shard = shard;
         this.tenant = tenant;
         queue = new WriteQueue(context.loop(), budget);
-        epochs = new Epochs(context, shard, tenant);
+        courier = new Courier(context, shard.id(), tenant.ref());
+        epochs = new Epochs(context, shard, tenant, queue, courier, this::epochsProgressed);
         repairer = new Repairer(context.loop(), tenant.ref(), this, queue);
         lineKeeper = new LineKeeper(context, tenant.ref(), this::commitWhileStill);
         handover = new Handover(context, shard, tenant);
@@ -70,7 +72,7 @@ final class Sequencer {
         }
         HomeReplica home = tenant.succession().require();
         if (!context.capacity().hasRoom(shard.id(), tenant.ref().id(), batch.hasLinks())
-                || (batch.hasLinks() && epochs.anySliceIsFull(home))) {
+                || (batch.hasLinks() && courier.anySliceIsFull(home))) {
             throw new ServiceException(Failure.OVERLOADED, "a shard of this tenant is out of memory; add nodes");
         }
         var write = new Write(batch, request, phoneRegion, context.loop().millis());
@@ -105,8 +107,8 @@ final class Sequencer {
     /** Looks for work that no request announces. */
     void tick() {
         queue.expire();
-        epochs.recheckFullShards();
-        caughtUp &= !epochs.deliveryFailed();
+        courier.recheckFullShards();
+        caughtUp &= !courier.hasFailed();
         HomeReplica home = tenant.succession().active();
         if (home != null) {
             repairer.look(home);
@@ -132,25 +134,35 @@ final class Sequencer {
         }
         HomeReplica home = tenant.succession().active();
         if (!caughtUp || home == null) {
-            if (bytesInFlight == 0) {
+            if (!writesUnderWay()) {
                 recover();
             }
             return;
         }
         boolean choresDue = !stillTasks.isEmpty() || repairer.isDue() || relocationDue;
-        if (home.isWhole() && (writesTurn || !choresDue)) {
+        if (writesTurn || !choresDue) {
             writesTurn = false;
-            proposeBatches(home);
+            if (home.isWhole()) {
+                proposeBatches(home);
+            } else {
+                epochs.begin(home);
+            }
         }
-        if (bytesInFlight > 0) {
-            return;
-        }
-        if (!queue.isEmpty() && (writesTurn || !choresDue)) {
-            writesTurn = false;
-            step(() -> epochs.decide(home, queue));
-        } else if (choresDue) {
+        if (choresDue && !writesUnderWay()) {
             writesTurn = true;
             step(() -> doChores(home));
+        }
+    }
+
+    private boolean writesUnderWay() {
+        return bytesInFlight > 0 || epochs.isBusy();
+    }
+
+    private void epochsProgressed(@Nullable Throwable failure) {
+        if (failure == null) {
+            advance();
+        } else {
+            step(() -> CompletableFuture.failedFuture(failure));
         }
     }
 
@@ -184,7 +196,7 @@ final class Sequencer {
             caughtUp = true;
             HomeReplica home = tenant.succession().active();
             if (home != null) {
-                epochs.deliver(home);
+                courier.deliver(home);
                 return CompletableFuture.completedFuture(null);
             }
             turnAway();
@@ -197,7 +209,7 @@ final class Sequencer {
 
     /** Repairs come last, so that nothing gets between working them out and their place at the head of the queue. */
     private CompletableFuture<?> doChores(HomeReplica home) {
-        return epochs.deliver(home)
+        return courier.deliver(home)
                 .thenCompose(_ -> stillTasks.runAll(home))
                 .thenCompose(_ -> relocationDue ? relocate(home) : CompletableFuture.completedFuture(null))
                 .thenCompose(_ -> repairer.isDue() && tenant.succession().active() != null
@@ -223,7 +235,7 @@ final class Sequencer {
 
     private @Nullable RangeMove nextMove(HomeReplica home, TenantEntry wish) {
         RangeMove move = home.view().placement().nextMove(wish.wantedShards());
-        return move == null || epochs.isFull(move.to()) ? null : move;
+        return move == null || courier.isFull(move.to()) ? null : move;
     }
 
     private void step(Supplier<CompletableFuture<?>> work) {

@@ -34,6 +34,10 @@ final class WriteQueue {
         return cures.head() == null && links.head() == null;
     }
 
+    long bytes() {
+        return cures.bytes + links.bytes;
+    }
+
     /** Throws if there is no room. */
     void admit(Write write) {
         Lane lane = laneOf(write);

@@ -1,5 +1,6 @@
 package io.idgraph.cluster.read;
 
+import org.jspecify.annotations.Nullable;
 import io.idgraph.cluster.call.Calls;
 import io.idgraph.cluster.call.Failure;
 import io.idgraph.cluster.call.GroupCalls;
@@ -59,14 +60,12 @@ public final class Questions {
      * Asks leaders, since they are the first to apply the epoch before, unless the question costs less to answer here
      * than to send.
      */
-    public Asker forPlanner(int homeShard, TenantReplica tenant, View view, long deadline) {
+    public Asker forPlanner(int tenant, View view, long deadline) {
         return (shard, question) -> {
-            if (shard == homeShard) {
-                return tenant.untilSliceHas(0).thenApply(_ -> plan(tenant.slice(), question));
-            }
-            var address = new Address(shard, tenant.ref().id());
-            if (question.length <= localQuestionBytes && isHereAt(address, view.epochOf(shard))) {
-                return sliceAtExactly(address, view.epochOf(shard)).thenApply(here -> plan(here.slice(), question));
+            var address = new Address(shard, tenant);
+            TenantReplica here = question.length <= localQuestionBytes ? idleHere(address) : null;
+            if (here != null && here.slice().epoch() >= view.epochOf(shard)) {
+                return CompletableFuture.completedFuture(plan(here.slice(), question));
             }
             var request = address.request().varint(view.epochOf(shard)).blob(question);
             return groups.toLeader(shard, Method.PLAN_EPOCH, request, deadline).thenApply(Answer::read);
@@ -83,14 +82,14 @@ public final class Questions {
         });
     }
 
-    private boolean isHereAt(Address address, long epoch) {
+    private @Nullable TenantReplica idleHere(Address address) {
         Shard shard = shards.replicaIfAny(address.shard());
         TenantReplica tenant = shard == null ? null : shard.tenant(address.tenant());
-        return tenant != null && !tenant.hasWork() && tenant.slice().epoch() == epoch;
+        return tenant == null || tenant.hasWork() ? null : tenant;
     }
 
     private CompletableFuture<ByteWriter> answerPlanner(ByteReader in) {
-        return sliceAtExactly(Address.read(in), in.varint())
+        return sliceHaving(Address.read(in), in.varint())
                 .thenApply(tenant -> plan(tenant.slice(), in.blob()).encode());
     }
 

@@ -1,5 +1,7 @@
 package io.idgraph.cluster.shard;
 
+import java.util.ArrayDeque;
+import java.util.Deque;
 import io.idgraph.cluster.call.Failure;
 import io.idgraph.cluster.call.ServiceException;
 import io.idgraph.cluster.request.Receipts;
@@ -22,14 +24,14 @@ public final class HomeReplica {
     private final Home rules;
     private final Receipts receipts;
     private final List<FormerHome> formerHomes = new ArrayList<>();
-    private SortedMap<Integer, byte[]> outbox = new TreeMap<>();
+    private Outbox earlierOutbox = Outbox.empty(0);
+    private Outbox outbox = Outbox.empty(0);
     private View view;
     private boolean ledgerRestored;
     private int users = 1;
 
     // Not stored: a restored replica can do without them.
-    private @Nullable View previousView;
-    private long previousViewFreshAt;
+    private final Deque<OlderView> olderViews = new ArrayDeque<>();
 
     HomeReplica(int shard, Home rules, Receipts receipts) {
         this.receipts = receipts;
@@ -56,9 +58,16 @@ public final class HomeReplica {
         return view.at(rules.position());
     }
 
-    /** The view before the last epoch, if it was still the newest at the given time. Every slice can serve it. */
-    public @Nullable View previousView(long freshAtLeast) {
-        return previousViewFreshAt >= freshAtLeast ? previousView : null;
+    /**
+     * The oldest of the last views that has this position and was still the newest at the given time. If a write at that
+     * position was acknowledged, every slice can serve it.
+     */
+    public @Nullable View olderView(long atLeast, long freshAtLeast) {
+        return olderViews.stream()
+                .filter(older -> older.view().position() >= atLeast && older.freshAt() >= freshAtLeast)
+                .map(OlderView::view)
+                .findFirst()
+                .orElse(null);
     }
 
     /** Whether the only slice is on this shard, so that batches need no epochs. */
@@ -67,9 +76,9 @@ public final class HomeReplica {
         return shards.size() == 1 && shards.getFirst() == shard;
     }
 
-    /** The last epoch's write sets for other shards. They may or may not have been delivered. */
-    public SortedMap<Integer, byte[]> outbox() {
-        return outbox;
+    /** Those of the last two epochs, oldest first. Every slice has the epochs before them. */
+    public List<Outbox> outboxes() {
+        return List.of(earlierOutbox, outbox);
     }
 
     public List<FormerHome> formerHomes() {
@@ -97,33 +106,37 @@ public final class HomeReplica {
             written.putIfAbsent(header.gaining(), new byte[0]);
         }
         var sliceEpochs = new TreeMap<>(view.sliceEpochs());
-        outbox = new TreeMap<>();
+        earlierOutbox = outbox;
+        outbox = Outbox.empty(epoch);
         written.forEach((target, bytes) -> {
             sliceEpochs.put(target, epoch);
-            outbox.put(target, WriteSet.encode(rules.position(), target == header.losing(), bytes));
+            outbox.writeSets().put(target, WriteSet.encode(rules.position(), target == header.losing(), bytes));
         });
-        byte[] ownPart = outbox.remove(shard);
+        byte[] ownPart = outbox.writeSets().get(shard);
         if (ownPart != null) {
             own.take(epoch, WriteSet.read(new ByteReader(ownPart)));
         }
-        previousView = movesRange ? null : view.at(header.afterPosition());
-        previousViewFreshAt = freshAt;
+        olderViews.add(new OlderView(view.at(header.afterPosition()), freshAt));
+        while (olderViews.size() > (movesRange ? 0 : outboxes().size())) {
+            olderViews.removeFirst();
+        }
         view = new View(rules.position(), epoch, movesRange ? epoch : view.placedEpoch(), placement, sliceEpochs);
     }
 
     /** Ends with an empty epoch on the own slice, by which the successor can tell a replica that has everything. */
     void handOver(SliceReplica own) {
         finishEpoch(EpochHeader.after(view()), view.placement(), Map.of(shard, new byte[0]), own, Long.MIN_VALUE);
+        outboxes().forEach(delivered -> delivered.writeSets().clear());
         formerHomes.add(new FormerHome(shard, rules.position()));
     }
 
     /** The first chunk is the ledger kept here, and the rest are the rules' state. */
     public Snapshot snapshot() {
         var ledger = new ByteWriter();
-        view.writeTo(ledger, -1);
-        ledger.list(formerHomes, FormerHome::writeTo).varint(outbox.size());
-        outbox.forEach((target, writeSet) -> ledger.varint(target).blob(writeSet));
+        view.writeTo(ledger, View.NO_PLACEMENT_KNOWN);
+        ledger.list(formerHomes, FormerHome::writeTo).add(outbox::writeTo);
         receipts.writeTo(ledger);
+        earlierOutbox.writeTo(ledger.varint(earlierOutbox.epoch()));
         users++;
         return Snapshots.concat(
                 List.of(Snapshots.of(ledger), Snapshots.of(rules.scan()), Snapshots.onClose(this::release)));
@@ -145,11 +158,12 @@ public final class HomeReplica {
         var in = new ByteReader(chunk);
         view = View.read(in, null);
         formerHomes.addAll(in.list(FormerHome::read));
-        for (int targets = in.count(); targets > 0; targets--) {
-            outbox.put(in.smallVarint(), in.blob());
-        }
+        outbox = Outbox.read(view.epoch(), in);
         if (in.hasMore()) { // Version 1 ends here.
             receipts.restore(in);
+            earlierOutbox = Outbox.read(in.varint(), in);
         }
     }
+
+    private record OlderView(View view, long freshAt) {}
 }

@@ -11,6 +11,8 @@ package io.idgraph.cluster.shard;
  * @param heapBytesMax how much of the Java heap large profiles may take before links are refused
  * @param localQuestionBytes the largest question of an epoch that a replica on the home's node answers. Larger ones go
  *     to the slice's leader, to spare the home's thread
+ * @param busyEpochBytes how many bytes of events must wait before an epoch is drafted while another is under way.
+ *     From half as many, other nodes do the drafting
  * @param lowGiantLine above this size a spread tenant's profiles stay at its home, once its epochs have been carrying
  *     larger ones
  */
@@ -21,6 +23,7 @@ public record ShardSettings(
         int chunkBytes,
         long heapBytesMax,
         int localQuestionBytes,
+        int busyEpochBytes,
         int lowGiantLine) {
     public ShardSettings {
         if (eventsKept < 1 || workPerTurn < 1 || epochEventsMax < 1 || chunkBytes < 1) {
@@ -30,21 +33,21 @@ public record ShardSettings(
 
     public static ShardSettings defaults() {
         return new ShardSettings(
-                1_000_000, 1_000, 30_000, 2 << 20, Runtime.getRuntime().maxMemory() / 2, 16 << 10, 64);
+                1_000_000, 1_000, 30_000, 2 << 20, Runtime.getRuntime().maxMemory() / 2, 16 << 10, 400 << 10, 64);
     }
 
     /** So small that a short test meets half-run batches, split requests and moves of many steps. */
     public static ShardSettings tiny() {
-        return new ShardSettings(1_000_000, 5, 12, 400, Long.MAX_VALUE, 24, 1);
+        return new ShardSettings(1_000_000, 5, 12, 400, Long.MAX_VALUE, 24, 0, 1);
     }
 
     public ShardSettings withEventsKept(long events) {
         return new ShardSettings(
-                events, workPerTurn, epochEventsMax, chunkBytes, heapBytesMax, localQuestionBytes, lowGiantLine);
+                events, workPerTurn, epochEventsMax, chunkBytes, heapBytesMax, localQuestionBytes, busyEpochBytes, lowGiantLine);
     }
 
     public ShardSettings withLocalQuestionBytes(int bytes) {
         return new ShardSettings(
-                eventsKept, workPerTurn, epochEventsMax, chunkBytes, heapBytesMax, bytes, lowGiantLine);
+                eventsKept, workPerTurn, epochEventsMax, chunkBytes, heapBytesMax, bytes, busyEpochBytes, lowGiantLine);
     }
 }

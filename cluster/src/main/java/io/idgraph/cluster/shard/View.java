@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
 public record View(
         long position, long epoch, long placedEpoch, Placement placement, SortedMap<Integer, Long> sliceEpochs) {
 
+    public static final long NO_PLACEMENT_KNOWN = -1;
+
     /** The placement is large and rarely changes, so it is left out for a reader who has it. */
     public void writeTo(ByteWriter out, long placedEpochKnown) {
         out.varint(position).varint(epoch).varint(placedEpoch).bool(placedEpoch != placedEpochKnown);

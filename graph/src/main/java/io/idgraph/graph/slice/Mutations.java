@@ -28,7 +28,23 @@ public final class Mutations {
         DROP_RANGE,
         RAISE_MARKS,
         EXPECT,
-        MOVE_IN_INDEX
+        MOVE_IN_INDEX,
+        /** A {@link #PUT} of a profile in which only marks have changed. */
+        PUT_MARKED
+    }
+
+    /** What a mutation can mean to an epoch that was planned without it. */
+    public enum Effect {
+        POINTS_AT_HANDLE,
+        SETS_ENTRY,
+        RAISES_MARKS,
+        REPLACES_MARKS,
+        RESHAPES_PROFILE
+    }
+
+    /** The value is the handle if the effect has one, and else where in its array the mutation starts. */
+    public interface Visitor {
+        void visit(Effect effect, long key, long value);
     }
 
     private Mutations() {}
@@ -57,6 +73,11 @@ public final class Mutations {
 
     static void put(ByteWriter out, Table table, long key, ByteWriter record) {
         start(out, Kind.PUT, table, key).varint(record.size()).raw(record.array(), 0, record.size());
+    }
+
+    /** Turns the {@link #put} that starts here into one that says that only marks have changed. */
+    static void noteOnlyMarksChanged(ByteWriter out, int start) {
+        out.array()[start] = (byte) (Kind.PUT_MARKED.ordinal() << TABLE_BITS | Table.PROFILES.ordinal());
     }
 
     static void delete(ByteWriter out, Table table, long key) {
@@ -106,7 +127,7 @@ public final class Mutations {
                     long end = in.varint();
                     yield end >= key && end <= 1L << (KEY_BYTES * Byte.SIZE);
                 }
-                case PUT, DELETE, PUT_ENTRY, DELETE_ENTRY, RAISE_MARKS -> {
+                case PUT, PUT_MARKED, DELETE, PUT_ENTRY, DELETE_ENTRY, RAISE_MARKS -> {
                     skipBody(kind, in);
                     yield table != Table.INDEX;
                 }
@@ -116,6 +137,44 @@ public final class Mutations {
                 throw new MalformedException("a mutation is out of range");
             }
         }
+    }
+
+    /** Visits the mutations that have an {@link Effect}, and leaves the reader where it is. */
+    public static void forEach(ByteReader mutations, Visitor visitor) {
+        ByteReader in = new ByteReader(mutations.array(), mutations.position(), mutations.remaining());
+        while (in.hasMore()) {
+            int start = in.position();
+            int head = in.u8();
+            long key = readKey(in);
+            Kind kind = kindOf(head);
+            if (kind == Kind.MOVE_IN_INDEX) {
+                in.varint(); // The old handle.
+            }
+            if (kind == Kind.ADD_TO_INDEX || kind == Kind.MOVE_IN_INDEX) {
+                visitor.visit(Effect.POINTS_AT_HANDLE, key, in.varint());
+                continue;
+            }
+            skipBody(kind, in);
+            Effect effect = switch (kind) {
+                case PUT, DELETE -> tableOf(head) == Table.PROFILES ? Effect.RESHAPES_PROFILE : null;
+                case PUT_MARKED -> Effect.REPLACES_MARKS;
+                case PUT_ENTRY, DELETE_ENTRY -> Effect.SETS_ENTRY;
+                case RAISE_MARKS -> Effect.RAISES_MARKS;
+                case ADD_TO_INDEX, MOVE_IN_INDEX, REMOVE_FROM_INDEX, DROP_RANGE, EXPECT -> null;
+            };
+            if (effect != null) {
+                visitor.visit(effect, key, start);
+            }
+        }
+    }
+
+    /** Copies the one mutation that starts here. */
+    public static void copy(byte[] mutations, int start, ByteWriter out) {
+        ByteReader in = new ByteReader(mutations, start, mutations.length - start);
+        Kind kind = kindOf(in.u8());
+        in.skip(KEY_BYTES);
+        skipBody(kind, in);
+        out.raw(mutations, start, in.position() - start);
     }
 
     /** Stops at the end, or soon after {@code aboutBytes}. */
@@ -151,7 +210,7 @@ public final class Mutations {
             case ADD_TO_INDEX -> store.addToIndex(key, in.varint());
             case REMOVE_FROM_INDEX -> store.removeFromIndex(key, in.varint());
             case MOVE_IN_INDEX -> store.moveInIndex(key, in.varint(), in.varint());
-            case PUT -> {
+            case PUT, PUT_MARKED -> {
                 int length = in.count();
                 store.put(table, key, in.array(), in.skip(length), length);
             }
@@ -167,7 +226,7 @@ public final class Mutations {
     private static void skipBody(Kind kind, ByteReader in) {
         switch (kind) {
             case ADD_TO_INDEX, REMOVE_FROM_INDEX, DROP_RANGE -> in.varint();
-            case PUT, DELETE_ENTRY, RAISE_MARKS -> in.skip(in.count());
+            case PUT, PUT_MARKED, DELETE_ENTRY, RAISE_MARKS -> in.skip(in.count());
             case PUT_ENTRY -> {
                 in.skip(in.count());
                 in.skip(in.count());

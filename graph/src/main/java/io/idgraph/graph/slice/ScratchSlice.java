@@ -23,6 +23,7 @@ public final class ScratchSlice extends Slice {
     public static final int MUTATIONS_PER_STEP = 512;
 
     private final LongLinkedOpenHashSet writtenProfiles;
+    private final LongLinkedOpenHashSet markedProfiles = new LongLinkedOpenHashSet();
     private final LongLinkedOpenHashSet writtenIds;
     private final IndexChanges indexChanges = new IndexChanges();
     /** Each is a key and a nested mutation. */
@@ -30,7 +31,17 @@ public final class ScratchSlice extends Slice {
 
     private final LongArrayList handles = new LongArrayList();
     private int entryChangeCount;
-    private final WriteWatcher recorder = this::record;
+    private final WriteWatcher recorder = new WriteWatcher() {
+        @Override
+        public void beforeWrite(Table table, long key) {
+            record(table, key);
+        }
+
+        @Override
+        public void beforeMarksChange(long profileKey) {
+            markedProfiles.add(profileKey);
+        }
+    };
 
     /** The number of events that will go through the rules only sets the first size of the tables. */
     public ScratchSlice(Keys keys, Memory memory, int events) {
@@ -88,6 +99,13 @@ public final class ScratchSlice extends Slice {
         List<Runnable> steps = new ArrayList<>();
         addSteps(steps, indexChanges.size(), i -> indexChanges.writeMutation(i, streamOfKey));
         addLastStates(steps, Table.PROFILES, writtenProfiles, streamOfKey);
+        long[] marked = markedProfiles.longStream().filter(key -> !writtenProfiles.contains(key)).toArray();
+        addSteps(steps, marked.length, i -> {
+            ByteWriter stream = streamOfKey.apply(marked[i]);
+            int start = stream.size();
+            copyTo(stream, Table.PROFILES, marked[i]);
+            Mutations.noteOnlyMarksChanged(stream, start);
+        });
         addLastStates(steps, Table.IDS, writtenIds, streamOfKey);
         ByteReader changes = new ByteReader(entryChanges.array(), 0, entryChanges.size());
         addSteps(steps, entryChangeCount, _ -> streamOfKey.apply(changes.i64()).raw(changes.blob()));
@@ -102,6 +120,7 @@ public final class ScratchSlice extends Slice {
             }
         }
         out.bool(false);
+        writtenProfiles.addAll(markedProfiles);
         out.list(writtenProfiles, (key, to) -> to.i64(key));
         out.list(writtenIds, (key, to) -> to.i64(key));
         indexChanges.writeTo(out);

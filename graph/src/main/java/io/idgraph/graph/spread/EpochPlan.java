@@ -12,8 +12,7 @@ public final class EpochPlan {
     /** Mutations that raise the marks of settled repeats on one shard. */
     record ShardMarks(int shard, byte[] mutations) {}
 
-    /** Stands for a plan whose read set would not fit. It can be neither written nor run. */
-    static final EpochPlan TOO_LARGE = new EpochPlan(List.of(), new BitSet(), List.of(), List.of(), null);
+    private static final int BYTES_PER_PART = 10;
 
     private final List<EventBatch> batches;
     /** A bit for each event, counting through all batches. */
@@ -37,12 +36,6 @@ public final class EpochPlan {
         this.move = move;
     }
 
-    /** True if the events must be planned again, fewer at a time. A single event is never too large. */
-    @SuppressWarnings("ReferenceEquality")
-    public boolean tooLarge() {
-        return this == TOO_LARGE;
-    }
-
     public List<EventBatch> batches() {
         return batches;
     }
@@ -54,41 +47,56 @@ public final class EpochPlan {
 
     /** At least as much as {@link #writeTo} writes. */
     public int byteSize() {
-        int perPart = 10;
-        return 8 * perPart
-                + settled.length() / Byte.SIZE
-                + batches.stream().mapToInt(batch -> batch.byteSize() + perPart).sum()
-                + readSet.stream().mapToInt(part -> part.length + perPart).sum()
-                + marks.stream()
-                        .mapToInt(part -> part.mutations().length + perPart)
+        return findingsByteSize()
+                + batches.stream()
+                        .mapToInt(batch -> batch.byteSize() + BYTES_PER_PART)
                         .sum();
     }
 
     public void writeTo(ByteWriter out) {
-        requireUsable();
         out.reserve(byteSize());
-        out.list(batches, EventBatch::writeTo).blob(settled.toByteArray());
-        out.list(readSet, (part, to) -> to.blob(part));
+        writeFindings(out.list(batches, EventBatch::writeTo));
+    }
+
+    public static EpochPlan read(ByteReader in) {
+        return readFindings(in, in.list(from -> EventBatch.of(from)));
+    }
+
+    /** The findings are all but the batches. */
+    int findingsByteSize() {
+        return 8 * BYTES_PER_PART
+                + settled.length() / Byte.SIZE
+                + readSet.stream().mapToInt(part -> part.length + BYTES_PER_PART).sum()
+                + marks.stream()
+                        .mapToInt(part -> part.mutations().length + BYTES_PER_PART)
+                        .sum();
+    }
+
+    void writeFindings(ByteWriter out) {
+        out.blob(settled.toByteArray()).list(readSet, (part, to) -> to.blob(part));
         out.list(marks, (part, to) -> to.varint(part.shard()).blob(part.mutations()));
         out.optional(move, RangeMove::writeTo);
     }
 
-    public static EpochPlan read(ByteReader in) {
+    static EpochPlan readFindings(ByteReader in, List<EventBatch> batches) {
         return new EpochPlan(
-                in.list(from -> EventBatch.of(from)),
+                batches,
                 BitSet.valueOf(in.blob()),
                 in.list(ByteReader::blob),
                 in.list(from -> new ShardMarks(from.smallVarint(), from.blob())),
                 in.optional(RangeMove::read));
     }
 
-    int unsettledEvents() {
-        return batches.stream().mapToInt(EventBatch::count).sum() - settledRepeats();
+    /** A single event always fits. */
+    boolean fits(int mostReadSetBytes) {
+        return events() <= 1 || readSet.stream().mapToLong(part -> part.length).sum() <= mostReadSetBytes;
     }
 
-    void requireUsable() {
-        if (tooLarge()) {
-            throw new IllegalStateException("the epoch is too large; plan it again with fewer events");
-        }
+    int events() {
+        return batches.stream().mapToInt(EventBatch::count).sum();
+    }
+
+    int unsettledEvents() {
+        return events() - settledRepeats();
     }
 }

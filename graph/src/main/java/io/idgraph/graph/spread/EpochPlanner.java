@@ -1,5 +1,8 @@
 package io.idgraph.graph.spread;
 
+import io.idgraph.graph.slice.Table;
+import java.util.function.ObjLongConsumer;
+import java.util.Optional;
 import io.idgraph.graph.event.Event;
 import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.event.EventCursor;
@@ -23,8 +26,8 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 
 /**
- * Gathers, in two rounds, everything the rules can read while they run some batches. The slices must not change
- * meanwhile.
+ * Gathers, in two rounds, everything the rules can read while they run some batches. If the slices change
+ * meanwhile, the draft needs a {@link CatchUp}. The result is empty if the events must be planned again, fewer at a time.
  *
  * <p>An event reads only the index entries of its identifiers, the profiles those lead to, and the records of its own
  * pairs and op. What it finds there is either from before the epoch, and so in the read set, or was written by an
@@ -32,8 +35,8 @@ import java.util.TreeMap;
  * profile that is not in the read set. No event of the epoch can change that profile, so its marks can be raised in
  * any order.
  */
-public final class EpochPlanner implements Inquiry<EpochPlan> {
-    public static final int DEFAULT_READ_SET_BYTES = 16 << 20;
+public final class EpochPlanner implements Inquiry<Optional<EpochDraft>> {
+    public static final int READ_SET_BYTES = 16 << 20;
 
     /** One slice may send this many times its even share of the read set. */
     private static final int UNEVENNESS = 4;
@@ -68,7 +71,7 @@ public final class EpochPlanner implements Inquiry<EpochPlan> {
     private Stage stage = Stage.NEW;
 
     public EpochPlanner(Keys keys, Placement placement, List<EventBatch> batches) {
-        this(keys, placement, batches, DEFAULT_READ_SET_BYTES);
+        this(keys, placement, batches, READ_SET_BYTES);
     }
 
     public EpochPlanner(Keys keys, Placement placement, List<EventBatch> batches, int mostReadSetBytes) {
@@ -128,7 +131,7 @@ public final class EpochPlanner implements Inquiry<EpochPlan> {
     }
 
     @Override
-    public EpochPlan result() {
+    public Optional<EpochDraft> result() {
         if (stage != Stage.DONE) {
             throw new IllegalStateException("the planner still has questions");
         }
@@ -136,17 +139,19 @@ public final class EpochPlanner implements Inquiry<EpochPlan> {
         readSet.addAll(profiles.values());
         readSet.add(indexEntriesOfUnsettledEvents());
         readSet.removeIf(part -> part.length == 0);
-        if (tooLarge || readSet.stream().mapToLong(part -> part.length).sum() > mostReadSetBytes) {
-            return EpochPlan.TOO_LARGE;
-        }
-        return new EpochPlan(batches, settled, readSet, List.copyOf(marks.values()), null);
+        EpochPlan plan = new EpochPlan(batches, settled, readSet, List.copyOf(marks.values()), null);
+        return tooLarge || !plan.fits(mostReadSetBytes)
+                ? Optional.empty()
+                : Optional.of(new EpochDraft(plan, settledHandles()));
     }
 
     private void askProbes(SortedMap<Integer, byte[]> questions) {
-        long[] eventKeys = new long[Event.MAX_IDENTIFIERS];
+        EventKeys eventKeys = new EventKeys(keys);
+        ObjLongConsumer<Table> probe = this::probe;
         for (EventBatch batch : batches) {
             for (EventCursor event = batch.cursor(); event.next(); ) {
-                probe(event, eventKeys);
+                firstIdentifiers.add(identifierKeys.size());
+                eventKeys.forEach(event, probe);
             }
         }
         firstIdentifiers.add(identifierKeys.size());
@@ -160,22 +165,11 @@ public final class EpochPlanner implements Inquiry<EpochPlan> {
     /**
      * Asks for pair records even for likely repeats: a key costs far less than a third round for those that are not.
      */
-    private void probe(EventCursor event, long[] eventKeys) {
-        firstIdentifiers.add(identifierKeys.size());
-        for (int i = 0; i < event.identifierCount(); i++) {
-            long key = keys.identifier(event.array(), event.identifierOffset(i), event.identifierLength(i));
-            eventKeys[i] = key;
+    private void probe(Table table, long key) {
+        if (table == Table.INDEX) {
             identifierKeys.add(key);
-            probeOf(key).askIdentifier(key);
-            for (int other = 0; other < i; other++) {
-                long pairKey = keys.pair(eventKeys[other], key);
-                probeOf(pairKey).askPair(pairKey);
-            }
         }
-        if (event.op() != Op.LINK) {
-            long opKey = Rules.opHash(keys, event).key();
-            probeOf(opKey).askOp(opKey);
-        }
+        probeOf(key).ask(table, key);
     }
 
     private void askFetches(SortedMap<Integer, byte[]> questions) {
@@ -241,6 +235,12 @@ public final class EpochPlanner implements Inquiry<EpochPlan> {
             }
         }
         return entries.toBytes();
+    }
+
+    private byte[] settledHandles() {
+        ByteWriter out = new ByteWriter(settled.cardinality() * 5);
+        settled.stream().forEach(event -> out.varint(handles.getLong(firstHandles[firstIdentifiers.getInt(event)])));
+        return out.toBytes();
     }
 
     private Probe probeOf(long key) {

@@ -51,7 +51,6 @@ public final class EpochRun implements AutoCloseable {
     }
 
     private EpochRun(Home home, Placement before, EpochPlan plan, ScratchSlice scratch) {
-        plan.requireUsable();
         this.home = home;
         this.before = before;
         this.plan = plan;

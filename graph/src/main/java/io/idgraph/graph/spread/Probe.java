@@ -21,16 +21,8 @@ final class Probe {
     private final ByteWriter opKeys = new ByteWriter(0);
     private ByteReader reply = new ByteReader(new byte[0]);
 
-    void askIdentifier(long key) {
-        Mutations.writeKey(identifierKeys, key);
-    }
-
-    void askPair(long key) {
-        Mutations.writeKey(pairKeys, key);
-    }
-
-    void askOp(long key) {
-        Mutations.writeKey(opKeys, key);
+    void ask(Table table, long key) {
+        Mutations.writeKey(table == Table.INDEX ? identifierKeys : table == Table.PAIRS ? pairKeys : opKeys, key);
     }
 
     boolean isEmpty() {

@@ -1,5 +1,6 @@
 package io.idgraph.graph.spread;
 
+import java.util.stream.Gatherers;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.idgraph.graph.event.Event;
@@ -36,10 +37,12 @@ class EpochTest {
     private Slice whole;
     private Transcript expected;
     private SpreadTenant spread;
+    private boolean overlapping;
 
     @Test
     void tinyWorlds() {
         int settledRepeats = 0;
+        int repeatsUnsettled = 0;
         int plansTooLarge = 0;
         int runsRestored = 0;
         for (int seed = 0; seed < SEEDS; seed++) {
@@ -58,12 +61,13 @@ class EpochTest {
             }
             assertSameAsOneSlice("seed " + seed);
             settledRepeats += spread.settledRepeats;
+            repeatsUnsettled += spread.repeatsUnsettled;
             plansTooLarge += spread.plansTooLarge;
             runsRestored += spread.runsRestored;
             spread.close();
             assertThat(spread.memory.usedBytes()).isZero();
         }
-        assertThat(List.of(settledRepeats, plansTooLarge, runsRestored)).allMatch(count -> count > SEEDS);
+        assertThat(List.of(settledRepeats, repeatsUnsettled, plansTooLarge, runsRestored)).allMatch(count -> count > SEEDS);
     }
 
     @Test
@@ -133,6 +137,19 @@ class EpochTest {
     }
 
     @Test
+    void aBusyProfileIsSettledAgainSoonAfterItChanges() {
+        startWithLinkedPair();
+        List<EventBatch> growth = List.of(EventBatch.of(List.of(event(Op.LINK, 11, "login:a", "cookie:c"))));
+        List<EventBatch> repeat = List.of(EventBatch.of(List.of(event(Op.LINK, 12, "login:a", "cookie:b"))));
+        EpochDraft first = spread.draft(repeat);
+        spread.submit(growth);
+        EpochDraft second = spread.draft(repeat);
+
+        assertThat(spread.runAfterLastEpoch(first).settledRepeats()).isZero();
+        assertThat(spread.runAfterLastEpoch(second).settledRepeats()).isOne();
+    }
+
+    @Test
     void aLargeRangeMovesInPartsOfAboutTheSizeAskedFor() {
         start(1, new Keys(1));
         submit(IntStream.range(0, 10_000)
@@ -170,12 +187,21 @@ class EpochTest {
 
     private void submit(List<Event> events) {
         expected.add(Rules.decide(home, whole, EventBatch.of(events), 0, null, Long.MAX_VALUE));
-        int cut = random.nextInt(events.size() + 1);
-        spread.submit(
-                List.of(EventBatch.of(events.subList(0, cut)), EventBatch.of(events.subList(cut, events.size()))));
+        int[] cuts = random.ints(2 * random.nextInt(5) + 3, 0, events.size() + 1).sorted().toArray();
+        cuts[0] = 0;
+        cuts[cuts.length - 1] = events.size();
+        List<EventBatch> batches = IntStream.range(1, cuts.length)
+                .mapToObj(i -> EventBatch.of(events.subList(cuts[i - 1], cuts[i])))
+                .toList();
+        if (overlapping) {
+            spread.submitOverlapping(batches.stream().gather(Gatherers.windowFixed(2)).toList());
+        } else {
+            spread.submit(batches);
+        }
     }
 
     private void disturb() {
+        overlapping = random.nextInt(4) > 0;
         if (random.nextInt(3) == 0) {
             spread.moveTowards(
                     random.ints(1 + random.nextInt(6), 1, 8).boxed().distinct().toList(), 1 << random.nextInt(16));

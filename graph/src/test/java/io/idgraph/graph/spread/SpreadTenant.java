@@ -1,5 +1,8 @@
 package io.idgraph.graph.spread;
 
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import java.util.Optional;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.idgraph.graph.event.EventBatch;
@@ -26,14 +29,16 @@ final class SpreadTenant {
     final Transcript transcript = new Transcript();
     Home home;
     Placement placement = Placement.single(1);
-    int mostReadSetBytes = EpochPlanner.DEFAULT_READ_SET_BYTES;
+    int mostReadSetBytes = EpochPlanner.READ_SET_BYTES;
     int settledRepeats;
+    int repeatsUnsettled;
     int plansTooLarge;
     int runsRestored;
     int lastRounds;
 
     private final Keys keys;
     private final Random random;
+    private final List<Written> written = new ArrayList<>();
     private final SortedMap<Integer, Slice> slices = new TreeMap<>();
 
     SpreadTenant(Keys keys, Random random) {
@@ -42,9 +47,44 @@ final class SpreadTenant {
         home = new Home(keys, memory);
     }
 
+    /** Drafts all the epochs at once. Each gets its answers at random moments while those before it run. */
+    void submitOverlapping(List<List<EventBatch>> epochs) {
+        List<Asking<Optional<EpochDraft>>> drafts = new ArrayList<>();
+        epochs.forEach(batches -> drafts.add(new Asking<>(new EpochPlanner(keys, placement, batches, mostReadSetBytes))));
+        written.clear();
+        for (int i = 0; i < epochs.size(); i++) {
+            drafts.subList(i, epochs.size()).forEach(draft -> draft.answerSome(random.nextInt(2 * placement.shards().size() + 1)));
+            EpochDraft draft = drafts.get(i).finish().orElse(null);
+            EpochPlan plan = draft == null ? null : draft.finish(keys, written, mostReadSetBytes);
+            if (plan != null) {
+                repeatsUnsettled += draft.plan().settledRepeats() - plan.settledRepeats();
+            }
+            runOrSplit(plan, epochs.get(i));
+        }
+    }
+
     void submit(List<EventBatch> batches) {
-        EpochPlan plan = ask(new EpochPlanner(keys, placement, batches, mostReadSetBytes));
-        if (!plan.tooLarge()) {
+        runOrSplit(
+                new Asking<>(new EpochPlanner(keys, placement, batches, mostReadSetBytes))
+                        .finish()
+                        .map(EpochDraft::plan)
+                        .orElse(null),
+                batches);
+    }
+
+    EpochDraft draft(List<EventBatch> batches) {
+        return new Asking<>(new EpochPlanner(keys, placement, batches)).finish().orElseThrow();
+    }
+
+    /** For a draft that has missed only the last epoch. */
+    EpochPlan runAfterLastEpoch(EpochDraft draft) {
+        EpochPlan plan = Objects.requireNonNull(draft.finish(keys, List.of(written.getLast()), mostReadSetBytes));
+        run(plan);
+        return plan;
+    }
+
+    private void runOrSplit(@Nullable EpochPlan plan, List<EventBatch> batches) {
+        if (plan != null) {
             settledRepeats += plan.settledRepeats();
             run(plan);
             return;
@@ -62,7 +102,7 @@ final class SpreadTenant {
         if (move == null) {
             return 0;
         }
-        EpochPlan plan = ask(EpochPlanner.move(move, mostBytes));
+        EpochPlan plan = new Asking<>(EpochPlanner.move(move, mostBytes)).finish();
         run(plan);
         return plan.byteSize();
     }
@@ -97,19 +137,6 @@ final class SpreadTenant {
         slices.values().forEach(Slice::close);
     }
 
-    private EpochPlan ask(Inquiry<EpochPlan> planner) {
-        lastRounds = 0;
-        for (var round = planner.nextRound(); !round.isEmpty(); round = planner.nextRound()) {
-            lastRounds++;
-            List<Integer> shards = new ArrayList<>(round.keySet());
-            Collections.shuffle(shards, random);
-            for (int shard : shards) {
-                planner.answer(shard, home.position(), EpochQuestions.answer(slice(shard), round.get(shard)));
-            }
-        }
-        return planner.result();
-    }
-
     private void run(EpochPlan plan) {
         ByteWriter entry = new ByteWriter();
         plan.writeTo(entry);
@@ -122,6 +149,7 @@ final class SpreadTenant {
             }
         }
         run.writeSets().forEach((shard, mutations) -> slice(shard).apply(mutations));
+        written.add(new Written(run.writeSets().values().stream().map(ByteReader::new).toList()));
         placement = run.placement();
         run.close();
     }
@@ -147,6 +175,41 @@ final class SpreadTenant {
             for (byte[] chunk = scan.next(); chunk != null; chunk = scan.next()) {
                 target.accept(chunk);
             }
+        }
+    }
+
+    /** Answers a planner's questions one at a time, in any order. */
+    private final class Asking<R> {
+        private final Inquiry<R> planner;
+        private final List<Map.Entry<Integer, byte[]>> questions = new ArrayList<>();
+        private int rounds;
+
+        Asking(Inquiry<R> planner) {
+            this.planner = planner;
+            beginRound();
+        }
+
+        void answerSome(int count) {
+            for (int left = count; left > 0 && !questions.isEmpty(); left--) {
+                var question = questions.removeLast();
+                byte[] reply = EpochQuestions.answer(slice(question.getKey()), question.getValue());
+                planner.answer(question.getKey(), home.position(), reply);
+                if (questions.isEmpty()) {
+                    beginRound();
+                }
+            }
+        }
+
+        R finish() {
+            answerSome(Integer.MAX_VALUE);
+            lastRounds = rounds;
+            return planner.result();
+        }
+
+        private void beginRound() {
+            questions.addAll(planner.nextRound().entrySet());
+            Collections.shuffle(questions, random);
+            rounds += questions.isEmpty() ? 0 : 1;
         }
     }
 }

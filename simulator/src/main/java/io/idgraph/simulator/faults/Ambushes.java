@@ -19,6 +19,8 @@ final class Ambushes {
     private static final List<Method> STEPS = List.of(
             Method.WRITE_EVENTS,
             Method.PLAN_EPOCH,
+            Method.DRAFT_EPOCH,
+            Method.PASS_ON_WRITE_SETS,
             Method.DELIVER_WRITE_SET,
             Method.CHANGE_POLICY,
             Method.ADOPT_HOME,
