@@ -79,7 +79,7 @@ final class Epochs {
             var draft = new Drafting(context).draft(shard.id(), tenant.ref(), home.view(), batches, begun++);
             underWay.add(new Epoch(parts, draft));
             if (underWay.size() == 1) {
-                decideFirst(home);
+                decideFirst(home, EpochHeader.after(home.view()));
             }
         }
     }
@@ -101,15 +101,16 @@ final class Epochs {
                 && underWay.stream().allMatch(epoch -> epoch.proposed || !epoch.draft.isDone());
     }
 
-    private void decideFirst(HomeReplica home) {
+    /** The header is the state that the epoch will be brought up to. Another leader may take the home past it. */
+    private void decideFirst(HomeReplica home, EpochHeader header) {
         Epoch epoch = underWay.getFirst();
         epoch.draft
                 .thenCombine(courier.makeRoom(home), (draft, _) -> draft)
-                .thenCompose(draft -> decide(home, epoch, draft))
+                .thenCompose(draft -> decide(home, header, epoch, draft))
                 .whenCompleteAsync(
                         (decided, thrown) -> {
                             if (thrown == null && decided) {
-                                finishFirst(home);
+                                finishFirst(home, header);
                             } else {
                                 giveUp();
                             }
@@ -119,19 +120,16 @@ final class Epochs {
     }
 
     /** Gives false if the epoch was too large. */
-    private CompletableFuture<Boolean> decide(HomeReplica home, Epoch epoch, Optional<EpochDraft> draft) {
+    private CompletableFuture<Boolean> decide(HomeReplica home, EpochHeader header, Epoch epoch, Optional<EpochDraft> draft) {
         EpochPlan plan = draft.map(found -> found.finish(tenant.keys(), epoch.missed, EpochPlanner.READ_SET_BYTES))
                 .orElse(null);
         if (plan == null) {
-            int events = epoch.parts.stream()
-                    .mapToInt(part -> part.events().count())
-                    .sum();
-            eventsMax = Math.max(1, events / 4);
+            eventsMax = Math.max(1, epoch.events() / 4);
             return CompletableFuture.completedFuture(false);
         }
         eventsMax = Math.min(context.settings().epochEventsMax(), eventsMax + eventsMax / 4 + 1);
         epoch.proposed = true;
-        var committed = commit(EpochHeader.after(home.view()), plan, Write.requests(epoch.parts));
+        var committed = commit(header, plan, Write.requests(epoch.parts));
         Write.answer(
                 epoch.parts,
                 committed.thenCompose(outcomes -> courier.deliver(home).thenApply(_ -> outcomes)));
@@ -139,12 +137,17 @@ final class Epochs {
         return committed.thenApply(_ -> true);
     }
 
-    private void finishFirst(HomeReplica home) {
-        underWay.removeFirst();
+    private void finishFirst(HomeReplica home, EpochHeader header) {
+        long position = header.afterPosition() + underWay.removeFirst().events();
+        boolean nothingRanSince = home.outboxes().getFirst().epoch() == header.afterEpoch()
+                && home.view().position() == position;
+        if (!nothingRanSince) {
+            giveUp();
+        }
         if (!underWay.isEmpty()) {
             var written = new Written(home.outboxes().getLast().mutations());
             underWay.forEach(later -> later.missed.add(written));
-            decideFirst(home);
+            decideFirst(home, EpochHeader.after(home.view()));
         }
     }
 
@@ -176,6 +179,10 @@ final class Epochs {
         Epoch(List<Write.Part> parts, CompletableFuture<Optional<EpochDraft>> draft) {
             this.parts = parts;
             this.draft = draft;
+        }
+
+        int events() {
+            return parts.stream().mapToInt(part -> part.events().count()).sum();
         }
     }
 }
