@@ -1,8 +1,5 @@
 package io.idgraph.cluster;
 
-import io.idgraph.cluster.home.Delivery;
-import io.idgraph.cluster.home.Drafting;
-import io.idgraph.cluster.home.Helpers;
 import io.idgraph.cluster.call.Calls;
 import io.idgraph.cluster.call.GroupCalls;
 import io.idgraph.cluster.control.Administration;
@@ -12,6 +9,9 @@ import io.idgraph.cluster.control.ShardLoad;
 import io.idgraph.cluster.gateway.Gateway;
 import io.idgraph.cluster.history.ScratchFile;
 import io.idgraph.cluster.home.Capacity;
+import io.idgraph.cluster.home.Delivery;
+import io.idgraph.cluster.home.Drafting;
+import io.idgraph.cluster.home.Helpers;
 import io.idgraph.cluster.home.HistoryReads;
 import io.idgraph.cluster.home.HomeContext;
 import io.idgraph.cluster.home.HomeReads;
@@ -60,7 +60,8 @@ public final class Node {
         var groups = new GroupCalls(loop, calls, replicas, control.directory()::nodesOf);
         var questions = new Questions(shards, calls, groups, settings.shards().localQuestionBytes());
         var capacity = new Capacity(context, shards, calls, groups, replicas, self.memoryBytes());
-        var helpers = new Helpers(loop, calls, control.directory(), settings.shards().busyEpochBytes());
+        var helpers =
+                new Helpers(loop, calls, control.directory(), settings.shards().busyEpochBytes());
         var homes = new HomeContext(loop, settings.shards(), groups, questions, control.directory(), capacity, helpers);
         new Drafting(homes).serve(calls);
         new Delivery(homes).serve(calls);

@@ -4,7 +4,7 @@ import io.idgraph.cluster.shard.HomeReplica;
 import io.idgraph.cluster.shard.Outbox;
 import io.idgraph.cluster.shard.TenantRef;
 import java.util.List;
-import java.util.SortedSet;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 
@@ -15,7 +15,7 @@ final class Courier {
     private final HomeContext context;
     private final int shard;
     private final TenantRef tenant;
-    private final SortedSet<Integer> fullShards = new TreeSet<>();
+    private final Set<Integer> fullShards = new TreeSet<>();
     private CompletableFuture<Void> allButLast = CompletableFuture.completedFuture(null);
     private CompletableFuture<Void> all = allButLast;
     private long begunEpoch = NONE;

@@ -13,8 +13,6 @@ import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionStage;
-import java.util.stream.Stream;
 
 /** Commits one epoch's write sets to their shards, from here or through helpers. Gives the shards that are full. */
 public record Delivery(HomeContext context) {
@@ -33,7 +31,8 @@ public record Delivery(HomeContext context) {
         direct.remove(home);
         // Two senders of one write set would get in each other's way if it took several chunks.
         List<Integer> small = direct.keySet().stream()
-                .filter(shard -> outbox.writeSet(shard).length <= context.settings().chunkBytes())
+                .filter(shard ->
+                        outbox.writeSet(shard).length <= context.settings().chunkBytes())
                 .toList();
         List<String> helpers = context.helpers().choose(home, small, 0, small.size());
         int shares = Math.min(helpers.size(), Math.ceilDiv(small.size(), SHARDS_PER_HELPER));

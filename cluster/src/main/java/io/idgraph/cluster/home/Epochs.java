@@ -120,7 +120,8 @@ final class Epochs {
     }
 
     /** Gives false if the epoch was too large. */
-    private CompletableFuture<Boolean> decide(HomeReplica home, EpochHeader header, Epoch epoch, Optional<EpochDraft> draft) {
+    private CompletableFuture<Boolean> decide(
+            HomeReplica home, EpochHeader header, Epoch epoch, Optional<EpochDraft> draft) {
         EpochPlan plan = draft.map(found -> found.finish(tenant.keys(), epoch.missed, EpochPlanner.READ_SET_BYTES))
                 .orElse(null);
         if (plan == null) {

@@ -1,6 +1,5 @@
 package io.idgraph.cluster.read;
 
-import org.jspecify.annotations.Nullable;
 import io.idgraph.cluster.call.Calls;
 import io.idgraph.cluster.call.Failure;
 import io.idgraph.cluster.call.GroupCalls;
@@ -20,6 +19,7 @@ import io.idgraph.graph.spread.Placement;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Both ends of the questions that readers and epoch planners put to slices and homes. */
 public final class Questions {

@@ -1,7 +1,5 @@
 package io.idgraph.cluster.shard;
 
-import java.util.ArrayDeque;
-import java.util.Deque;
 import io.idgraph.cluster.call.Failure;
 import io.idgraph.cluster.call.ServiceException;
 import io.idgraph.cluster.request.Receipts;
@@ -10,11 +8,12 @@ import io.idgraph.graph.spread.Placement;
 import io.idgraph.replication.StateMachine.Snapshot;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 

@@ -43,7 +43,14 @@ public record ShardSettings(
 
     public ShardSettings withEventsKept(long events) {
         return new ShardSettings(
-                events, workPerTurn, epochEventsMax, chunkBytes, heapBytesMax, localQuestionBytes, busyEpochBytes, lowGiantLine);
+                events,
+                workPerTurn,
+                epochEventsMax,
+                chunkBytes,
+                heapBytesMax,
+                localQuestionBytes,
+                busyEpochBytes,
+                lowGiantLine);
     }
 
     public ShardSettings withLocalQuestionBytes(int bytes) {

@@ -99,7 +99,10 @@ public final class ScratchSlice extends Slice {
         List<Runnable> steps = new ArrayList<>();
         addSteps(steps, indexChanges.size(), i -> indexChanges.writeMutation(i, streamOfKey));
         addLastStates(steps, Table.PROFILES, writtenProfiles, streamOfKey);
-        long[] marked = markedProfiles.longStream().filter(key -> !writtenProfiles.contains(key)).toArray();
+        long[] marked = markedProfiles
+                .longStream()
+                .filter(key -> !writtenProfiles.contains(key))
+                .toArray();
         addSteps(steps, marked.length, i -> {
             ByteWriter stream = streamOfKey.apply(marked[i]);
             int start = stream.size();

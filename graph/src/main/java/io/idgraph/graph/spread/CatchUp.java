@@ -7,7 +7,6 @@ import io.idgraph.graph.spread.EpochPlan.ShardMarks;
 import io.idgraph.graph.table.Keys;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -114,15 +113,13 @@ final class CatchUp {
 
     /** Marks name members by number, so those from before a profile's newest record do not fit it. */
     private void addProfiles() {
-        LongArrayList unrecorded = new LongArrayList(profilesRead);
         List<ByteWriter> marks = new ArrayList<>();
         for (Written epoch : since.reversed()) {
             marks.add(marksOfProfilesRead(epoch));
-            unrecorded.removeIf((long key) -> {
+            profilesRead.removeIf((long key) -> {
                 long place = epoch.recordOf(key);
                 if (place != Written.NOWHERE) {
                     epoch.copy(place, news);
-                    profilesRead.remove(key);
                 }
                 return place != Written.NOWHERE;
             });

@@ -66,7 +66,9 @@ public final class EpochPlan {
     int findingsByteSize() {
         return 8 * BYTES_PER_PART
                 + settled.length() / Byte.SIZE
-                + readSet.stream().mapToInt(part -> part.length + BYTES_PER_PART).sum()
+                + readSet.stream()
+                        .mapToInt(part -> part.length + BYTES_PER_PART)
+                        .sum()
                 + marks.stream()
                         .mapToInt(part -> part.mutations().length + BYTES_PER_PART)
                         .sum();

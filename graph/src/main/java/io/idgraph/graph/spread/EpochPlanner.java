@@ -1,15 +1,11 @@
 package io.idgraph.graph.spread;
 
-import io.idgraph.graph.slice.Table;
-import java.util.function.ObjLongConsumer;
-import java.util.Optional;
-import io.idgraph.graph.event.Event;
 import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.event.EventCursor;
 import io.idgraph.graph.event.Op;
-import io.idgraph.graph.rules.Rules;
 import io.idgraph.graph.slice.Mutations;
 import io.idgraph.graph.slice.Slice;
+import io.idgraph.graph.slice.Table;
 import io.idgraph.graph.spread.EpochPlan.ShardMarks;
 import io.idgraph.graph.table.Keys;
 import io.idgraph.wire.ByteReader;
@@ -22,8 +18,10 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.ObjLongConsumer;
 
 /**
  * Gathers, in two rounds, everything the rules can read while they run some batches. If the slices change

@@ -55,6 +55,7 @@ public final class Written {
     }
 
     void copy(long place, ByteWriter out) {
-        Mutations.copy(writeSets.get((int) ((place & ~RESHAPED) >>> Integer.SIZE)).array(), (int) place, out);
+        Mutations.copy(
+                writeSets.get((int) ((place & ~RESHAPED) >>> Integer.SIZE)).array(), (int) place, out);
     }
 }

@@ -1,6 +1,5 @@
 package io.idgraph.graph.spread;
 
-import java.util.stream.Gatherers;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.idgraph.graph.event.Event;
@@ -22,6 +21,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -67,7 +67,8 @@ class EpochTest {
             spread.close();
             assertThat(spread.memory.usedBytes()).isZero();
         }
-        assertThat(List.of(settledRepeats, repeatsUnsettled, plansTooLarge, runsRestored)).allMatch(count -> count > SEEDS);
+        assertThat(List.of(settledRepeats, repeatsUnsettled, plansTooLarge, runsRestored))
+                .allMatch(count -> count > SEEDS);
     }
 
     @Test
@@ -187,14 +188,17 @@ class EpochTest {
 
     private void submit(List<Event> events) {
         expected.add(Rules.decide(home, whole, EventBatch.of(events), 0, null, Long.MAX_VALUE));
-        int[] cuts = random.ints(2 * random.nextInt(5) + 3, 0, events.size() + 1).sorted().toArray();
+        int[] cuts = random.ints(2 * random.nextInt(5) + 3, 0, events.size() + 1)
+                .sorted()
+                .toArray();
         cuts[0] = 0;
         cuts[cuts.length - 1] = events.size();
         List<EventBatch> batches = IntStream.range(1, cuts.length)
                 .mapToObj(i -> EventBatch.of(events.subList(cuts[i - 1], cuts[i])))
                 .toList();
         if (overlapping) {
-            spread.submitOverlapping(batches.stream().gather(Gatherers.windowFixed(2)).toList());
+            spread.submitOverlapping(
+                    batches.stream().gather(Gatherers.windowFixed(2)).toList());
         } else {
             spread.submit(batches);
         }

@@ -1,8 +1,5 @@
 package io.idgraph.graph.spread;
 
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.idgraph.graph.event.EventBatch;
@@ -18,10 +15,13 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.Random;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** A tenant run by epochs in one thread. Every choice that must not matter is made at random. */
 final class SpreadTenant {
@@ -50,10 +50,13 @@ final class SpreadTenant {
     /** Drafts all the epochs at once. Each gets its answers at random moments while those before it run. */
     void submitOverlapping(List<List<EventBatch>> epochs) {
         List<Asking<Optional<EpochDraft>>> drafts = new ArrayList<>();
-        epochs.forEach(batches -> drafts.add(new Asking<>(new EpochPlanner(keys, placement, batches, mostReadSetBytes))));
+        epochs.forEach(
+                batches -> drafts.add(new Asking<>(new EpochPlanner(keys, placement, batches, mostReadSetBytes))));
         written.clear();
         for (int i = 0; i < epochs.size(); i++) {
-            drafts.subList(i, epochs.size()).forEach(draft -> draft.answerSome(random.nextInt(2 * placement.shards().size() + 1)));
+            drafts.subList(i, epochs.size())
+                    .forEach(draft -> draft.answerSome(
+                            random.nextInt(2 * placement.shards().size() + 1)));
             EpochDraft draft = drafts.get(i).finish().orElse(null);
             EpochPlan plan = draft == null ? null : draft.finish(keys, written, mostReadSetBytes);
             if (plan != null) {
@@ -149,7 +152,8 @@ final class SpreadTenant {
             }
         }
         run.writeSets().forEach((shard, mutations) -> slice(shard).apply(mutations));
-        written.add(new Written(run.writeSets().values().stream().map(ByteReader::new).toList()));
+        written.add(new Written(
+                run.writeSets().values().stream().map(ByteReader::new).toList()));
         placement = run.placement();
         run.close();
     }
