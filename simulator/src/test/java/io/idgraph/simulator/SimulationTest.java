@@ -33,7 +33,12 @@ class SimulationTest {
         for (Fault fault : Fault.values()) {
             assertThat(happened).contains(fault == Fault.AMBUSH ? "ambushed: PLAN_EPOCH" : "fault: " + fault);
         }
-        assertThat(happened).contains("ambushed: DELIVER_WRITE_SET", "called: ADOPT_HOME", "called: DRAFT_EPOCH", "called: PASS_ON_WRITE_SETS");
+        assertThat(happened)
+                .contains(
+                        "ambushed: DELIVER_WRITE_SET",
+                        "called: ADOPT_HOME",
+                        "called: DRAFT_EPOCH",
+                        "called: PASS_ON_WRITE_SETS");
     }
 
     @ParameterizedTest
