@@ -9,6 +9,7 @@ import io.idgraph.testkit.http.Response;
 import io.idgraph.testkit.traffic.Batch;
 import io.idgraph.testkit.traffic.Traffic;
 import java.io.IOException;
+import java.net.URI;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -177,7 +178,8 @@ public final class Driver {
         private Answered call(String tenant, Request request, boolean toAnyNode) throws IOException {
             long deadline = System.nanoTime() + PATIENCE.toNanos();
             while (true) {
-                Answered answered = attempt(tenant, request, toAnyNode);
+                URI node = toAnyNode ? api.anyNode() : routes.nodeFor(tenant);
+                Answered answered = attempt(node, request);
                 Response response = answered.response();
                 if (response.isAnswer()) {
                     return answered;
@@ -192,14 +194,13 @@ public final class Driver {
                     }
                 } else {
                     measurement.failedAttempts.increment();
-                    routes.forget(tenant);
+                    routes.failed(tenant, node);
                 }
                 LockSupport.parkNanos(RETRY_PAUSE.toNanos());
             }
         }
 
-        private Answered attempt(String tenant, Request request, boolean toAnyNode) throws IOException {
-            var node = toAnyNode ? api.anyNode() : routes.nodeFor(tenant);
+        private Answered attempt(URI node, Request request) {
             long start = System.nanoTime();
             Response response = api.send(node, request, Api.ANSWER_TIME);
             return new Answered(new Span(0, start, System.nanoTime()), response);

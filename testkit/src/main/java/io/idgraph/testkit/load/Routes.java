@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
@@ -20,6 +21,9 @@ import org.jspecify.annotations.Nullable;
 final class Routes {
     private static final long VIEW_LIFE_NANOS = Duration.ofSeconds(5).toNanos();
 
+    /** Every view is made by the control leader and lists every node, so a large cluster is asked less often. */
+    private static final long VIEW_LIFE_NANOS_PER_NODE = Duration.ofMillis(50).toNanos();
+
     /** Tenants move and spread without failing a request, so each is asked about again after this many. */
     private static final int REQUESTS_PER_LOOK = 1000;
 
@@ -28,6 +32,7 @@ final class Routes {
     private final Api api;
     private final boolean toLeaders;
     private final Map<String, Place> places = new ConcurrentHashMap<>();
+    private final Set<URI> failedSinceView = ConcurrentHashMap.newKeySet();
     private final AtomicLong viewExpiry = new AtomicLong(System.nanoTime());
     private volatile @Nullable ClusterView view;
 
@@ -48,11 +53,13 @@ final class Routes {
         return current.leaderOf(place.home())
                 .map(current.nodes()::get)
                 .map(ClusterView.Node::url)
+                .filter(url -> !failedSinceView.contains(url))
                 .orElseGet(api::anyNode);
     }
 
-    /** The home may have moved. */
-    void forget(String tenant) {
+    /** The node may be gone, or the home may have moved. */
+    void failed(String tenant, URI node) {
+        failedSinceView.add(node);
         places.remove(tenant);
     }
 
@@ -73,7 +80,10 @@ final class Routes {
         long expiry = viewExpiry.get();
         long now = System.nanoTime();
         if (now - expiry >= 0 && viewExpiry.compareAndSet(expiry, now + VIEW_LIFE_NANOS)) {
-            view = ClusterView.of(api.require(Request.cluster()));
+            ClusterView latest = ClusterView.of(api.require(Request.cluster()));
+            view = latest;
+            failedSinceView.clear();
+            viewExpiry.set(now + Math.max(VIEW_LIFE_NANOS, latest.nodes().size() * VIEW_LIFE_NANOS_PER_NODE));
         }
         return view;
     }
