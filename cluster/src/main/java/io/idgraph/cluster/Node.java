@@ -20,6 +20,7 @@ import io.idgraph.cluster.home.Sequencers;
 import io.idgraph.cluster.read.ExportPins;
 import io.idgraph.cluster.read.Questions;
 import io.idgraph.cluster.request.RecentOutcomes;
+import io.idgraph.cluster.shard.EffectsPost;
 import io.idgraph.cluster.shard.ShardContext;
 import io.idgraph.cluster.shard.Shards;
 import io.idgraph.cluster.shard.WorkScheduler;
@@ -49,7 +50,9 @@ public final class Node {
                     throw damage;
                 }));
         var scheduler = new WorkScheduler(loop, settings.shards().workPerTurn());
-        var context = new ShardContext(loop, settings.shards(), new Memory(), scratch, scheduler, new RecentOutcomes());
+        var effectsPost = new EffectsPost(loop, calls);
+        var context = new ShardContext(
+                loop, settings.shards(), new Memory(), scratch, scheduler, new RecentOutcomes(), effectsPost);
         control = new Control(platform, calls, self, seeds, settings.control());
         shards = new Shards(context);
         replicas = new ReplicaHost(
@@ -68,6 +71,7 @@ public final class Node {
         var sequencers = new Sequencers(homes);
         new HomeWrites(shards, sequencers, capacity).serve(calls);
         new HomeReads(homes, shards, sequencers, new ExportPins(loop, calls, groups, questions)).serve(calls);
+        effectsPost.deliverTo(shards);
         new HistoryReads(shards).serve(calls);
         gateway = new Gateway(loop, calls, groups, control.directory(), questions);
 

@@ -26,5 +26,6 @@ public enum Method {
     PING,
     RELAY,
     DRAFT_EPOCH,
-    PASS_ON_WRITE_SETS
+    PASS_ON_WRITE_SETS,
+    SHARE_EFFECTS
 }

@@ -9,7 +9,6 @@ import io.idgraph.graph.rules.Home;
 import io.idgraph.graph.rules.Outcomes;
 import io.idgraph.graph.rules.PolicyChange;
 import io.idgraph.graph.rules.RepairProgress;
-import io.idgraph.graph.rules.Rules;
 import io.idgraph.graph.spread.EpochPlan;
 import io.idgraph.graph.spread.EpochRun;
 import io.idgraph.graph.table.Memory;
@@ -34,6 +33,7 @@ final class CommandRunner {
     private final Succession succession;
     private final Histories histories;
     private final Memory memory;
+    private final SharedEffects effects;
 
     private int nextEvent;
     private boolean eventIsPaused;
@@ -41,12 +41,19 @@ final class CommandRunner {
     private List<Outcomes> outcomes = new ArrayList<>();
     private long work;
 
-    CommandRunner(int tenant, SliceReplica slice, Succession succession, Histories histories, Memory memory) {
+    CommandRunner(
+            int tenant,
+            SliceReplica slice,
+            Succession succession,
+            Histories histories,
+            Memory memory,
+            SharedEffects effects) {
         this.tenant = tenant;
         this.slice = slice;
         this.succession = succession;
         this.histories = histories;
         this.memory = memory;
+        this.effects = effects;
     }
 
     /** Starts or continues the command, and says whether it has ended. */
@@ -154,7 +161,7 @@ final class CommandRunner {
         if (!home.isWhole()) {
             throw new ServiceException(Failure.OVERTAKEN, "the tenant has spread");
         }
-        Decided piece = Rules.decide(home.rules(), slice.records(), batch, nextEvent, null, budget);
+        Decided piece = effects.decide(home.rules(), slice.records(), batch, nextEvent, budget);
         eventIsPaused = home.rules().isMidEvent();
         slice.changedInPlace(home.rules().position());
         record(batch, nextEvent, piece);

@@ -166,7 +166,7 @@ public final class Shard implements StateMachine {
     }
 
     private TenantReplica tenantFor(TenantRef ref) {
-        return tenants.computeIfAbsent(ref.id(), _ -> new TenantReplica(id, ref, context, histories));
+        return tenants.computeIfAbsent(ref.id(), _ -> new TenantReplica(this, ref, context));
     }
 
     /** Follows a replica's life. */

@@ -12,4 +12,5 @@ public record ShardContext(
         Memory memory,
         ScratchFile scratch,
         WorkScheduler scheduler,
-        RecentOutcomes recentOutcomes) {}
+        RecentOutcomes recentOutcomes,
+        EffectsPost effectsPost) {}

@@ -3,10 +3,12 @@ package io.idgraph.cluster.shard;
 import io.idgraph.cluster.call.Failure;
 import io.idgraph.cluster.call.ServiceException;
 import io.idgraph.cluster.request.Receipts;
+import io.idgraph.graph.rules.Effects;
 import io.idgraph.graph.rules.Home;
 import io.idgraph.graph.rules.Outcomes;
 import io.idgraph.graph.slice.Slice;
 import io.idgraph.graph.table.Keys;
+import io.idgraph.platform.Loop;
 import io.idgraph.replication.StateMachine.Snapshot;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
@@ -28,24 +30,30 @@ public final class TenantReplica implements WorkScheduler.Worker {
 
     private final TenantRef ref;
     private final Keys keys;
+    private final Loop loop;
     private final WorkScheduler scheduler;
     private final SliceReplica slice;
     private final Succession succession;
     private final CommandRunner runner;
+    private final SharedEffects effects;
+    private final Patience patience;
     private final Waiters waiters;
     private final Deque<Job> jobs = new ArrayDeque<>();
     private long jobsDone;
     private long bytes = UNCOUNTED;
 
-    TenantReplica(int shard, TenantRef ref, ShardContext context, Histories histories) {
+    TenantReplica(Shard shard, TenantRef ref, ShardContext context) {
         this.ref = ref;
         keys = new Keys(ref.seed());
+        loop = context.loop();
         scheduler = context.scheduler();
         slice = new SliceReplica(new Slice(keys, context.memory()));
-        succession = new Succession(
-                () -> new HomeReplica(shard, new Home(keys, context.memory()), new Receipts(context.recentOutcomes())));
-        runner = new CommandRunner(ref.id(), slice, succession, histories, context.memory());
-        waiters = new Waiters(context.loop());
+        succession = new Succession(() ->
+                new HomeReplica(shard.id(), new Home(keys, context.memory()), new Receipts(context.recentOutcomes())));
+        effects = new SharedEffects(loop, ref.id(), shard::group, context.effectsPost());
+        patience = new Patience(loop, scheduler, this::wakeIfReady);
+        runner = new CommandRunner(ref.id(), slice, succession, shard.histories(), context.memory(), effects);
+        waiters = new Waiters(loop);
     }
 
     public TenantRef ref() {
@@ -74,12 +82,11 @@ public final class TenantReplica implements WorkScheduler.Worker {
 
     /** Completes, between epochs, with whether the condition came true in time. */
     public CompletableFuture<Boolean> until(BooleanSupplier condition, long timeoutMillis) {
-        return waiters.until(() -> !runner.isMidChange() && condition.getAsBoolean(), timeoutMillis);
+        return hurryUntil(() -> !runner.isMidChange() && condition.getAsBoolean(), timeoutMillis);
     }
 
     public CompletableFuture<Void> untilSliceHas(long epoch) {
-        return orTryElsewhere(
-                waiters.until(() -> !runner.isChangingSlice() && slice.epoch() >= epoch, WAIT_MILLIS_MAX));
+        return orTryElsewhere(hurryUntil(() -> !runner.isChangingSlice() && slice.epoch() >= epoch, WAIT_MILLIS_MAX));
     }
 
     /** The home, between epochs, once it has reached this position. Fails if it has left. */
@@ -101,19 +108,31 @@ public final class TenantReplica implements WorkScheduler.Worker {
 
     CompletableFuture<List<Outcomes>> accept(Command command, long logFreshAt) {
         Job job = enqueue(command, logFreshAt);
-        scheduler.wake(this);
+        wakeIfReady();
         return job.result();
     }
 
-    @Override
+    void receive(Effects fromLeader) {
+        HomeReplica home = succession.active();
+        if (home != null && home.isWhole()) {
+            effects.receive(fromLeader, home.rules());
+            wakeIfReady();
+        }
+    }
+
     public boolean hasWork() {
         return !jobs.isEmpty();
     }
 
     @Override
+    public boolean isReady() {
+        return hasWork() && !awaitsEffects(jobs.getFirst());
+    }
+
+    @Override
     public long work(long budget) {
         long done = 0;
-        while (done < budget && !jobs.isEmpty()) {
+        while (done < budget && isReady()) {
             Job job = jobs.getFirst();
             try {
                 if (runner.step(job.command(), budget - done, job.logFreshAt())) {
@@ -125,7 +144,7 @@ public final class TenantReplica implements WorkScheduler.Worker {
             done += runner.takeWork();
         }
         bytes = UNCOUNTED;
-        return done;
+        return Math.max(1, done);
     }
 
     void close() {
@@ -135,6 +154,7 @@ public final class TenantReplica implements WorkScheduler.Worker {
         while (!jobs.isEmpty()) {
             dequeue().completeExceptionally(replaced);
         }
+        effects.close();
         runner.close();
         succession.close();
         slice.records().close();
@@ -176,6 +196,29 @@ public final class TenantReplica implements WorkScheduler.Worker {
         }
     }
 
+    private boolean awaitsEffects(Job job) {
+        HomeReplica home = succession.active();
+        return job.command().kind() == Command.Kind.EVENTS
+                && home != null
+                && home.isWhole()
+                && effects.mayYetCome(home.rules())
+                && patience.lastsFor(job.acceptedAt());
+    }
+
+    private CompletableFuture<Boolean> hurryUntil(BooleanSupplier condition, long timeoutMillis) {
+        CompletableFuture<Boolean> met = waiters.until(condition, timeoutMillis);
+        if (!met.isDone()) {
+            patience.lose();
+        }
+        return met;
+    }
+
+    private void wakeIfReady() {
+        if (isReady()) {
+            scheduler.wake(this);
+        }
+    }
+
     private static CompletableFuture<Void> orTryElsewhere(CompletableFuture<Boolean> inTime) {
         return inTime.thenAccept(met -> {
             if (!met) {
@@ -185,7 +228,7 @@ public final class TenantReplica implements WorkScheduler.Worker {
     }
 
     private Job enqueue(Command command, long logFreshAt) {
-        var job = new Job(command, logFreshAt, new CompletableFuture<>());
+        var job = new Job(command, loop.millis(), logFreshAt, new CompletableFuture<>());
         jobs.add(job);
         scheduler.changeBacklog(command.byteSize());
         return job;
@@ -199,7 +242,7 @@ public final class TenantReplica implements WorkScheduler.Worker {
         return job.result();
     }
 
-    private record Job(Command command, long logFreshAt, CompletableFuture<List<Outcomes>> result) {}
+    private record Job(Command command, long acceptedAt, long logFreshAt, CompletableFuture<List<Outcomes>> result) {}
 
     /** The kinds of checkpoint chunk, in the order written. The ordinal is stored. */
     private enum Part {

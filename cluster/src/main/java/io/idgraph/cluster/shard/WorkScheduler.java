@@ -59,6 +59,11 @@ public final class WorkScheduler {
         }
     }
 
+    /** Whether there is so much room for committed work that none of it needs doing soon. */
+    boolean hasRoomToSpare() {
+        return backlogBytes < BACKLOG_BYTES_MAX / 3;
+    }
+
     void changeBacklog(int bytes) {
         backlogBytes += bytes;
     }
@@ -81,11 +86,11 @@ public final class WorkScheduler {
         if (restMillis > 0) {
             resting.add(worker);
             loop.schedule(restMillis, () -> {
-                if (resting.remove(worker) && worker.hasWork()) {
+                if (resting.remove(worker) && worker.isReady()) {
                     unfinished.add(worker);
                 }
             });
-        } else if (worker.hasWork()) {
+        } else if (worker.isReady()) {
             unfinished.add(worker);
         }
         return work;
@@ -138,6 +143,7 @@ public final class WorkScheduler {
         /** Returns the work done, which is at least 1. */
         long work(long budget);
 
-        boolean hasWork();
+        /** Whether it has work that it can do now. If that comes about later, it must be woken. */
+        boolean isReady();
     }
 }

@@ -18,6 +18,7 @@ public final class Blocklist {
     private final BitSet blocked = new BitSet(0);
     private final BitSet everUnblocked = new BitSet(0);
     private final BitSet suspected = new BitSet(0);
+    private long edits;
 
     Blocklist(Keys keys) {
         identifiers = new IdentifierList(keys, 0, 0);
@@ -58,7 +59,7 @@ public final class Blocklist {
     }
 
     void suspect(End end) {
-        suspected.set(numberOf(end));
+        suspected.set(numberToEdit(end));
     }
 
     void forgetSuspects() {
@@ -66,13 +67,13 @@ public final class Blocklist {
     }
 
     void block(End end) {
-        int number = numberOf(end);
+        int number = numberToEdit(end);
         blocked.set(number);
         suspected.clear(number);
     }
 
     void unblock(End end) {
-        int number = numberOf(end);
+        int number = numberToEdit(end);
         blocked.clear(number);
         suspected.clear(number);
         everUnblocked.set(number);
@@ -80,6 +81,10 @@ public final class Blocklist {
 
     int size() {
         return identifiers.size();
+    }
+
+    long edits() {
+        return edits;
     }
 
     long bytes() {
@@ -104,7 +109,8 @@ public final class Blocklist {
         }
     }
 
-    private int numberOf(End end) {
+    private int numberToEdit(End end) {
+        edits++;
         int number = identifiers.indexOf(end.array, end.offset, end.length);
         return number != IdentifierList.ABSENT ? number : identifiers.add(end.array, end.offset, end.length);
     }

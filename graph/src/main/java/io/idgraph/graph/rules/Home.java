@@ -180,6 +180,11 @@ public final class Home implements AutoCloseable {
         giants.close();
     }
 
+    /** Rises with each change that the rules make to a part of the home that {@link Effects} do not describe. */
+    long rareEdits() {
+        return blocklist.edits() + repairs.edits() + earlyRetractions.edits();
+    }
+
     Limits limits() {
         return limits;
     }

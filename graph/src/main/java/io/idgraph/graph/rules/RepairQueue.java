@@ -57,6 +57,7 @@ public final class RepairQueue {
     private Sweep sweep = new Sweep(0, 0, 0, Keys.END);
     private long nextSweepFrom = NO_SWEEP;
     private long nextSweepTo;
+    private long edits;
 
     RepairQueue() {}
 
@@ -77,7 +78,12 @@ public final class RepairQueue {
         return pieces.isEmpty() && sweep.isOver();
     }
 
+    long edits() {
+        return edits;
+    }
+
     void add(Piece piece) {
+        edits++;
         if (nameBytes < MAX_NAME_BYTES) {
             pieces.add(piece);
             nameBytes += piece.member.packed().length;

@@ -5,6 +5,8 @@ import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The few things with the highest counts. Listed counts are exact. But something pushed off the list comes back only
@@ -23,6 +25,9 @@ public final class TopList {
 
     private long floor = LOWEST_COUNT;
 
+    /** Each is a key, a count, and an identifier if it was put and not removed. Null while none are noted. */
+    private @Nullable ByteWriter edits;
+
     TopList() {}
 
     public List<Entry> highest() {
@@ -36,6 +41,7 @@ public final class TopList {
 
     void put(Entry entry) {
         remove(entry.key, entry.count);
+        note(entry.key, entry.count, entry.identifier);
         int place = entries.size();
         while (place > 0 && entries.get(place - 1).count < entry.count) {
             place--;
@@ -50,7 +56,37 @@ public final class TopList {
     /** Takes something off the list if it is there. Its count, or a higher one, spares most calls the search. */
     void remove(long key, long count) {
         if (count + 1 >= floor && entries.removeIf(entry -> entry.key == key)) {
+            note(key, count, null);
             updateFloor();
+        }
+    }
+
+    void startNotingEdits() {
+        edits = new ByteWriter(0);
+    }
+
+    byte[] takeEdits() {
+        byte[] taken = Objects.requireNonNull(edits).toBytes();
+        edits = null;
+        return taken;
+    }
+
+    /** Repeats what {@link #takeEdits} gave for an equal list. */
+    void edit(ByteReader in) {
+        while (in.hasMore()) {
+            long key = in.varint();
+            long count = in.varint();
+            if (in.bool()) {
+                put(new Entry(key, count, Identifier.read(in)));
+            } else {
+                remove(key, count);
+            }
+        }
+    }
+
+    private void note(long key, long count, @Nullable Identifier identifier) {
+        if (edits != null) {
+            edits.varint(key).varint(count).optional(identifier, Identifier::writeTo);
         }
     }
 

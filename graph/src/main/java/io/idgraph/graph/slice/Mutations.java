@@ -71,8 +71,8 @@ public final class Mutations {
         start(out, Kind.MOVE_IN_INDEX, Table.INDEX, key).varint(fromHandle).varint(toHandle);
     }
 
-    static void put(ByteWriter out, Table table, long key, ByteWriter record) {
-        start(out, Kind.PUT, table, key).varint(record.size()).raw(record.array(), 0, record.size());
+    static void put(ByteWriter out, Table table, long key, byte[] record, int offset, int length) {
+        start(out, Kind.PUT, table, key).varint(length).raw(record, offset, length);
     }
 
     /** Turns the {@link #put} that starts here into one that says that only marks have changed. */

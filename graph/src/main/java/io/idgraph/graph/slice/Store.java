@@ -26,6 +26,10 @@ final class Store {
     final SlotTable index;
     final List<WriteWatcher> watchers = new ArrayList<>(0);
 
+    /** Hears of each write, while it is set. */
+    @Nullable
+    Recording recording;
+
     private final Keys keys;
     private final long[] keysToTouch = new long[Prefetch.MOST_KEYS];
     private final RecordTable[] records = new RecordTable[Table.values().length - 1];
@@ -67,7 +71,7 @@ final class Store {
             return;
         }
         if (records(table).read(key, emptiedRecord())) {
-            Mutations.put(out, table, key, record);
+            Mutations.put(out, table, key, record.array(), 0, record.size());
         }
         emptiedRecord();
     }
@@ -89,11 +93,17 @@ final class Store {
     void addToIndex(long key, long handle) {
         beforeWrite(Table.INDEX, key);
         index.add(key, handle);
+        if (recording != null) {
+            Mutations.addToIndex(recording.of(Table.INDEX), key, handle);
+        }
     }
 
     void removeFromIndex(long key, long handle) {
         beforeWrite(Table.INDEX, key);
         index.remove(key, handle);
+        if (recording != null) {
+            Mutations.removeFromIndex(recording.of(Table.INDEX), key, handle);
+        }
     }
 
     void moveInIndex(long key, long fromHandle, long toHandle) {
@@ -101,16 +111,25 @@ final class Store {
         if (!index.replace(key, fromHandle, toHandle)) {
             index.add(key, toHandle);
         }
+        if (recording != null) {
+            Mutations.moveInIndex(recording.of(Table.INDEX), key, fromHandle, toHandle);
+        }
     }
 
     void put(Table table, long key, byte[] source, int offset, int length) {
         beforeWrite(table, key);
         records(table).put(key, source, offset, length);
+        if (recording != null) {
+            Mutations.put(recording.of(table), table, key, source, offset, length);
+        }
     }
 
     void delete(Table table, long key) {
         beforeWrite(table, key);
         records(table).delete(key);
+        if (recording != null) {
+            Mutations.delete(recording.of(table), table, key);
+        }
     }
 
     void setEntry(Table table, long key, byte[] name, byte @Nullable [] value) {

@@ -30,7 +30,8 @@ import java.util.TreeSet;
 
 /**
  * Gives the same log to the rules and to the naive model, and fails at the first difference. A twin that gets each
- * batch in one piece, and is never restored from a checkpoint, must produce the same bytes.
+ * batch in one piece, and is never restored from a checkpoint, must produce the same bytes. A follower that
+ * copies the effects, and runs the rules only where there are none, must reach the same state.
  */
 final class ModelComparison {
     final Model model = new Model();
@@ -40,6 +41,8 @@ final class ModelComparison {
     LocalTenant tenant;
 
     private final LocalTenant twin;
+    private final LocalTenant follower;
+    private final Effects.Recorder recorder = new Effects.Recorder();
     private final Random random;
     private final Map<Long, String> idsByModelId = new HashMap<>();
     private final Set<String> idsGiven = new TreeSet<>();
@@ -48,6 +51,7 @@ final class ModelComparison {
         this.random = random;
         tenant = new LocalTenant(keys, memory);
         twin = new LocalTenant(keys, memory);
+        follower = new LocalTenant(keys, memory);
     }
 
     void setPolicy(io.idgraph.testkit.model.Policy policy) {
@@ -58,6 +62,7 @@ final class ModelComparison {
         var change = new PolicyChange(policy.maxProfileSize(), limits, weakTypes, policy.autoRepair(), null, null);
         tenant.home.changePolicy(change);
         twin.home.changePolicy(change);
+        follower.home.changePolicy(change);
         model.apply(tenant.home.position(), policy);
     }
 
@@ -65,7 +70,9 @@ final class ModelComparison {
         EventBatch batch = pack(events);
         ByteWriter changes = new ByteWriter();
         for (int done = 0; done < events.size(); ) {
-            Decided step = Rules.decide(tenant.home, tenant.slice, batch, done, null, 1L << random.nextInt(10));
+            var recorded = recorder.decide(tenant.home, tenant.slice, batch, done, 1L << random.nextInt(10));
+            follow(recorded, batch, done);
+            Decided step = recorded.decided();
             changes.raw(step.changes());
             List<Change> decoded = Changes.decode(tenant.keys, step.changes());
             for (int i = 0; i < step.eventCount(); i++) {
@@ -82,6 +89,7 @@ final class ModelComparison {
     }
 
     void compareState() {
+        assertThat(follower.state()).isEqualTo(tenant.state());
         assertThat(tenant.home.counts())
                 .isEqualTo(new Counts(
                         model.identifierCount(),
@@ -124,6 +132,19 @@ final class ModelComparison {
     void close() {
         tenant.close();
         twin.close();
+        follower.close();
+    }
+
+    private void follow(Effects.Recorded recorded, EventBatch batch, int firstEvent) {
+        Effects effects = recorded.effects();
+        if (effects.follow(follower.home)) {
+            assertThat(effects.copyTo(follower.home, follower.slice).changes())
+                    .isEqualTo(recorded.decided().changes());
+            seen.merge("COPIED", 1, Integer::sum);
+        } else if (effects.firstPosition() > follower.home.position()) {
+            Rules.decide(follower.home, follower.slice, batch, firstEvent, null, Long.MAX_VALUE);
+            seen.merge("NOT_COPIED", 1, Integer::sum);
+        }
     }
 
     private void compareEvent(Event event, Outcomes outcomes, int i, List<Change> changesOfStep) {

@@ -54,7 +54,8 @@ class RulesAgainstModelTest {
         assertThat(seen)
                 .contains("APPLIED", "HELD", "STALE", "DUPLICATE")
                 .contains("BLOCKED", "PROFILE_SIZE", "TYPE_LIMIT", "SHARED")
-                .contains("CREATED", "GROWN", "MERGED", "SPLIT");
+                .contains("CREATED", "GROWN", "MERGED", "SPLIT")
+                .contains("COPIED", "NOT_COPIED");
     }
 
     @Test

@@ -1,0 +1,90 @@
+package io.idgraph.cluster.shard;
+
+import io.idgraph.graph.event.EventBatch;
+import io.idgraph.graph.rules.Decided;
+import io.idgraph.graph.rules.Effects;
+import io.idgraph.graph.rules.Home;
+import io.idgraph.graph.rules.Rules;
+import io.idgraph.graph.slice.Slice;
+import io.idgraph.platform.Loop;
+import io.idgraph.replication.Group;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.function.Supplier;
+
+/**
+ * Lets a whole tenant's replicas run the rules once between them: the leader does, and the followers copy its
+ * {@link Effects}. Only committed events are run, and a position names one event, so effects from any replica are
+ * right. A follower that has none runs the rules itself.
+ */
+final class SharedEffects {
+    /** If an operator accepts the loss of a shard's newest entries, their positions are given out again. */
+    private static final long KEPT_MILLIS = 2_000;
+
+    private final Loop loop;
+    private final int tenant;
+    private final Supplier<Group> group;
+    private final EffectsPost post;
+
+    /** In order of position. There may be gaps. */
+    private final Deque<Effects> received = new ArrayDeque<>(0);
+
+    private long receivedAt;
+
+    SharedEffects(Loop loop, int tenant, Supplier<Group> group, EffectsPost post) {
+        this.loop = loop;
+        this.tenant = tenant;
+        this.group = group;
+        this.post = post;
+    }
+
+    void receive(Effects effects, Home home) {
+        dropIfOld();
+        receivedAt = loop.millis();
+        Effects last = received.peekLast();
+        long known = last == null ? home.position() : last.lastPosition();
+        if (effects.lastPosition() > known && post.hold(effects)) {
+            received.add(effects);
+        }
+    }
+
+    /** Whether waiting could spare this replica the rules for its next event. */
+    boolean mayYetCome(Home home) {
+        return received.isEmpty() && !home.isMidEvent() && !group.get().isLeader();
+    }
+
+    /** Like {@link Rules#decide}. */
+    Decided decide(Home home, Slice slice, EventBatch batch, int firstEvent, long budget) {
+        dropIfOld();
+        Effects next = received.peekFirst();
+        Group replicas = group.get();
+        Decided decided;
+        if (next != null && next.follow(home)) {
+            decided = next.copyTo(home, slice);
+        } else if (replicas.isLeader()) {
+            Effects.Recorded recorded = post.recorder().decide(home, slice, batch, firstEvent, budget);
+            post.send(replicas.voters(), replicas.id(), tenant, recorded.effects());
+            decided = recorded.decided();
+        } else {
+            decided = Rules.decide(home, slice, batch, firstEvent, null, budget);
+        }
+        dropThrough(home.position());
+        return decided;
+    }
+
+    void close() {
+        dropThrough(Long.MAX_VALUE);
+    }
+
+    private void dropIfOld() {
+        if (!received.isEmpty() && loop.millis() - receivedAt > KEPT_MILLIS) {
+            dropThrough(Long.MAX_VALUE);
+        }
+    }
+
+    private void dropThrough(long position) {
+        while (!received.isEmpty() && received.getFirst().lastPosition() <= position) {
+            post.release(received.removeFirst());
+        }
+    }
+}
