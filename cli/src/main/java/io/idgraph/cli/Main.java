@@ -14,6 +14,7 @@ import io.idgraph.cli.graph.ReviewCommands;
 import io.idgraph.cli.graph.TenantCommand;
 import io.idgraph.cli.local.DownCommand;
 import io.idgraph.cli.local.UpCommand;
+import io.idgraph.cli.operations.AcceptLossCommand;
 import io.idgraph.cli.operations.CredentialsCommand;
 import io.idgraph.cli.operations.DecommissionCommand;
 import io.idgraph.cli.operations.InitCommand;
@@ -69,6 +70,7 @@ import picocli.CommandLine.ScopeType;
             NodeCommand.class,
             StatusCommand.class,
             DecommissionCommand.class,
+            AcceptLossCommand.class,
             BenchCommand.class,
             CheckCommand.class,
             FaultsCommand.class,

@@ -9,6 +9,8 @@ import java.util.concurrent.CompletableFuture;
  * loss until it is synced: contents by {@link DiskFile#sync}, and names by {@link #syncDirectory}.
  */
 public interface Disk {
+    int NOTE_BYTES = 32;
+
     /** File names, sorted. */
     List<String> list() throws IOException;
 
@@ -38,4 +40,13 @@ public interface Disk {
     long changedMillis(String name) throws IOException;
 
     void touch(String name) throws IOException;
+
+    /**
+     * Keeps {@link #NOTE_BYTES} bytes for this directory in the machine's memory. They outlast the process and whatever
+     * is done to the disk, but not a reboot.
+     */
+    void note(byte[] bytes);
+
+    /** All zeros if there is none. */
+    byte[] lastNote();
 }

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** All of one node's replicas: routes their messages, gives them a heartbeat, and lets them checkpoint in turn. */
@@ -81,6 +82,18 @@ public final class ReplicaHost implements Replicas {
     }
 
     @Override
+    public List<Stall> stalls() {
+        return replicas.values().stream()
+                .flatMap(replica -> Stream.ofNullable(replica.rescue().stall()))
+                .toList();
+    }
+
+    @Override
+    public void acceptLoss(Collection<String> gone) {
+        all().forEach(replica -> replica.rescue().acceptLoss(gone));
+    }
+
+    @Override
     public boolean canWrite() {
         return self != null && store.canWrite();
     }
@@ -102,7 +115,7 @@ public final class ReplicaHost implements Replicas {
     }
 
     private void heartbeat() {
-        witness.heartbeat();
+        witness.heartbeat(replicas.values().stream().noneMatch(Replica::awaitsAdmission));
         all().forEach(Replica::heartbeat);
         store.tidy(group -> replica(group.id()).checkpoints().keepAfterIndex());
         startMostUrgentCheckpoint();

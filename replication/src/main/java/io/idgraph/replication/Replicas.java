@@ -23,6 +23,15 @@ public interface Replicas {
      */
     void found(int id, List<Member> founders);
 
+    /** The groups that wait for an operator, and whose best log is here. */
+    List<Stall> stalls();
+
+    /**
+     * Reopens each of the {@link #stalls} that waits only for nodes that are gone for good, if any, and has a majority
+     * without them. Writes that only the absent and the forgetful held are lost.
+     */
+    void acceptLoss(Collection<String> gone);
+
     /** False while the disk is too full or failing to take writes. */
     boolean canWrite();
 

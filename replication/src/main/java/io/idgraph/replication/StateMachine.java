@@ -19,6 +19,12 @@ public interface StateMachine {
         return 0;
     }
 
+    /**
+     * Later entries may have been acknowledged and then lost, and the group goes on from here without them. The machine
+     * should never again give out what they may have. It runs on one replica, perhaps twice, and a snapshot follows.
+     */
+    default void resumeAfterLoss(long wallMillis) {}
+
     /** Takes the next chunk of a snapshot. Called only on a new machine, before {@link #start}. */
     void restore(byte[] chunk);
 

@@ -27,7 +27,7 @@ class DecodingTest {
     void everyKindOfMessageRoundTripsAndFailsOnlyAsMalformed() {
         SplittableRandom random = new SplittableRandom(1);
         Map<String, byte[]> samples = sampleMessages();
-        assertThat(samples).hasSize(14);
+        assertThat(samples).hasSize(16);
 
         for (byte[] sample : samples.values()) {
             assertThat(Envelope.decode(sample).encode()).isEqualTo(sample);
@@ -83,14 +83,14 @@ class DecodingTest {
         TestCluster cluster = TestCluster.ofThree(ReplicationSettings.tiny());
         cluster.machine("b").kill();
         List<String> names = cluster.drive("b").fileNames();
-        ByteWriter header = new ByteWriter().i32(0x52474449).i32(2).i64(0);
+        ByteWriter header = new ByteWriter().i32(0x52474449).i32(3).i64(0);
         CRC32C crc = new CRC32C();
         crc.update(header.toBytes());
         DiskFile file = cluster.machine("b").start().disk().open(names.getLast());
         file.write(0, header.i32((int) crc.getValue()).toBytes(), 0, header.size());
         cluster.machine("b").kill();
 
-        assertThatThrownBy(() -> cluster.start("b")).hasMessageContaining("format version 2");
+        assertThatThrownBy(() -> cluster.start("b")).hasMessageContaining("format version 3");
         assertThat(cluster.drive("b").fileNames()).isEqualTo(names);
     }
 
@@ -110,6 +110,7 @@ class DecodingTest {
         cluster.lead("b");
         cluster.start("c");
         cluster.move(0, List.of("b", "c", "d"));
+        cluster.catchUpWithoutLeader("d");
         return samples;
     }
 }

@@ -43,6 +43,9 @@ final class FaultRun {
                 node -> witnessedCopies.put(node, cluster.drive(node).copy()));
         cluster.write(1);
         world.runFor(1500);
+        if (world.chance(0.2)) {
+            takeBackBesideLaggard("b", world.pick(List.of("a", "c")));
+        }
         int calmMillis = world.random().nextInt(300, 2500);
         for (long end = world.millis() + STORM_MILLIS; world.millis() < end; ) {
             strike(world.pick(cluster.nodes));
@@ -92,7 +95,7 @@ final class FaultRun {
     private void strike(String node) {
         Machine machine = cluster.machine(node);
         int id = world.random().nextInt(groups);
-        switch (world.random().nextInt(20)) {
+        switch (world.random().nextInt(21)) {
             case 0 -> crash(node, machine::kill);
             case 1, 2 -> crash(node, machine::losePower);
             case 3 -> cluster.leaders(id).forEach(leader -> crash(leader, cluster.machine(leader)::losePower));
@@ -113,6 +116,7 @@ final class FaultRun {
             case 13, 14, 15 -> wanted.put(id, anyThree());
             case 16 -> copies.put(node, machine.drive().copy());
             case 17 -> machine.jumpWallClock(world.random().nextLong(-3_600_000, 3_600_000));
+            case 18 -> takeBackWithoutReboot(node);
             default -> forget(node);
         }
     }
@@ -142,6 +146,44 @@ final class FaultRun {
         } else {
             drive.wipe();
         }
+    }
+
+    /** A volume snapshot of any age, with or without witnesses. The machine's memory must give it away. */
+    private void takeBackWithoutReboot(String node) {
+        Machine machine = cluster.machine(node);
+        if ((forgetful != null && !hasRecovered(forgetful)) || !isUp(node)) {
+            return;
+        }
+        Drive.Image image = machine.drive().copy();
+        pass(world.random().nextInt(world.chance(0.5) ? 50 : 3000));
+        forgetful = node;
+        hostBeforeForgetting = cluster.host(node);
+        machine.kill();
+        machine.drive().restore(image, true);
+        briefly(() -> world.network().isolate(List.of(node, world.pick(cluster.nodes))), world.network()::heal);
+        cluster.start(node);
+        cluster.await("a start", () -> isUp(node));
+    }
+
+    /** The snapshot is taken after the third has left, and the machine then loses its memory too. */
+    private void takeBackBesideLaggard(String node, String laggard) {
+        cluster.machine(laggard).losePower();
+        pass(world.random().nextInt(2000, 4000));
+        Drive.Image image = cluster.drive(node).copy();
+        pass(world.random().nextInt(1000, 3000));
+        forgetful = node;
+        hostBeforeForgetting = cluster.host(node);
+        cluster.machine(node).losePower();
+        cluster.drive(node).restore(image, true);
+        world.network().isolate(List.of(node, laggard));
+        cluster.start(node);
+        cluster.start(laggard);
+        pass(4000);
+        world.network().heal();
+    }
+
+    private boolean isUp(String node) {
+        return cluster.machine(node).isRunning() && cluster.host(node).self() != null;
     }
 
     private boolean hasRecovered(String node) {

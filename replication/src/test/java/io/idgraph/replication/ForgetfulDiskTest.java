@@ -34,7 +34,7 @@ class ForgetfulDiskTest {
         cluster.start("b");
         cluster.start("c");
 
-        assertWaitsForAAndLosesNothing();
+        cluster.assertWaitsForAAndLosesNothing();
     }
 
     @ParameterizedTest
@@ -64,7 +64,7 @@ class ForgetfulDiskTest {
         cluster.start("b");
         cluster.start("c");
 
-        assertWaitsForAAndLosesNothing();
+        cluster.assertWaitsForAAndLosesNothing();
     }
 
     @ParameterizedTest
@@ -79,7 +79,7 @@ class ForgetfulDiskTest {
         cluster.start("b");
         cluster.start("c");
 
-        assertWaitsForAAndLosesNothing();
+        cluster.assertWaitsForAAndLosesNothing();
     }
 
     @Test
@@ -96,7 +96,7 @@ class ForgetfulDiskTest {
         cluster.start("b");
         cluster.start("c");
 
-        assertWaitsForAAndLosesNothing();
+        cluster.assertWaitsForAAndLosesNothing();
     }
 
     @Test
@@ -113,7 +113,7 @@ class ForgetfulDiskTest {
         cluster.start("b");
         cluster.start("c");
 
-        assertWaitsForAAndLosesNothing();
+        cluster.assertWaitsForAAndLosesNothing();
     }
 
     @Test
@@ -127,7 +127,7 @@ class ForgetfulDiskTest {
         cluster.start("b");
         cluster.start("c");
 
-        assertWaitsForAAndLosesNothing();
+        cluster.assertWaitsForAAndLosesNothing();
     }
 
     @Test
@@ -153,7 +153,6 @@ class ForgetfulDiskTest {
     @Test
     void aMereRestartServesWithTheLaggard() {
         writeWhileOnlyAAndBHoldIt();
-        cluster.machine("b").losePower();
 
         cluster.start("b");
         cluster.start("c");
@@ -161,6 +160,20 @@ class ForgetfulDiskTest {
 
         assertThat(cluster.ledger(cluster.awaitLeader(0), 0).size())
                 .isEqualTo(cluster.history(0).size());
+    }
+
+    /** To b and c this is the same as a volume snapshot of b, taken at its last moment and followed by more writes. */
+    @Test
+    void aRebootThatOnlyTheAbsentNodeWitnessedWaitsForIt() {
+        cluster.machine("c").kill();
+        cluster.world.runFor(3000);
+        cluster.machine("a").kill();
+        cluster.machine("b").losePower();
+
+        cluster.start("b");
+        cluster.start("c");
+
+        cluster.assertWaitsForAAndLosesNothing();
     }
 
     @Test
@@ -198,13 +211,12 @@ class ForgetfulDiskTest {
     void aVoterWipedWhileTheGroupHasOnlyTwoRecovers() {
         TestCluster four = new TestCluster(1, 4, 1, ReplicationSettings.defaults());
         four.write(5);
-        four.lead("a");
-        four.group("a", 0).moveTo(List.of("a", "b", "d"));
-        four.await("two voters", () -> four.group("b", 0).voters().size() == 2);
+        four.replaceFailedVoterUntilTwoAreLeftOn("b");
         four.machine("a").kill();
 
         four.drive("a").wipe();
         four.start("a");
+        four.start("c");
 
         four.write(1);
         four.awaitAgreement();
@@ -213,9 +225,7 @@ class ForgetfulDiskTest {
     @Test
     void aWipedVoterAlsoWaitsForALearnerThatItMayHavePromoted() {
         TestCluster four = new TestCluster(1, 4, 1, ReplicationSettings.defaults());
-        four.lead("a");
-        four.group("a", 0).moveTo(List.of("a", "b", "d"));
-        four.await("two voters", () -> four.group("b", 0).voters().size() == 2);
+        four.replaceFailedVoterUntilTwoAreLeftOn("b");
         four.drop((to, message) -> to.equals("b") && message instanceof Message.Append);
         four.await("the promotion", () -> four.group("a", 0).isSettled());
         four.write(5);
@@ -268,14 +278,5 @@ class ForgetfulDiskTest {
         cluster.write(10);
         cluster.machine("a").kill();
         cluster.machine("b").kill();
-    }
-
-    private void assertWaitsForAAndLosesNothing() {
-        assertThat(cluster.world.runUntil(() -> !cluster.leaders(0).isEmpty() || cluster.group("b", 0) != null, 20_000))
-                .as("serving without a")
-                .isFalse();
-        cluster.start("a");
-        cluster.awaitAgreement();
-        cluster.write(1);
     }
 }

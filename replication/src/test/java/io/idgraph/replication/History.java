@@ -7,12 +7,25 @@ import java.util.List;
 final class History {
     private final List<Long> values = new ArrayList<>();
     private final List<Long> firstAppliedMillis = new ArrayList<>();
+    private final List<Long> lost = new ArrayList<>();
+
+    boolean hasResumedAfterLoss;
 
     int size() {
         return values.size();
     }
 
+    /** The later values are given up for lost. */
+    void keepOnly(int count) {
+        lost.addAll(values.subList(count, values.size()));
+        values.subList(count, values.size()).clear();
+        firstAppliedMillis.subList(count, firstAppliedMillis.size()).clear();
+    }
+
     void applied(int position, long value, long nowMillis) {
+        if (lost.contains(value)) {
+            return; // A replica that was away replays them before it learns of the loss.
+        }
         if (position == values.size()) {
             values.add(value);
             firstAppliedMillis.add(nowMillis);

@@ -35,6 +35,16 @@ final class Ledger implements StateMachine {
         return values.size();
     }
 
+    List<Long> values() {
+        return values;
+    }
+
+    @Override
+    public void resumeAfterLoss(long wallMillis) {
+        require(started && !closed && !leading);
+        history.hasResumedAfterLoss = true;
+    }
+
     int restored() {
         return restored;
     }

@@ -30,7 +30,7 @@ class LibraryWorkaroundsTest {
 
     @Test
     void aNewLeaderFindsALaggardInOneStepAndFeedsItFromBeyondTheWindow() {
-        cluster.machine("c").kill();
+        cluster.world.network().isolate(List.of("c"));
         cluster.write(3000);
         cluster.machine("a").kill();
         int[] refusals = {0};
@@ -40,7 +40,7 @@ class LibraryWorkaroundsTest {
             return false;
         });
 
-        cluster.start("c");
+        cluster.world.network().heal();
         cluster.write(1);
 
         assertThat(refusals[0]).isBetween(1, 2);

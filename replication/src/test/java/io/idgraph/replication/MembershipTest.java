@@ -5,20 +5,23 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.idgraph.replication.model.Entry;
 import io.idgraph.replication.model.Message;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class MembershipTest {
     private final TestCluster cluster = new TestCluster(1, 6, 1, ReplicationSettings.tiny());
 
     @Test
-    void aGroupMovesToThreeNewNodesWithoutEverHavingFourVotersOrRemovingItsLeader() {
+    void aGroupMovesToThreeNewNodesWithoutEverHavingTwoVotersOrRemovingItsLeader() {
         cluster.write(200);
         cluster.drop((to, message) -> {
             if (message instanceof Message.Append append) {
                 append.entries().stream()
                         .filter(entry -> entry.kind() == Entry.Kind.MEMBERS)
                         .forEach(entry -> assertThat(entry.members().voters())
-                                .hasSizeBetween(2, 3)
+                                .hasSizeBetween(3, 4)
                                 .contains(cluster.world.currentMachine().name()));
             }
             return false;
@@ -34,6 +37,45 @@ class MembershipTest {
             assertThat(cluster.ledger(node, 0).isClosed()).isTrue();
             assertThat(cluster.drive(node).fileNames()).doesNotContain("checkpoint-0");
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"a", "b", "c", "d"})
+    void aMachineLostForGoodAtAnyStepOfAMoveStopsNothing(String lost) {
+        for (int millis = 0; millis < 300; millis += millis < 20 ? 2 : 40) {
+            TestCluster five = new TestCluster(millis, 5, 1, ReplicationSettings.tiny());
+            five.write(3);
+            five.lead("a");
+            five.group("a", 0).moveTo(List.of("a", "b", "d"));
+            five.await(
+                    "the learner's promotion, or room for it",
+                    () -> five.group("a", 0).voters().size() != 3);
+            five.world.runFor(millis);
+
+            five.machine(lost).losePower();
+
+            five.write(1);
+            five.move(0, five.running().subList(1, 4));
+            five.awaitAgreement();
+        }
+    }
+
+    @Test
+    void fourVotersCommitOnlyWithThree() {
+        cluster.lead("a");
+        Group group = cluster.group("a", 0);
+        group.moveTo(List.of("a", "b", "d"));
+        cluster.await("four voters", () -> group.voters().size() == 4);
+        group.moveTo(List.of());
+        cluster.write(3);
+        cluster.machine("b").kill();
+        cluster.write(1);
+
+        cluster.machine("c").kill();
+        CompletableFuture<Object> write = cluster.propose("a", 0, 10);
+        cluster.world.runFor(10_000);
+
+        assertThat(write).isCompletedExceptionally();
     }
 
     @Test
@@ -65,10 +107,7 @@ class MembershipTest {
 
     @Test
     void aNewLeaderFinishesAMoveThatLeftTwoVoters() {
-        cluster.lead("a");
-        Group group = cluster.group("a", 0);
-        group.moveTo(List.of("a", "b", "d"));
-        cluster.await("two voters", () -> cluster.group("b", 0).voters().size() == 2);
+        cluster.replaceFailedVoterUntilTwoAreLeftOn("b");
 
         cluster.machine("a").kill();
         cluster.start("a");

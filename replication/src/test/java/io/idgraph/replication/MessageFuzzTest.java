@@ -35,6 +35,8 @@ class MessageFuzzTest {
                 "ProbeAck",
                 "Call",
                 "Answer",
+                "Pull",
+                "Pulled",
                 "Fetch",
                 "Chunk",
                 "Marks"
@@ -79,6 +81,7 @@ class MessageFuzzTest {
         cluster.start("c");
         cluster.move(0, List.of("b", "c", "d"));
         cluster.write(0, 5, 10);
+        cluster.catchUpWithoutLeader("d");
         cluster.awaitAgreement();
     }
 

@@ -176,6 +176,62 @@ final class TestCluster {
         throw new AssertionError("group " + id + " never settled on " + wanted);
     }
 
+    void awaitSameValues(String one, String other) {
+        await("the same values", () -> ledger(one, 0).size() == ledger(other, 0).size());
+    }
+
+    /** Returns its ID. */
+    int addGroup() {
+        histories.add(new History());
+        return histories.size() - 1;
+    }
+
+    List<String> running() {
+        return nodes.stream().filter(node -> machine(node).isRunning()).toList();
+    }
+
+    void acceptLoss(List<String> gone) {
+        running().forEach(node -> host(node).acceptLoss(gone));
+    }
+
+    /** Restarts the node on a copy of its disk that is a few writes old, and keeps every leader from it for a while. */
+    void catchUpWithoutLeader(String node) {
+        Drive.Image old = drive(node).copy();
+        write(0, 3, 10);
+        machine(node).kill();
+        drive(node).restore(old, false);
+        start(node);
+        await("a roll call", () -> host(node).self() != null);
+        world.runFor(10);
+        String leader = awaitLeader(0);
+        world.network().cutOneWay(leader, node);
+        world.runFor(3000);
+        world.network().heal();
+    }
+
+    /** For when b and c run, and only a is sure to hold every write. */
+    void assertWaitsForAAndLosesNothing() {
+        assertThat(world.runUntil(() -> !leaders(0).isEmpty() || group("b", 0) != null, 20_000))
+                .as("serving without a")
+                .isFalse();
+        start("a");
+        awaitAgreement();
+        write(1);
+    }
+
+    static boolean carriesEntries(Message message) {
+        return message instanceof Message.Append || message instanceof Message.Pulled;
+    }
+
+    /** Has a lead group 0 and replace c, which fails first, with d. Returns once the node knows of only two voters. */
+    void replaceFailedVoterUntilTwoAreLeftOn(String node) {
+        lead("a");
+        machine("c").kill();
+        world.runFor(1500);
+        group("a", 0).moveTo(List.of("a", "b", "d"));
+        await("two voters", () -> group(node, 0).voters().size() == 2);
+    }
+
     /** Drops the messages that match, given their receiver. */
     void drop(BiPredicate<String, Message> unwanted) {
         world.network()

@@ -1,5 +1,6 @@
 package io.idgraph.simulated;
 
+import io.idgraph.platform.Disk;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,6 +27,9 @@ public final class Drive {
     private int syncMicrosMin = SYNC_MICROS_MIN;
     private int syncMicrosMax = SYNC_MICROS_MAX;
     private long syncs;
+
+    /** Kept in the machine's memory, so only a power loss touches it. */
+    byte[] note = new byte[Disk.NOTE_BYTES];
 
     Drive(World world) {
         this.world = world;
@@ -72,6 +76,17 @@ public final class Drive {
 
     public void corrupt(String name, int position) {
         file(name).flipBit(position, world.random().nextInt(Byte.SIZE));
+    }
+
+    /** Where a file's content ends, whatever room was reserved after it. */
+    public int lastNonZeroByte(String name) {
+        byte[] bytes = new byte[file(name).size()];
+        file(name).read(0, bytes, 0, bytes.length);
+        int position = bytes.length - 1;
+        while (position > 0 && bytes[position] == 0) {
+            position--;
+        }
+        return position;
     }
 
     /** For a machine that is not running. */
@@ -175,6 +190,7 @@ public final class Drive {
     }
 
     void losePower() {
+        note = new byte[Disk.NOTE_BYTES];
         replaceFiles(world.pick(directoryHistory));
         files.values().forEach(Inode::losePower);
     }

@@ -89,6 +89,18 @@ final class SimulatedDisk implements Disk {
         existing(name).changedMillis = loop.wallMillis();
     }
 
+    @Override
+    public void note(byte[] bytes) {
+        if (!loop.isStopped()) {
+            drive.note = bytes;
+        }
+    }
+
+    @Override
+    public byte[] lastNote() {
+        return drive.note;
+    }
+
     private Inode existing(String name) throws IOException {
         Inode inode = drive.find(name);
         if (inode == null) {

@@ -40,4 +40,10 @@ public interface Administration {
      * nodes would be left.
      */
     CompletableFuture<Void> decommission(String node);
+
+    /** Never fails. */
+    CompletableFuture<StallReport> stalls();
+
+    /** Has every node {@linkplain io.idgraph.replication.Replicas#acceptLoss reopen} what it can. Never fails. */
+    CompletableFuture<StallReport> acceptLoss(List<String> gone);
 }

@@ -16,6 +16,7 @@ import io.idgraph.cluster.control.node.Heartbeats;
 import io.idgraph.cluster.control.node.LocalAdministration;
 import io.idgraph.cluster.control.node.LocalDirectory;
 import io.idgraph.cluster.control.node.LocalReplicas;
+import io.idgraph.cluster.control.node.StallSurvey;
 import io.idgraph.platform.Loop;
 import io.idgraph.platform.Platform;
 import io.idgraph.replication.Member;
@@ -25,6 +26,7 @@ import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -113,6 +115,9 @@ public final class Control {
             case FETCH -> CompletableFuture.completedFuture(Update.write(copy.catalog(), knownVersion));
             case CATCH_UP ->
                 link.catchUpWith(from, knownVersion).thenApply(_ -> Update.write(copy.catalog(), knownVersion));
+            case STALLS, ACCEPT_LOSS ->
+                CompletableFuture.completedFuture(StallSurvey.answer(
+                        ask, in, Objects.requireNonNull(replicas), Update.write(copy.catalog(), knownVersion)));
             default -> new LeaderRequests(loop, requireLeading()).answer(ask, knownVersion, in);
         };
     }

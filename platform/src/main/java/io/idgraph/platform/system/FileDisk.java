@@ -27,11 +27,13 @@ import org.slf4j.LoggerFactory;
 public final class FileDisk implements Disk, AutoCloseable {
 
     private static final Logger LOG = LoggerFactory.getLogger(FileDisk.class);
+    private static final Path SHARED_MEMORY = Path.of("/dev/shm");
 
     private final Path directory;
     private final DirectoryLock lock;
     private final FileChannel directoryChannel;
     private final DiskThreads threads;
+    private final MemoryNote note;
 
     /** Creates the directory, for its owner only, if there is none. */
     public FileDisk(Path directory, Loop loop) throws IOException {
@@ -40,6 +42,7 @@ public final class FileDisk implements Disk, AutoCloseable {
         this.lock = new DirectoryLock(directory);
         this.directoryChannel = FileChannel.open(directory, READ);
         this.threads = new DiskThreads(loop);
+        this.note = new MemoryNote(SHARED_MEMORY, directory);
     }
 
     @Override
@@ -103,10 +106,21 @@ public final class FileDisk implements Disk, AutoCloseable {
         Files.setLastModifiedTime(path(name), FileTime.fromMillis(System.currentTimeMillis()));
     }
 
+    @Override
+    public void note(byte[] bytes) {
+        note.write(bytes);
+    }
+
+    @Override
+    public byte[] lastNote() {
+        return note.read();
+    }
+
     /** Waits for syncs under way, then frees the directory for another process. */
     @Override
     public void close() throws IOException {
         try (lock;
+                note;
                 directoryChannel) {
             threads.close();
         }

@@ -11,6 +11,8 @@ import io.idgraph.replication.model.Message.Hurry;
 import io.idgraph.replication.model.Message.Marks;
 import io.idgraph.replication.model.Message.Probe;
 import io.idgraph.replication.model.Message.ProbeAck;
+import io.idgraph.replication.model.Message.Pull;
+import io.idgraph.replication.model.Message.Pulled;
 import io.idgraph.replication.model.Message.Refused;
 import io.idgraph.replication.model.Message.Stamp;
 import io.idgraph.replication.model.Message.TakeOver;
@@ -36,6 +38,8 @@ public record Envelope(int group, Message message) {
         PROBE_ACK,
         CALL,
         ANSWER,
+        PULL,
+        PULLED,
         FETCH,
         CHUNK,
         MARKS,
@@ -79,8 +83,13 @@ public record Envelope(int group, Message message) {
             case Hurry _ -> out.constant(Kind.HURRY);
             case Call m -> m.caller().write(out.constant(Kind.CALL).i64(m.nonce()));
             case Answer m -> {
-                m.standing().write(out.constant(Kind.ANSWER).i64(m.nonce()));
-                m.yours().write(out);
+                m.presence().write(out.constant(Kind.ANSWER).i64(m.nonce()));
+                m.yours().write(out).bool(m.releases());
+            }
+            case Pull m -> write(m, out.constant(Kind.PULL));
+            case Pulled m -> {
+                m.previous().write(write(m.pull(), out.constant(Kind.PULLED)));
+                out.varint(m.commitIndex()).list(m.entries(), Entry::write);
             }
             case Fetch m ->
                 out.constant(Kind.FETCH).varint(m.minIndex()).i64(m.fileId()).varint(m.offset());
@@ -121,7 +130,9 @@ public record Envelope(int group, Message message) {
                 new ProbeAck(in.smallVarint(), in.varint(), readStamp(in), index(in), index(in), in.bool(), in.bool());
             case HURRY -> new Hurry();
             case CALL -> new Call(in.i64(), Standing.read(in));
-            case ANSWER -> new Answer(in.i64(), Standing.read(in), DiskMark.read(in));
+            case ANSWER -> new Answer(in.i64(), Presence.read(in), DiskMark.read(in), in.bool());
+            case PULL -> readPull(in);
+            case PULLED -> new Pulled(readPull(in), EntryId.read(in), index(in), in.list(Entry::read));
             case FETCH -> new Fetch(index(in), in.i64(), index(in));
             case CHUNK -> new Chunk(in.i64(), index(in), index(in), in.blob());
             case MARKS -> new Marks(DiskMark.read(in), DiskMark.read(in), DiskMark.read(in));
@@ -134,6 +145,14 @@ public record Envelope(int group, Message message) {
 
     private static ByteWriter write(Stamp stamp, ByteWriter out) {
         return out.i64(stamp.clockId()).zigzag(stamp.millis());
+    }
+
+    private static ByteWriter write(Pull pull, ByteWriter out) {
+        return pull.floor().write(out).varint(pull.afterIndex());
+    }
+
+    private static Pull readPull(ByteReader in) {
+        return new Pull(EntryId.read(in), index(in));
     }
 
     private static Stamp readStamp(ByteReader in) {

@@ -59,8 +59,19 @@ public sealed interface Message {
 
     record Call(long nonce, Standing caller) implements Message {}
 
-    /** The answer to a roll call, with the newest mark that the answering node has of the caller's disk. */
-    record Answer(long nonce, Standing standing, DiskMark yours) implements Message {}
+    /**
+     * The answer to a roll call.
+     *
+     * @param yours the newest mark that the answering node has of the caller's disk
+     * @param releases the group was reopened here after this roll call began, so the caller's old promises are void
+     */
+    record Answer(long nonce, Presence presence, DiskMark yours, boolean releases) implements Message {}
+
+    /** Asks a replica that need not lead for its next entries, if its log reaches the floor. */
+    record Pull(EntryId floor, long afterIndex) implements Message {}
+
+    /** Entries to follow {@code previous}, which is later than was asked for if the log no longer goes back so far. */
+    record Pulled(Pull pull, EntryId previous, long commitIndex, List<Entry> entries) implements Message {}
 
     /** Asks for one frame of a checkpoint. Offset zero opens any checkpoint from {@code minIndex} on. */
     record Fetch(long minIndex, long fileId, long offset) implements Message {}

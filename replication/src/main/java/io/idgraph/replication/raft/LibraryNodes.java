@@ -66,8 +66,8 @@ final class LibraryNodes {
         CommitPoint settled = store.settled();
         RaftGroupMembersView members = MODELS.createRaftGroupMembersViewBuilder()
                 .setLogIndex(0)
-                .setMembers(Endpoint.all(settled.members().nodes()))
-                .setVotingMembers(Endpoint.all(settled.members().voters()))
+                .setMembers(Endpoint.membersOf(settled.members()))
+                .setVotingMembers(Endpoint.votersOf(settled.members()))
                 .build();
         SnapshotEntry snapshot = MODELS.createSnapshotEntryBuilder()
                 .setIndex(start)

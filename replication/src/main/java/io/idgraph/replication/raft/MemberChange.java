@@ -26,12 +26,12 @@ record MemberChange(StoredEntry entry, Membership members) implements UpdateRaft
 
     @Override
     public Collection<RaftEndpoint> getMembers() {
-        return Endpoint.all(members.nodes());
+        return Endpoint.membersOf(members);
     }
 
     @Override
     public Collection<RaftEndpoint> getVotingMembers() {
-        return Endpoint.all(members.voters());
+        return Endpoint.votersOf(members);
     }
 
     @Override

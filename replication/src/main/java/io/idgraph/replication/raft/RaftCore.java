@@ -5,7 +5,6 @@ import io.idgraph.platform.Platform;
 import io.idgraph.replication.ReplicationSettings;
 import io.idgraph.replication.model.Entry;
 import io.idgraph.replication.model.Message;
-import io.idgraph.replication.model.Standing;
 import io.idgraph.replication.storage.GroupStore;
 import io.idgraph.replication.storage.NodeStore;
 import io.idgraph.replication.storage.StoredEntry;
@@ -210,11 +209,10 @@ public final class RaftCore {
     }
 
     private boolean admits(Message.Raft message) {
-        Standing floor = store.floor();
         return switch (message) {
             // Its own request is still waiting for the disk. Encouraging a rival now would split the vote.
             case Message.VoteRequest m when m.ballot() == Message.Ballot.TRIAL && unsentBallots > 0 -> false;
-            case Message.VoteRequest m -> floor == null || !m.last().isBefore(floor.last());
+            case Message.VoteRequest _ -> store.floor() == null;
             case Message.Vote m -> !m.isTrial() || mayStand();
             case Message.TakeOver _ -> mayStand();
             case Message.Append m ->
@@ -311,6 +309,9 @@ public final class RaftCore {
     private final class Outbound implements Transport {
         @Override
         public void send(RaftEndpoint target, RaftMessage message) {
+            if (target.equals(Endpoint.PHANTOM)) {
+                return;
+            }
             String to = Endpoint.nodeOf(target);
             switch (message) {
                 case AppendEntriesRequest m -> currentSender().markDue(to, m.getFlowControlSequenceNumber());

@@ -4,9 +4,12 @@ import io.idgraph.replication.model.CommitPoint;
 import io.idgraph.replication.model.Doubt;
 import io.idgraph.replication.model.Message.Answer;
 import io.idgraph.replication.model.Message.Call;
+import io.idgraph.replication.model.Presence;
 import io.idgraph.replication.model.Standing;
 import io.idgraph.replication.storage.GroupStore;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -25,10 +28,16 @@ final class Admission {
     private final GroupStore store;
     private final Replica replica;
 
+    /** The nonce of each node's newest roll call, and of those that a reopening here has ended. */
+    private final Map<String, Long> callers = new TreeMap<>();
+
+    private Map<String, Long> released = Map.of();
+
     private RollCall rollCall;
     private @Nullable String lastLeader;
     private boolean admitted;
     private int waitedHeartbeats;
+    private int vouchedHeartbeats;
     private int heartbeatsSinceLeader;
     private int heartbeatsSinceInvited = LONELY_HEARTBEATS;
 
@@ -53,6 +62,7 @@ final class Admission {
         rollCall = new RollCall(context.self(), context.loop().random().nextLong());
         admitted = false;
         waitedHeartbeats = 0;
+        vouchedHeartbeats = 0;
     }
 
     void heardFromLeader(String leader) {
@@ -71,9 +81,12 @@ final class Admission {
             }
             return;
         }
+        if (!admitted && !context.store().history().witnesses().awaited()) {
+            vouchedHeartbeats++;
+        }
         if (!admitted && ++waitedHeartbeats % COMPLAINT_HEARTBEATS == 0) {
             LOG.warn(
-                    "Group {} (doubt: {}) waits for sound answers from {}",
+                    "Group {} (doubt: {}) waits for sound answers from {}. If they are lost, see idgraph accept-loss",
                     store.id(),
                     store.doubt(),
                     rollCall.nodesToAsk(store.standing()));
@@ -93,12 +106,18 @@ final class Admission {
         if (context.store().log().isFailing()) {
             return;
         }
-        Answer answer = new Answer(
-                call.nonce(), store.standing(), context.store().history().markOf(node));
+        callers.put(node, call.nonce());
+        Presence presence = replica.presence();
+        boolean releases = Long.valueOf(call.nonce()).equals(released.get(node));
+        if (releases && call.caller().doubt() != Doubt.NONE) {
+            heartbeatsSinceLeader = 0; // An election is near, so the group must not be taken for stalled again.
+        }
+        Answer answer =
+                new Answer(call.nonce(), presence, context.store().history().markOf(node), releases);
         context.store().log().afterSync(() -> replica.send(node, answer));
         Standing caller = call.caller();
         if (caller.members().contains(context.self())
-                && !caller.last().isBefore(answer.standing().committed().entry())) {
+                && !caller.last().isBefore(presence.standing().committed().entry())) {
             invitedBy(node);
         }
     }
@@ -107,26 +126,47 @@ final class Admission {
         if (answer.nonce() != rollCall.nonce()) {
             return;
         }
-        rollCall.answered(node, answer.standing());
-        if (store.hasLog() && isLonely() && showsRemoval(answer.standing())) {
+        Standing standing = answer.presence().standing();
+        rollCall.answered(node, standing);
+        replica.rescue().heard(node, answer.presence());
+        if (store.hasLog() && isLonely() && showsRemoval(standing)) {
             heartbeatsSinceInvited = LONELY_HEARTBEATS;
-            replica.dismiss(answer.standing().committed());
+            replica.dismiss(standing.committed());
+        } else if (answer.releases() && !admitted) {
+            admit(rollCall.highestTerm(store.standing()), standing);
         } else {
             decide();
         }
     }
 
+    /** The group's history now starts here, so no roll call under way has anything left to learn. */
+    void reopened() {
+        released = new TreeMap<>(callers);
+        heartbeatsSinceLeader = 0;
+        admit(store.log().last().term(), store.logStanding());
+    }
+
+    boolean hearsLeader() {
+        return lastLeader != null && heartbeatsSinceLeader < PATIENCE_HEARTBEATS;
+    }
+
+    /** Mostly the node that gave the best answer, but it may have gone since. */
+    @Nullable
+    String holderOfBestLog() {
+        return heartbeatsSinceLeader % 2 == 0 ? rollCall.bestOther() : likelySource();
+    }
+
     /** A node to fetch a checkpoint from: the leader if one is speaking, and otherwise any member. */
     @Nullable
     String likelySource() {
-        if (lastLeader != null && heartbeatsSinceLeader < PATIENCE_HEARTBEATS) {
+        if (hearsLeader()) {
             return lastLeader;
         }
         List<String> nodes = List.copyOf(rollCall.nodesToAsk(store.standing()));
         return nodes.isEmpty() ? null : nodes.get(context.loop().random().nextInt(nodes.size()));
     }
 
-    private boolean isLonely() {
+    boolean isLonely() {
         return heartbeatsSinceLeader >= LONELY_HEARTBEATS;
     }
 
@@ -148,18 +188,26 @@ final class Admission {
 
     private void decide() {
         Standing own = store.standing();
-        if (admitted || !isWanted() || !rollCall.isComplete(own, waitedHeartbeats >= PATIENCE_HEARTBEATS)) {
+        if (admitted || !isWanted() || !rollCall.isComplete(own, vouchedHeartbeats >= PATIENCE_HEARTBEATS)) {
             return;
         }
-        admitted = true;
-        if (own.doubt() != Doubt.NONE) {
-            Standing best = rollCall.bestOfVoters(own);
-            LOG.info(
-                    "Group {} takes this node in; it must catch up to index {}",
-                    store.id(),
-                    best.last().index());
-            store.resolveDoubt(rollCall.highestTerm(own), context.self(), best);
+        if (own.doubt() == Doubt.NONE) {
+            admitted = true;
+            // A disk's last half second is beyond any witness, so even a sound one catches up first if it can.
+            store.setProvisionalFloor(rollCall.bestOfVoters(own));
+            replica.restartRaft();
+        } else {
+            admit(rollCall.highestTerm(own), rollCall.bestOfVoters(own));
         }
+    }
+
+    private void admit(int term, Standing floor) {
+        LOG.info(
+                "Group {} takes this node in; it must catch up to index {}",
+                store.id(),
+                floor.last().index());
+        admitted = true;
+        store.resolveDoubt(term, context.self(), floor);
         replica.restartRaft();
     }
 }

@@ -34,6 +34,7 @@ final class Applier {
     private int term;
     private Membership members = Membership.NONE;
     private boolean stepScheduled;
+    private boolean appliesUncommitted;
 
     Applier(NodeContext context, GroupStore store, Replica replica) {
         this.context = context;
@@ -73,6 +74,18 @@ final class Applier {
         }
     }
 
+    /** Only for a {@link Reopening}, which ends it with {@link #startOver}. */
+    void applyUncommitted() {
+        appliesUncommitted = true;
+        wake();
+    }
+
+    void startOver() {
+        appliesUncommitted = false;
+        discard();
+        wake();
+    }
+
     void discard() {
         if (machine != null) {
             replica.machineClosing();
@@ -83,7 +96,11 @@ final class Applier {
     }
 
     private boolean hasWork() {
-        return !isStranded() && (machine() == null || index < store.commitIndex());
+        return !isStranded() && (machine() == null || index < targetIndex());
+    }
+
+    private long targetIndex() {
+        return appliesUncommitted ? store.log().lastIndex() : store.commitIndex();
     }
 
     private void step() {
@@ -157,7 +174,7 @@ final class Applier {
 
     private boolean applySome(StateMachine target) {
         long started = context.loop().nanoTime();
-        long last = Math.min(store.commitIndex(), index + STEP_ENTRIES);
+        long last = Math.min(targetIndex(), index + STEP_ENTRIES);
         long bytes = 0;
         while (index < last && bytes < STEP_BYTES && context.loop().nanoTime() - started < STEP_NANOS) {
             StoredEntry entry = store.log().get(index + 1);

@@ -2,6 +2,7 @@ package io.idgraph.replication.replica;
 
 import io.idgraph.replication.ReplicationSettings;
 import io.idgraph.replication.StateMachine;
+import io.idgraph.replication.model.CommitPoint;
 import io.idgraph.replication.model.Message.Chunk;
 import io.idgraph.replication.model.Message.Fetch;
 import io.idgraph.replication.storage.GroupStore;
@@ -47,6 +48,9 @@ public final class Checkpoints {
         if (applied <= last || applied < store.log().baseIndex() || isFetching() || context.now() < retryAtMillis) {
             return 0;
         }
+        if (replica.rescue().isReopening()) {
+            return 0;
+        }
         long needed = Math.max(server.wantedIndex(), store.log().baseIndex());
         if (last < needed && needed <= applied) {
             return Long.MAX_VALUE;
@@ -67,15 +71,18 @@ public final class Checkpoints {
     public void write() {
         StateMachine machine = applier.machine();
         if (machine != null) {
-            long earlierWeight = weightAtLastJob;
-            weightAtLastJob = store.log().appendedWeight();
-            job = new CheckpointJob(context, store, machine, applier.position(), () -> {
-                weightAtLastJob = earlierWeight;
-                retryAtMillis =
-                        context.now() + RETRY_SILENCES * context.settings().silenceMillis();
-            });
-            job.step();
+            writeAs(machine, applier.position());
         }
+    }
+
+    void writeAs(StateMachine machine, CommitPoint position) {
+        long earlierWeight = weightAtLastJob;
+        weightAtLastJob = store.log().appendedWeight();
+        job = new CheckpointJob(context, store, machine, position, () -> {
+            weightAtLastJob = earlierWeight;
+            retryAtMillis = context.now() + RETRY_SILENCES * context.settings().silenceMillis();
+        });
+        job.step();
     }
 
     /** The log may go up to this index. Followers that lag are waited for, but only while the disk allows it. */

@@ -203,7 +203,7 @@ final class Leadership {
                 || !context.store().canWrite()) {
             return;
         }
-        switch (Reconciler.next(store.members(), context.self(), wanted, this::isWellRightNow)) {
+        switch (Reconciler.next(store.members(), context.self(), wanted, this::isWellRightNow, this::hasFailed)) {
             case Reconciler.Change(Membership members) -> {
                 LOG.info("Group {} changes to {}", store.id(), members);
                 raft.append(List.of(Entry.of(term, members)));
@@ -220,6 +220,11 @@ final class Leadership {
 
     private boolean isOtherVoter(String node) {
         return !node.equals(context.self()) && store.members().voters().contains(node);
+    }
+
+    private boolean hasFailed(String node) {
+        Follower follower = rounds.follower(node);
+        return !rounds.isAnswering(node) || !follower.isReady || follower.isRecovering;
     }
 
     private boolean isWellRightNow(String node) {

@@ -6,8 +6,10 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Chooses the next step from a group's members towards the wanted nodes: add a learner, let it catch up, remove the old
- * voter, promote. MicroRaft can lose writes with four voters, or when a leader removes itself, so neither ever happens.
+ * Chooses the next step from a group's members towards the wanted nodes: add a learner, let it catch up, promote it,
+ * remove the old voter. Three of four voters can go on, so no single failure stops a move. A voter that has already
+ * failed is removed first, since the learner would otherwise be needed too. MicroRaft can elect two leaders when one
+ * removes itself, so that never happens.
  */
 final class Reconciler {
     static final int VOTERS = 3;
@@ -21,7 +23,12 @@ final class Reconciler {
     record HandOver(String voter) implements Step {}
 
     /** With nothing wanted, it only finishes a move that has already removed a voter. */
-    static @Nullable Step next(Membership members, String leader, List<String> wanted, Predicate<String> isCaughtUp) {
+    static @Nullable Step next(
+            Membership members,
+            String leader,
+            List<String> wanted,
+            Predicate<String> isCaughtUp,
+            Predicate<String> hasFailed) {
         String learner =
                 members.learners().isEmpty() ? null : members.learners().getFirst();
         if (learner != null && members.voters().size() < VOTERS && isCaughtUp.test(learner)) {
@@ -29,6 +36,9 @@ final class Reconciler {
         }
         if (wanted.isEmpty()) {
             return null;
+        }
+        if (members.voters().size() > VOTERS) {
+            return dropVoter(members, leader, wanted, isCaughtUp, hasFailed);
         }
         if (learner != null && !wanted.contains(learner)) {
             return new Change(members.without(learner));
@@ -40,16 +50,28 @@ final class Reconciler {
                     .map(node -> new Change(members.withLearner(node)))
                     .orElse(null);
         }
-        return isCaughtUp.test(learner) ? makeRoom(members, leader, wanted, isCaughtUp) : null;
+        if (!isCaughtUp.test(learner)) {
+            return null;
+        }
+        List<String> failed =
+                members.without(leader).voters().stream().filter(hasFailed).toList();
+        if (failed.isEmpty()) {
+            return new Change(members.promoting(learner));
+        }
+        return wanted.containsAll(failed) ? null : dropVoter(members, leader, wanted, isCaughtUp, hasFailed);
     }
 
-    /** The two voters that remain must both be well, since either can then stop the group. */
-    private static @Nullable Step makeRoom(
-            Membership members, String leader, List<String> wanted, Predicate<String> isCaughtUp) {
+    /** A sound voter is dropped only if all that remain are well. */
+    private static @Nullable Step dropVoter(
+            Membership members,
+            String leader,
+            List<String> wanted,
+            Predicate<String> isCaughtUp,
+            Predicate<String> hasFailed) {
         List<String> others = members.without(leader).voters();
         for (String voter : others) {
-            if (!wanted.contains(voter)
-                    && others.stream().allMatch(node -> node.equals(voter) || isCaughtUp.test(node))) {
+            boolean restAreWell = others.stream().allMatch(node -> node.equals(voter) || isCaughtUp.test(node));
+            if (!wanted.contains(voter) && (restAreWell || (hasFailed.test(voter) && others.size() == VOTERS))) {
                 return new Change(members.without(voter));
             }
         }

@@ -4,8 +4,10 @@ import io.idgraph.replication.Group;
 import io.idgraph.replication.StateMachine;
 import io.idgraph.replication.model.CommitPoint;
 import io.idgraph.replication.model.Doubt;
+import io.idgraph.replication.model.EntryId;
 import io.idgraph.replication.model.Membership;
 import io.idgraph.replication.model.Message;
+import io.idgraph.replication.model.Presence;
 import io.idgraph.replication.raft.RaftCore;
 import io.idgraph.replication.raft.RaftOwner;
 import io.idgraph.replication.storage.CheckpointFiles;
@@ -29,6 +31,8 @@ public final class Replica implements RaftOwner {
     private final Admission admission;
     private final Checkpoints checkpoints;
     private final Freshness freshness;
+    private final LogCopier copier;
+    private final Rescue rescue;
     private final Group group;
 
     private @Nullable RaftCore raft;
@@ -44,6 +48,8 @@ public final class Replica implements RaftOwner {
         this.applier = new Applier(context, store, this);
         this.admission = new Admission(context, store, this);
         this.checkpoints = new Checkpoints(context, store, this, applier);
+        this.copier = new LogCopier(context, store, this);
+        this.rescue = new Rescue(context, store, this, applier, admission);
         this.group = new ReplicaGroup(this, store, freshness);
     }
 
@@ -53,6 +59,14 @@ public final class Replica implements RaftOwner {
 
     public Checkpoints checkpoints() {
         return checkpoints;
+    }
+
+    public Rescue rescue() {
+        return rescue;
+    }
+
+    public boolean awaitsAdmission() {
+        return store.hasLog() && !admission.isAdmitted();
     }
 
     public boolean mayAnswer() {
@@ -68,17 +82,22 @@ public final class Replica implements RaftOwner {
     public void rejoin() {
         stopRaft();
         admission.reset();
-        if (admission.isWanted()) {
+        if (admission.isWanted() && !rescue.isReopening()) {
             applier.wake();
             admission.call();
         }
     }
 
     public void heartbeat() {
+        rescue.heartbeat();
+        if (rescue.isReopening()) {
+            return;
+        }
         admission.heartbeat();
         checkpoints.heartbeat();
         applier.wake();
         fetchIfStranded();
+        catchUp();
         if (leadership != null) {
             leadership.heartbeat();
         }
@@ -91,6 +110,9 @@ public final class Replica implements RaftOwner {
     }
 
     public void receive(String from, Message message) {
+        if (rescue.isReopening()) {
+            return;
+        }
         switch (message) {
             case Message.Raft m -> {
                 if (raft != null) {
@@ -115,6 +137,14 @@ public final class Replica implements RaftOwner {
                 admission.called(from, m);
             }
             case Message.Answer m -> admission.answered(from, m);
+            case Message.Pull m -> copier.serve(from, m);
+            case Message.Pulled m -> {
+                if (admission.isAdmitted() && !admission.hearsLeader() && copier.wants(from, m)) {
+                    stopRaft();
+                    copier.take(m);
+                    restartRaft();
+                }
+            }
             case Message.Fetch m -> checkpoints.serve(from, m);
             case Message.Chunk m -> checkpoints.received(from, m);
             case Message.Marks _ -> throw new IllegalArgumentException("marks belong to no group");
@@ -178,6 +208,13 @@ public final class Replica implements RaftOwner {
         }
     }
 
+    Presence presence() {
+        return new Presence(
+                store.standing(),
+                applier.isStranded() ? EntryId.NONE : store.log().last(),
+                admission.isAdmitted());
+    }
+
     boolean isRaftLeader() {
         return raft != null && raft.isLeader();
     }
@@ -200,7 +237,6 @@ public final class Replica implements RaftOwner {
     void restartRaft() {
         stopRaft();
         if (admission.isAdmitted() && store.hasLog()) {
-
             answerFromIndex = Long.MAX_VALUE;
             raft = new RaftCore(context.platform(), context.settings(), context.store(), store, this);
             raft.start();
@@ -290,6 +326,12 @@ public final class Replica implements RaftOwner {
         }
     }
 
+    private void catchUp() {
+        if (raft != null && store.floor() != null && !checkpoints.isFetching()) {
+            copier.heartbeat(admission.hearsLeader() ? null : admission.holderOfBestLog());
+        }
+    }
+
     private void loseEntry(long index) {
         if (index > store.log().baseIndex() && index <= store.log().lastIndex()) {
             if (index > store.commitIndex()) {
@@ -303,7 +345,7 @@ public final class Replica implements RaftOwner {
         }
     }
 
-    private void stopRaft() {
+    void stopRaft() {
         if (raft != null) {
             raft.stop();
             raft = null;

@@ -3,18 +3,18 @@ package io.idgraph.replication.replica;
 import io.idgraph.replication.model.Doubt;
 import io.idgraph.replication.model.Membership;
 import io.idgraph.replication.model.Standing;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides when a replica that has just started, or doubts its disk, may take part in its group.
  *
- * <p>With no sign of trouble it needs only a majority, each of whom has compared the disk with the mark it remembers.
- * In doubt, a voter needs every other voter. Whatever it once voted for or acknowledged, one of them asked it to, so
- * their highest term and best log cover all its promises. It votes from then on as if it had those.
+ * <p>A disk that something has vouched for needs only a majority. Any other needs every other member. Whatever it once
+ * voted for or acknowledged, one of them asked it to, so their highest term and best log cover all its promises, unless
+ * one of them has forgotten too.
  */
 final class RollCall {
     private final String self;
@@ -25,6 +25,14 @@ final class RollCall {
     RollCall(String self, long nonce) {
         this.self = self;
         this.nonce = nonce;
+    }
+
+    /** Whether every acknowledged write is still on one of the voters. Answers must be in from all of them. */
+    static boolean nothingIsLost(Membership members, Map<String, Standing> answers) {
+        // A disk that has ever forgotten founds each new group in doubt. With no election yet, there is no write.
+        boolean isNew = answers.values().stream().allMatch(answer -> answer.term() == 0);
+        long forgetful = count(members, answers, Doubt.LOST) + (isNew ? 0 : count(members, answers, Doubt.OLD));
+        return forgetful <= 1 && forgetful < members.voters().size();
     }
 
     long nonce() {
@@ -58,16 +66,21 @@ final class RollCall {
                 .orElse(own);
     }
 
-    private Standing best(Standing own) {
-        return answers.values().stream().reduce(own, Standing::better);
+    @Nullable
+    String bestOther() {
+        return answers.entrySet().stream()
+                .filter(answer -> !answer.getKey().equals(self))
+                .reduce((a, b) -> a.getValue().last().isBefore(b.getValue().last()) ? b : a)
+                .map(Map.Entry::getKey)
+                .orElse(null);
     }
 
     int highestTerm(Standing own) {
         return answers.values().stream().mapToInt(Standing::term).reduce(own.term(), Math::max);
     }
 
-    /** A slow voter may be the only witness, so a bare majority will do only once patience has run out. */
-    boolean isComplete(Standing own, boolean outOfPatience) {
+    /** A majority will do once the disk has been vouched for, and slow voters have had time to answer since. */
+    boolean isComplete(Standing own, boolean majorityWillDo) {
         answers.put(self, own);
         Standing best = best(own);
         Membership members = best.members();
@@ -77,27 +90,29 @@ final class RollCall {
         if (own.doubt() == Doubt.NONE) {
             long present =
                     members.voters().stream().filter(answers::containsKey).count();
+            boolean isVoter = members.voters().contains(self);
             return present
-                    >= (outOfPatience ? members.majority() : members.voters().size());
+                    >= (majorityWillDo || !isVoter
+                            ? members.majority()
+                            : members.voters().size());
         }
         // While a change of members is uncommitted, a leader may yet be elected under either list.
         return coversPromises(members) && coversPromises(best.committed().members());
     }
 
-    private boolean coversPromises(Membership members) {
-        if (!members.voters().contains(self) && count(members, Doubt.NONE) >= members.majority()) {
-            return true;
-        }
-        // Short of three voters, one of them and a learner can commit the learner's promotion, and more, by themselves.
-        List<String> needed = members.voters().size() < Reconciler.VOTERS ? members.nodes() : members.voters();
-        // Two voters that have lost their data may have been the only ones to hold a write.
-        long lost = count(members, Doubt.LOST);
-        return answers.keySet().containsAll(needed)
-                && lost <= 1
-                && lost < members.voters().size();
+    private Standing best(Standing own) {
+        return answers.values().stream().reduce(own, Standing::better);
     }
 
-    private long count(Membership members, Doubt doubt) {
+    private boolean coversPromises(Membership members) {
+        if (!members.voters().contains(self) && count(members, answers, Doubt.NONE) >= members.majority()) {
+            return true;
+        }
+        // This replica may have promoted a learner, or voted for it, and forgotten.
+        return answers.keySet().containsAll(members.nodes()) && nothingIsLost(members, answers);
+    }
+
+    private static long count(Membership members, Map<String, Standing> answers, Doubt doubt) {
         return answers.entrySet().stream()
                 .filter(answer -> members.voters().contains(answer.getKey())
                         && answer.getValue().doubt() == doubt)

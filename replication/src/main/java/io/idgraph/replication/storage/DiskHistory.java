@@ -29,6 +29,8 @@ public final class DiskHistory {
     /** The latest wall time at which a mark was made, or 0 if none has been. */
     long markedMillis;
 
+    LastWitnesses witnesses = LastWitnesses.NONE;
+
     DiskHistory(long incarnation, long generation) {
         this.incarnation = incarnation;
         this.generation = generation;
@@ -40,6 +42,10 @@ public final class DiskHistory {
 
     public boolean wasEverForgetful() {
         return everForgetful;
+    }
+
+    public LastWitnesses witnesses() {
+        return witnesses;
     }
 
     public DiskMark mark() {

@@ -6,6 +6,7 @@ import io.idgraph.wire.ByteWriter;
 import io.idgraph.wire.Checksum;
 import io.idgraph.wire.LittleEndian;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -18,7 +19,8 @@ final class FrameFile {
     static final int FRAME_HEADER_BYTES = 16;
 
     private static final int MAGIC = 0x52474449; // "IDGR"
-    private static final int VERSION = 1;
+    private static final int VERSION = 2;
+    private static final int SECTOR_BYTES = 512;
     private static final int SCAN_BYTES = 1 << 20;
 
     private final DiskFile file;
@@ -53,10 +55,10 @@ final class FrameFile {
                 throw new CorruptFileException("bad file header");
             }
             int version = LittleEndian.getInt(header, 4);
-            if (version != VERSION) {
+            if (version < 1 || version > VERSION) {
                 // Not damage: treating it as such would throw away a newer release's data.
                 throw new IllegalStateException(
-                        name + " has format version " + version + ", but this release reads only " + VERSION);
+                        name + " has format version " + version + ", but this release reads only up to " + VERSION);
             }
             return new FrameFile(file, LittleEndian.getLong(header, 8));
         } catch (IOException | IllegalStateException e) {
@@ -114,6 +116,26 @@ final class FrameFile {
                     return true;
                 }
             }
+        }
+        return false;
+    }
+
+    /** Whether the bad frame here could be an unfinished write: it is cut short, or some sector of it is blank. */
+    boolean looksTorn(long offset) throws IOException {
+        if (offset + FRAME_HEADER_BYTES > size()) {
+            return true;
+        }
+        byte[] header = read(file, offset, FRAME_HEADER_BYTES);
+        long end = offset + FRAME_HEADER_BYTES + (isSealed(header, 0, offset) ? LittleEndian.getInt(header, 8) : 0);
+        if (end > size()) {
+            return true;
+        }
+        for (long start = offset; start < end; ) {
+            int length = (int) Math.min(end - start, SECTOR_BYTES - start % SECTOR_BYTES);
+            if (Arrays.equals(read(file, start, length), new byte[length])) {
+                return true;
+            }
+            start += length;
         }
         return false;
     }

@@ -58,7 +58,7 @@ public final class GroupLog {
         return appendedWeight;
     }
 
-    boolean holds(EntryId id) {
+    public boolean holds(EntryId id) {
         return id.index() >= baseIndex
                 && id.index() <= lastIndex()
                 && idAt(id.index()).equals(id);

@@ -24,6 +24,7 @@ public final class GroupStore {
     private @Nullable String votedFor;
     private Doubt doubt = Doubt.LOST;
     private @Nullable Standing floor;
+    private @Nullable Standing provisionalFloor;
     private CommitPoint settled = CommitPoint.NONE;
 
     private boolean saved;
@@ -58,9 +59,14 @@ public final class GroupStore {
         return doubt;
     }
 
-    /** The log that this replica votes as if it had, having perhaps once had it. Null once it has caught up. */
+    /** The log that this replica may once have had. It neither votes nor answers until it has it again; then null. */
     public @Nullable Standing floor() {
-        return floor;
+        return floor != null ? floor : provisionalFloor;
+    }
+
+    /** A floor that is neither stored nor claimed in roll calls, and may be given up again with null. */
+    public void setProvisionalFloor(@Nullable Standing standing) {
+        provisionalFloor = standing;
     }
 
     /** A recent committed position that is on record. Raft restarts from here, whatever the checkpoints do. */
@@ -102,7 +108,12 @@ public final class GroupStore {
     public Standing standing() {
         return floor != null
                 ? new Standing(term, floor.last(), floor.members(), floor.committed(), doubt)
-                : new Standing(term, log.last(), members(), committed(), doubt);
+                : logStanding();
+    }
+
+    /** The standing that the log itself gives, whatever the floor. */
+    public Standing logStanding() {
+        return new Standing(term, log.last(), members(), committed(), doubt);
     }
 
     /** Gives every founder the same first entry. */
@@ -132,6 +143,9 @@ public final class GroupStore {
             if (index / window != settled.index() / window || (change != null && change.index() > settled.index())) {
                 settle();
             }
+        }
+        if (provisionalFloor != null && !log.last().isBefore(provisionalFloor.last())) {
+            provisionalFloor = null;
         }
         if (floor != null && hasLog() && !log.last().isBefore(floor.last())) {
             floor = null;

@@ -16,7 +16,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Reads the log back, a step at a time. A bad last frame is a torn write that nobody was told of. Anything else that is
+ * Reads the log back, a step at a time. A last frame with a part missing is a torn write that nobody was told of. Anything else that is
  * bad is damage: the log is kept up to there, and the disk is put in doubt.
  */
 final class LogRecovery {
@@ -30,6 +30,7 @@ final class LogRecovery {
     private final NavigableSet<Long> numbers = new TreeSet<>();
     private final List<Segment> chain = new ArrayList<>();
     private int finishedSegments;
+    private boolean isLastFrameDamaged;
     private Doubt doubt = Doubt.NONE;
 
     LogRecovery(Disk disk, DiskHistory history, IntFunction<GroupStore> groups) {
@@ -56,8 +57,7 @@ final class LogRecovery {
         if (doubt == Doubt.NONE
                 && !chain.isEmpty()
                 && chain.getLast().link.identity() != Segment.directoryIdentity(disk)) {
-            LOG.warn("The data directory is a copy, so it may be out of date");
-            doubt = Doubt.OLD;
+            outOfDate("The data directory is a copy");
         }
     }
 
@@ -67,11 +67,8 @@ final class LogRecovery {
             if (!chain.isEmpty() && chain.getFirst().number > history.firstSegment && doubt != Doubt.LOST) {
                 damaged(chain.getFirst().link.previousNumber(), new CorruptFileException("the file is missing"));
             }
-            if (doubt == Doubt.NONE
-                    && !chain.isEmpty()
-                    && OverwriteGuard.wasOverwritten(disk, history, chain.getLast())) {
-                LOG.warn("The data directory was changed after its log's last record, so it may be out of date");
-                doubt = Doubt.OLD;
+            if (doubt == Doubt.NONE && !chain.isEmpty()) {
+                checkAge();
             }
             return false;
         }
@@ -91,6 +88,8 @@ final class LogRecovery {
         } catch (CorruptFileException e) {
             if (!isNewest || segment.length == Segment.RECORDS_OFFSET || segment.file.hasFrameAfter(segment.length)) {
                 cutAfterDamage(segment, e);
+            } else {
+                isLastFrameDamaged = !segment.file.looksTorn(segment.length);
             }
         } catch (MalformedException e) {
             cutAfterDamage(segment, e);
@@ -118,6 +117,27 @@ final class LogRecovery {
         return strays.stream().map(Segment::name).toList();
     }
 
+    /** The note is exact. Without it there are only signs, and a witness must confirm that there are none. */
+    private void checkAge() throws IOException {
+        switch (SyncNote.judge(disk, chain)) {
+            case WHOLE -> {}
+            case CUT_SHORT -> outOfDate("The log ends before the point that this machine last synced it to");
+            case UNKNOWN -> {
+                history.witnesses = history.witnesses.afterReboot();
+                if (isLastFrameDamaged) {
+                    outOfDate("The log's last frame is damaged");
+                } else if (OverwriteGuard.wasOverwritten(disk, history, chain.getLast())) {
+                    outOfDate("The data directory was changed after its log's last record");
+                }
+            }
+        }
+    }
+
+    private void outOfDate(String evidence) {
+        LOG.warn("{}, so the disk may be out of date", evidence);
+        doubt = Doubt.OLD;
+    }
+
     private void replayFrame(Segment segment) throws IOException {
         byte[] frame = segment.file.readFrame(segment.length);
         long frameStart = segment.length + FrameFile.FRAME_HEADER_BYTES;
@@ -135,6 +155,7 @@ final class LogRecovery {
                 case CLEAR -> groups.apply(in.i32()).log().clear(EntryId.read(in));
                 case GROUP -> groups.apply(in.i32()).read(in);
                 case DISK -> history.read(in);
+                case WITNESSES -> history.witnesses = LastWitnesses.read(in);
             }
         }
         segment.lastFrameOffset = segment.length;

@@ -99,6 +99,13 @@ public final class NodeStore {
         history.write(log.record());
     }
 
+    public void saveWitnesses(LastWitnesses witnesses) {
+        if (!witnesses.equals(history.witnesses)) {
+            history.witnesses = witnesses;
+            witnesses.write(log.record());
+        }
+    }
+
     /** Raises the disk's mark, and calls back once that is durable. */
     public void saveNextMark(Consumer<DiskMark> whenSynced) {
         history.advance(loop.wallMillis());
@@ -265,6 +272,7 @@ public final class NodeStore {
 
     private void writeAllStates(ByteWriter out) {
         history.write(out);
+        history.witnesses.write(out);
         groups.values().stream().filter(GroupStore::isSaved).forEach(group -> group.write(out));
     }
 }

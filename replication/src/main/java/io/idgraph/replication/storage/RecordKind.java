@@ -9,5 +9,7 @@ enum RecordKind {
     /** The whole of a {@link GroupStore}'s state apart from entries. */
     GROUP,
     /** The whole {@link DiskHistory}. */
-    DISK
+    DISK,
+    /** The {@link LastWitnesses}. New in version 2. */
+    WITNESSES
 }

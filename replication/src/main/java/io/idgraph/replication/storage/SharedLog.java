@@ -227,6 +227,7 @@ public final class SharedLog {
             cache.add(entry);
         }
         segment.length += batch.frame.size();
+        SyncNote.write(disk, segment);
         if (batch.frame.array().length <= KEPT_BUFFER_BYTES) {
             batch.frame.resize(FrameFile.FRAME_HEADER_BYTES);
             spareFrame = batch.frame;

@@ -3,6 +3,8 @@ package io.idgraph.server.api;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import io.idgraph.cluster.control.StallReport;
 import io.idgraph.cluster.control.TenantEntry;
 import io.idgraph.server.http.HttpError;
 import io.idgraph.server.http.Response;
@@ -18,6 +20,8 @@ record OperatorCalls(Api.Backend backend, Metrics metrics) {
     List<Route> routes() {
         return List.of(
                 Route.get("/v1/cluster", Access.CLUSTER_ADMIN, this::cluster),
+                Route.get("/v1/cluster/stalls", Access.CLUSTER_ADMIN, this::stalls),
+                Route.post("/v1/cluster/accept-loss", Access.CLUSTER_ADMIN, this::acceptLoss),
                 Route.get("/v1/tenants", Access.CLUSTER_ADMIN, this::tenants),
                 Route.post("/v1/nodes/{id}/decommission", Access.CLUSTER_ADMIN, this::decommission),
                 Route.get("/metrics", backend.openMetrics() ? Access.OPEN : Access.CLUSTER_ADMIN, this::scrape),
@@ -46,6 +50,33 @@ record OperatorCalls(Api.Backend backend, Metrics metrics) {
                     JsonParts.texts(json, "replicas", view.controlReplicas());
                     json.writeEndObject();
                 }));
+    }
+
+    private CompletableFuture<Response> stalls(Call call) {
+        return call.onLoop(backend.administration()::stalls).thenApply(OperatorCalls::stallsResponse);
+    }
+
+    /** The field is required, so that no bare POST can lose data. */
+    private CompletableFuture<Response> acceptLoss(Call call) {
+        JsonNode gone = JsonBody.read(call, List.of("gone")).path("gone");
+        JsonBody.require(
+                gone.isArray() && gone.valueStream().allMatch(JsonNode::isTextual),
+                "gone must list the IDs of the nodes that will never return; it may be empty");
+        List<String> nodes = gone.valueStream().map(JsonNode::asText).toList();
+        return call.onLoop(() -> backend.administration().acceptLoss(nodes)).thenApply(OperatorCalls::stallsResponse);
+    }
+
+    private static Response stallsResponse(StallReport report) {
+        return Response.json(json -> {
+            JsonParts.objects(json, "stalls", report.stalls(), stall -> {
+                json.writeNumberField("id", stall.group());
+                json.writeStringField("best", stall.best());
+                JsonParts.texts(json, "absent", stall.absent());
+                JsonParts.texts(json, "forgetful", stall.forgetful());
+                json.writeBooleanField("reopening", stall.isReopening());
+            });
+            JsonParts.texts(json, "silent_nodes", report.silentNodes());
+        });
     }
 
     private CompletableFuture<Response> tenants(Call call) {

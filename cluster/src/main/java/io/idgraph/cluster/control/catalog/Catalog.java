@@ -27,6 +27,11 @@ public final class Catalog {
     private static final int FORMAT = 1;
     private static final int CHANGES_KEPT = 4_096;
 
+    /** The version's top bits count the {@linkplain #resumeAfterLoss losses}, and each has its own range of IDs. */
+    private static final int LOSS_SHIFT = 40;
+
+    private static final int IDS_PER_LOSS = 100_000;
+
     private final NavigableMap<String, NodeEntry> nodes = new TreeMap<>();
     private final NavigableMap<Integer, ShardEntry> groups = new TreeMap<>();
     private final NavigableMap<Integer, TenantRecord> tenants = new TreeMap<>();
@@ -55,7 +60,7 @@ public final class Catalog {
         return out;
     }
 
-    /** How many changes have been applied. */
+    /** Rises by one with each change. */
     public long version() {
         return version;
     }
@@ -102,7 +107,7 @@ public final class Catalog {
     }
 
     public int nextShardId() {
-        return 1 + (groups.isEmpty() ? Control.GROUP : groups.lastKey());
+        return nextId(groups);
     }
 
     public @Nullable TenantRecord tenant(int id) {
@@ -160,6 +165,19 @@ public final class Catalog {
         }
     }
 
+    /**
+     * Leaps past every version and ID that lost changes may have used. Copies that have those changes are then replaced,
+     * and no new tenant meets a lost one's records.
+     */
+    public void resumeAfterLoss() {
+        version = ((version >>> LOSS_SHIFT) + 1) << LOSS_SHIFT;
+        recent.clear();
+    }
+
+    private int nextId(NavigableMap<Integer, ?> used) {
+        return 1 + Math.max(used.isEmpty() ? 0 : used.lastKey(), (int) (version >>> LOSS_SHIFT) * IDS_PER_LOSS);
+    }
+
     /** A retired node's ID may be used again, but only with another disk. */
     private void join(NodeInfo info, long incarnation) {
         NodeEntry old = nodes.get(info.id());
@@ -178,7 +196,7 @@ public final class Catalog {
             put(new TenantRecord(old.entry(), Math.max(old.partitions(), asked.partitions()), old.homeMoves()));
         } else if (tenants.size() < TENANTS_MAX) {
             int home = asked.home();
-            var entry = new TenantEntry(tenants.size() + 1, asked.name(), asked.seed(), home, home, List.of(home));
+            var entry = new TenantEntry(nextId(tenants), asked.name(), asked.seed(), home, home, List.of(home));
             put(new TenantRecord(entry, asked.partitions(), 0));
         }
     }

@@ -63,6 +63,11 @@ public final class ControlMachine implements StateMachine {
     }
 
     @Override
+    public void resumeAfterLoss(long wallMillis) {
+        catalog.resumeAfterLoss();
+    }
+
+    @Override
     public void restore(byte[] chunk) {
         restored.raw(chunk);
     }

@@ -132,7 +132,7 @@ final class Reports {
         return same ? Optional.empty() : Optional.of(new Change.NodeJoined(report.info(), incarnation));
     }
 
-    /** A move passes through fewer voters, which is not worth recording. */
+    /** A move passes through two or four voters, which is not worth recording. */
     private Optional<Change> moved(Report.Lead lead) {
         ShardEntry known = catalog.group(lead.group());
         boolean differs = known != null && !(known.open() && known.replicas().equals(lead.voters()));

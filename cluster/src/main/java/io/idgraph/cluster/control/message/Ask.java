@@ -11,6 +11,10 @@ public enum Ask {
     FETCH,
     /** To any node: it answers once its copy is as new as the caller's, and saved. */
     CATCH_UP,
+    /** To any node: the stalled groups whose best log it has. */
+    STALLS,
+    /** The same, after it has reopened those that it can. */
+    ACCEPT_LOSS,
     /** To the control leader, like all below: an update that has everything committed before the call. */
     REFRESH,
     HEARTBEAT,

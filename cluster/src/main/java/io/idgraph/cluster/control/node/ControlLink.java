@@ -89,13 +89,26 @@ public final class ControlLink {
 
     /** How a new node finds the control group, and how news spreads while that group is out of reach. */
     void fetchFromSomePeer() {
-        List<String> peers = Stream.concat(seeds.stream(), memberIds())
+        List<String> peers = knownNodes().stream()
                 .filter(node -> !node.equals(calls.localNode()))
-                .distinct()
                 .toList();
         if (!peers.isEmpty()) {
             fetch(peers.get(loop.random().nextInt(peers.size())));
         }
+    }
+
+    List<String> knownNodes() {
+        return Stream.concat(seeds.stream(), memberIds()).distinct().toList();
+    }
+
+    /** Gives the part of the reply that follows the update. */
+    CompletableFuture<ByteReader> askPeer(String peer, Ask ask, Consumer<ByteWriter> body) {
+        return calls.call(
+                        peer,
+                        Method.CONTROL,
+                        ask.request(copy.catalog().version()).add(body),
+                        ROUND_MILLIS)
+                .thenApply(this::takeUpdate);
     }
 
     /** Completes once every node has saved a copy as new as this one, or has repeatedly failed to answer. */
@@ -105,7 +118,7 @@ public final class ControlLink {
     }
 
     private CompletableFuture<Boolean> spreadTo(String node, int attempts) {
-        return askPeer(node, Ask.CATCH_UP)
+        return askPeer(node, Ask.CATCH_UP, _ -> {})
                 .thenApply(_ -> true)
                 .exceptionallyCompose(
                         _ -> attempts > 1 ? spreadTo(node, attempts - 1) : CompletableFuture.completedFuture(false));
@@ -126,12 +139,7 @@ public final class ControlLink {
     }
 
     private CompletableFuture<ByteReader> fetch(String peer) {
-        return askPeer(peer, Ask.FETCH);
-    }
-
-    private CompletableFuture<ByteReader> askPeer(String peer, Ask ask) {
-        return calls.call(peer, Method.CONTROL, ask.request(copy.catalog().version()), ROUND_MILLIS)
-                .thenApply(this::takeUpdate);
+        return askPeer(peer, Ask.FETCH, _ -> {});
     }
 
     private ByteReader takeUpdate(ByteReader reply) {

@@ -7,6 +7,7 @@ import io.idgraph.cluster.control.ClusterView;
 import io.idgraph.cluster.control.KeyEntry;
 import io.idgraph.cluster.control.KeyHash;
 import io.idgraph.cluster.control.KeyScope;
+import io.idgraph.cluster.control.StallReport;
 import io.idgraph.cluster.control.TenantEntry;
 import io.idgraph.cluster.control.catalog.NodeEntry;
 import io.idgraph.cluster.control.catalog.TenantRecord;
@@ -119,6 +120,16 @@ public final class LocalAdministration implements Administration {
                         throw tooFewNodes(node);
                     }
                 });
+    }
+
+    @Override
+    public CompletableFuture<StallReport> stalls() {
+        return StallSurvey.run(link, Ask.STALLS, List.of());
+    }
+
+    @Override
+    public CompletableFuture<StallReport> acceptLoss(List<String> gone) {
+        return StallSurvey.run(link, Ask.ACCEPT_LOSS, gone);
     }
 
     private void requireCanLeave(String node) {

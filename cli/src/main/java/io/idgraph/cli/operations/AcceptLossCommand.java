@@ -1,0 +1,95 @@
+package io.idgraph.cli.operations;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.idgraph.cli.Connection;
+import io.idgraph.cli.Exit;
+import io.idgraph.cli.Terminal;
+import io.idgraph.client.IdgraphClient;
+import io.idgraph.client.Request;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "accept-loss",
+        description = {
+            "Reopen the shards that have lost too many replicas, each from the best copy left.",
+            "Acknowledged events that only the lost replicas held are gone for good. Without --yes it only lists the"
+                    + " shards."
+        })
+public final class AcceptLossCommand implements Callable<Integer> {
+    @Option(
+            names = "--gone",
+            paramLabel = "NODE",
+            split = ",",
+            description = "Nodes that will never return. A shard that waits for any other is left alone.")
+    private List<String> gone = List.of();
+
+    @Option(names = "--yes", description = "Accept the loss.")
+    private boolean yes;
+
+    @Mixin
+    private Connection connection = new Connection();
+
+    @Mixin
+    private Terminal terminal = new Terminal();
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        IdgraphClient client = connection.client();
+        Request list = Request.get("v1", "cluster", "stalls");
+        JsonNode report = client.call(
+                yes ? Request.of("POST", "v1", "cluster", "accept-loss").withJson(Map.of("gone", gone)) : list);
+        report.path("stalls").forEach(this::describe);
+        if (!report.path("silent_nodes").isEmpty()) {
+            terminal.remark("No answer from " + names(report.path("silent_nodes")) + ".");
+        }
+        if (report.path("stalls").isEmpty()) {
+            terminal.say("No shard is waiting for this.");
+            return Exit.OK;
+        }
+        if (!yes) {
+            terminal.remark("Nothing was changed. Bring back what you can, then run this again with --yes.");
+            return Exit.FAILED;
+        }
+        boolean someRemain = hasStall(report, false);
+        while (hasStall(report, true)) {
+            Thread.sleep(Duration.ofMillis(500));
+            report = client.call(list);
+        }
+        if (someRemain) {
+            terminal.remark("Some still wait. Two of a shard's nodes must be running, if only with empty directories,"
+                    + " and any other must be named with --gone.");
+        }
+        return someRemain ? Exit.FAILED : Exit.OK;
+    }
+
+    private void describe(JsonNode stall) {
+        int id = stall.path("id").asInt();
+        terminal.say("%s %s: best copy on %s; forgetful: %s; absent: %s"
+                .formatted(
+                        id == 0 ? "The control group" : "Shard " + id,
+                        stall.path("reopening").asBoolean() ? "reopens" : "waits",
+                        stall.path("best").asText(),
+                        names(stall.path("forgetful")),
+                        names(stall.path("absent"))));
+    }
+
+    private static boolean hasStall(JsonNode report, boolean reopening) {
+        return report.path("stalls")
+                .valueStream()
+                .anyMatch(stall -> stall.path("reopening").asBoolean() == reopening);
+    }
+
+    private static String names(JsonNode nodes) {
+        return nodes.isEmpty()
+                ? "none"
+                : nodes.valueStream().map(JsonNode::asText).collect(Collectors.joining(", "));
+    }
+}

@@ -1,0 +1,63 @@
+package io.idgraph.platform.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.idgraph.platform.Disk;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.api.io.TempDir;
+
+@EnabledOnOs(OS.LINUX)
+class MemoryNoteTest {
+    @TempDir
+    Path memory;
+
+    @TempDir
+    Path data;
+
+    @Test
+    void eachDirectoryGetsBackItsOwnNote() throws IOException {
+        Path other = Files.createDirectory(data.resolve("other"));
+
+        assertThat(replaceNote(memory, data, 1)).containsOnly(0);
+        assertThat(replaceNote(memory, other, 2)).containsOnly(0);
+        assertThat(replaceNote(memory, other.resolve(".."), 3)).containsOnly(1);
+    }
+
+    @Test
+    void theNoteOfADeletedDirectoryIsDeletedByTheNextStart() throws IOException {
+        Path doomed = Files.createDirectory(data.resolve("doomed"));
+        replaceNote(memory, doomed, 1);
+        Files.delete(doomed);
+
+        replaceNote(memory, data, 2);
+
+        try (Stream<Path> files = Files.walk(memory)) {
+            assertThat(files.filter(Files::isRegularFile)).hasSize(1);
+        }
+    }
+
+    @Test
+    void withoutSharedMemoryNothingIsRemembered() throws IOException {
+        replaceNote(memory.resolve("none"), data, 1);
+
+        assertThat(replaceNote(memory.resolve("none"), data, 2)).containsOnly(0);
+        assertThat(memory).isEmptyDirectory();
+    }
+
+    private static byte[] replaceNote(Path memory, Path directory, int value) throws IOException {
+        try (MemoryNote note = new MemoryNote(memory, directory)) {
+            byte[] old = note.read();
+            byte[] bytes = new byte[Disk.NOTE_BYTES];
+            Arrays.fill(bytes, (byte) value);
+            note.write(bytes);
+            return old;
+        }
+    }
+}

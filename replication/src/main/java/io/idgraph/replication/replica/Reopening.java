@@ -1,0 +1,48 @@
+package io.idgraph.replication.replica;
+
+import io.idgraph.replication.StateMachine;
+import io.idgraph.replication.model.CommitPoint;
+import io.idgraph.replication.model.EntryId;
+import io.idgraph.replication.storage.GroupStore;
+
+/**
+ * Starts a group's history afresh from this replica's log, when later entries may be lost. It applies the whole log, and
+ * checkpoints the result at a term and index far beyond any in use. To every other replica, even one that returns with
+ * the lost entries, that is just a checkpoint which it lacks. Nothing is on disk until the checkpoint is.
+ */
+final class Reopening {
+    private static final int TERM_LEAP = 1 << 16;
+    private static final long INDEX_LEAP = 1L << 40;
+
+    private final NodeContext context;
+    private final GroupStore store;
+    private final Applier applier;
+    private final Checkpoints checkpoints;
+    private final CommitPoint position;
+
+    Reopening(NodeContext context, GroupStore store, Applier applier, Checkpoints checkpoints, Survivors survivors) {
+        this.context = context;
+        this.store = store;
+        this.applier = applier;
+        this.checkpoints = checkpoints;
+        long lastIndex = store.log().lastIndex();
+        position = new CommitPoint(
+                new EntryId(survivors.highestTerm() + TERM_LEAP, lastIndex + INDEX_LEAP), survivors.reopenedMembers());
+        checkpoints.cancelWriting();
+        checkpoints.cancelFetching();
+        applier.applyUncommitted();
+    }
+
+    boolean isDone() {
+        return store.settled().equals(position);
+    }
+
+    /** Writes the checkpoint once the log is applied, and again if that fails. */
+    void carryOn() {
+        StateMachine machine = applier.machine();
+        if (machine != null && applier.appliedIndex() == store.log().lastIndex() && !checkpoints.isWriting()) {
+            machine.resumeAfterLoss(context.loop().wallMillis());
+            checkpoints.writeAs(machine, position);
+        }
+    }
+}

@@ -1,0 +1,179 @@
+package io.idgraph.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.idgraph.simulated.Drive;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Groups that have lost more than one replica wait for an operator, and then go on from the best log left. */
+class AcceptLossTest {
+    private TestCluster cluster = TestCluster.ofThree(ReplicationSettings.tiny());
+
+    @ParameterizedTest
+    @CsvSource({"old, old", "old, empty", "empty, empty", "old, damaged"})
+    void twoForgetfulDisksWaitForTheWord(String diskOfA, String diskOfB) {
+        cluster.machine("c").kill();
+        cluster.write(200);
+        cluster.awaitSameValues("a", "b");
+        Drive.Image oldA = cluster.drive("a").copy();
+        Drive.Image oldB = cluster.drive("b").copy();
+        int left = diskOfA.equals("old") ? cluster.history(0).size() : 5;
+        cluster.write(10);
+        forget("a", diskOfA, oldA);
+        forget("b", diskOfB, oldB);
+        cluster.nodes.forEach(cluster::start);
+
+        assertStalls(List.of(), List.of("a", "b"));
+        cluster.history(0).keepOnly(left);
+        cluster.acceptLoss(List.of());
+
+        cluster.awaitAgreement();
+        assertThat(cluster.ledger("c", 0).size()).isEqualTo(left);
+        assertThat(cluster.history(0).hasResumedAfterLoss).isTrue();
+        cluster.machine("a").kill();
+        cluster.write(1);
+    }
+
+    @Test
+    void anAbsentNodeMustBeNamedAndLosesItsLaterEntriesIfItReturns() {
+        cluster.machine("c").kill();
+        cluster.write(200);
+        cluster.machine("a").kill();
+        forget("b", "empty", null);
+        cluster.start("b");
+        cluster.start("c");
+
+        assertStalls(List.of("a"), List.of("b"));
+        cluster.acceptLoss(List.of("b"));
+        assertStalls(List.of("a"), List.of("b"));
+        cluster.history(0).keepOnly(5);
+        cluster.acceptLoss(List.of("a"));
+        cluster.write(3);
+        cluster.start("a");
+        cluster.world.runFor(5000);
+
+        assertThat(cluster.ledger("a", 0).values())
+                .hasSize(8)
+                .isEqualTo(cluster.ledger("c", 0).values());
+    }
+
+    @Test
+    void aLoneSurvivorWaitsForASecondNode() {
+        cluster.machine("a").kill();
+        cluster.machine("b").kill();
+        assertStalls(List.of("a", "b"), List.of());
+
+        cluster.acceptLoss(List.of("a", "b"));
+
+        assertStalls(List.of("a", "b"), List.of());
+        assertThat(cluster.history(0).hasResumedAfterLoss).isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"a", "b"})
+    void aRebuildThatLosesASecondVoterIsFinishedWithoutLoss(String gone) {
+        cluster = new TestCluster(1, 4, 1, ReplicationSettings.tiny());
+        cluster.write(5);
+        String watched = gone.equals("a") ? "b" : "a";
+        cluster.replaceFailedVoterUntilTwoAreLeftOn(watched);
+        cluster.machine(gone).losePower();
+        assertStalls(List.of(gone), List.of());
+
+        cluster.acceptLoss(List.of(gone));
+
+        cluster.write(1);
+        cluster.start("c");
+        cluster.move(0, List.of(watched, "c", "d"));
+        cluster.awaitAgreement();
+    }
+
+    @Test
+    void theWordDoesNothingToAGroupThatCanHealItself() {
+        forget("a", "empty", null);
+        cluster.start("a");
+
+        for (int i = 0; i < 100; i++) {
+            cluster.acceptLoss(List.of());
+            cluster.world.runFor(50);
+        }
+
+        cluster.awaitAgreement();
+        assertThat(cluster.history(0).hasResumedAfterLoss).isFalse();
+    }
+
+    @Test
+    void newGroupsAreStillFoundedOnDisksThatOnceForgot() {
+        cluster = new TestCluster(1, 3, 1, ReplicationSettings.tiny());
+        cluster.write(1);
+        for (String node : List.of("a", "b")) {
+            cluster.machine(node).kill();
+            cluster.drive(node).restore(cluster.drive(node).copy(), false);
+            cluster.start(node);
+            cluster.awaitAgreement();
+        }
+
+        cluster.write(cluster.addGroup(), 1, 0);
+    }
+
+    static LongStream seeds() {
+        return LongStream.iterate(Long.getLong("firstSeed", 0), seed -> seed + 1)
+                .limit(Long.getLong("seeds", 30));
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void aReopeningSurvivesCrashesAndFailingDisks(long seed) {
+        cluster = TestCluster.ofThree(seed, ReplicationSettings.tiny());
+        cluster.write(0, cluster.world.random().nextInt(100), 1000);
+        cluster.awaitAgreement();
+        forget("a", "empty", null);
+        forget("b", "empty", null);
+        cluster.start("a");
+        cluster.start("b");
+
+        for (int i = 0; i < 6; i++) {
+            cluster.world.runFor(cluster.world.random().nextInt(4000));
+            cluster.acceptLoss(List.of());
+            String node = cluster.world.pick(cluster.nodes);
+            cluster.drive(node).failSyncs(cluster.world.chance(0.3) ? 0.5 : 0);
+            cluster.world.runFor(cluster.world.random().nextInt(600));
+            cluster.machine(node).losePower();
+            cluster.drive(node).mend();
+            cluster.start(node);
+        }
+        cluster.world.runFor(5000);
+        cluster.acceptLoss(List.of());
+
+        cluster.write(1);
+        cluster.awaitAgreement();
+    }
+
+    private void forget(String node, String how, Drive.Image old) {
+        cluster.machine(node).kill();
+        Drive drive = cluster.drive(node);
+        switch (how) {
+            case "old" -> drive.restore(old, true);
+            case "empty" -> drive.wipe();
+            default ->
+                drive.fileNames().stream()
+                        .filter(name -> !name.equals("identity"))
+                        .forEach(name -> drive.corrupt(name, 0));
+        }
+    }
+
+    private void assertStalls(List<String> absent, List<String> forgetful) {
+        cluster.world.runFor(5000);
+        assertThat(cluster.world.runUntil(() -> !cluster.leaders(0).isEmpty(), 15_000))
+                .as("serving")
+                .isFalse();
+        assertThat(cluster.running().stream().flatMap(node -> cluster.host(node).stalls().stream()))
+                .singleElement()
+                .satisfies(stall -> assertThat(stall).isEqualTo(new Stall(0, stall.best(), absent, forgetful, false)));
+    }
+}
