@@ -28,5 +28,17 @@
       <version>${kafka.version}</version>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>com.segment.analytics.java</groupId>
+      <artifactId>analytics</artifactId>
+      <version>3.5.4</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>com.rudderstack.sdk.java.analytics</groupId>
+      <artifactId>analytics</artifactId>
+      <version>3.1.2</version>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -27,19 +27,25 @@ import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.security.plain.PlainLoginModule;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.apache.kafka.common.utils.Time;
 
 /** A real Kafka broker on loopback, in this JVM. */
 final class Broker implements AutoCloseable {
+    static final String PLAIN_LOGIN = PlainLoginModule.class.getName() + " required";
+
     private final KafkaRaftServer server;
     private final String address;
+    private final String saslAddress;
 
     Broker(Path directory) throws IOException {
         String controller;
         try (ServerSocket first = anyPort();
-                ServerSocket second = anyPort()) {
+                ServerSocket second = anyPort();
+                ServerSocket third = anyPort()) {
+            saslAddress = "127.0.0.1:" + third.getLocalPort();
             address = "127.0.0.1:" + first.getLocalPort();
             controller = "127.0.0.1:" + second.getLocalPort();
         }
@@ -48,7 +54,14 @@ final class Broker implements AutoCloseable {
         config.setProperty("node.id", "1");
         config.setProperty("controller.quorum.voters", "1@" + controller);
         config.setProperty("controller.listener.names", "CONTROLLER");
-        config.setProperty("listeners", "PLAINTEXT://" + address + ",CONTROLLER://" + controller);
+        config.setProperty(
+                "listeners",
+                "PLAINTEXT://" + address + ",SASL_PLAINTEXT://" + saslAddress + ",CONTROLLER://" + controller);
+        config.setProperty(
+                "listener.security.protocol.map",
+                "PLAINTEXT:PLAINTEXT,SASL_PLAINTEXT:SASL_PLAINTEXT,CONTROLLER:PLAINTEXT");
+        config.setProperty("sasl.enabled.mechanisms", "PLAIN");
+        config.setProperty("listener.name.sasl_plaintext.plain.sasl.jaas.config", PLAIN_LOGIN + " user_ada=secret;");
         config.setProperty("log.dirs", directory.resolve("log").toString());
         config.setProperty("log.cleaner.dedupe.buffer.size", "2097152");
         config.setProperty("offsets.topic.replication.factor", "1");
@@ -69,6 +82,11 @@ final class Broker implements AutoCloseable {
         return address;
     }
 
+    /** For the user ada, whose password is "secret". */
+    String saslAddress() {
+        return saslAddress;
+    }
+
     private Map<String, Object> config() {
         return Map.of("bootstrap.servers", address);
     }
@@ -76,8 +94,8 @@ final class Broker implements AutoCloseable {
     /** Makes a topic with these records, and the dead-letter topic of the tenant of the same name. */
     void produce(String topic, List<String> values) throws Exception {
         // A new topic may refuse the first request and take the second, after which the first is out of order for ever.
-        Map<String, Object> oneAtATime =
-                Map.of("bootstrap.servers", address, "max.in.flight.requests.per.connection", 1);
+        Map<String, Object> oneAtATime = Map.of(
+                "bootstrap.servers", address, "max.in.flight.requests.per.connection", 1, "compression.type", "zstd");
         try (Admin admin = Admin.create(config());
                 var producer = new KafkaProducer<>(oneAtATime, new StringSerializer(), new StringSerializer())) {
             admin.createTopics(List.of(

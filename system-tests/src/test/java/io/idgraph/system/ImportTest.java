@@ -1,19 +1,26 @@
 package io.idgraph.system;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.idgraph.cli.Exit;
 import io.idgraph.client.Event;
 import io.idgraph.client.Tenant;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import java.util.zip.Deflater;
+import org.apache.commons.compress.compressors.gzip.GzipCompressorOutputStream;
+import org.apache.commons.compress.compressors.gzip.GzipParameters;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @ExtendWith(SharedCluster.class)
 class ImportTest {
@@ -88,8 +95,51 @@ class ImportTest {
     }
 
     @Test
+    void readsEveryMemberOfAGzipFile() throws IOException {
+        Tenant tenant = SharedCluster.newTenant("members", Map.of());
+
+        importingGzip("members", gzip("login\na\n") + gzip("b\nc\n")).succeeded();
+
+        assertThat(tenant.info().identifiers()).isEqualTo(3);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"header", "content", "end"})
+    void sendsNothingOfAGzipFileWhoseLaterMemberIsDamaged(String part) throws IOException {
+        Tenant tenant = SharedCluster.newTenant("damaged-" + part, Map.of());
+        String later = gzip("bob,cookie-of-bob\n" + "eve,cookie-of-eve\n".repeat(10_000));
+        String damaged = switch (part) {
+            case "header" -> "x" + later.substring(1);
+            case "content" -> later.replace("of-bob", "of-ada");
+            default -> later.substring(0, later.length() - 4);
+        };
+
+        Run run = importingGzip("damaged-" + part, gzip("login,cookie\nada,cookie-of-ada\n") + damaged);
+
+        assertThat(run.exitCode()).isEqualTo(Exit.FAILED);
+        assertThat(tenant.info().identifiers()).isZero();
+        assertThat(run.err()).contains("is not whole, valid gzip");
+    }
+
+    @Test
     void saysHowToMakeAMissingTenant() throws IOException {
         assertThat(importing("nobody", "login\na\n").err()).contains("idgraph tenant create nobody");
+    }
+
+    /** One member, a character for each byte. It is not compressed, so that a test can edit its content. */
+    private static String gzip(String content) throws IOException {
+        var stored = new GzipParameters();
+        stored.setCompressionLevel(Deflater.NO_COMPRESSION);
+        var member = new ByteArrayOutputStream();
+        try (var out = new GzipCompressorOutputStream(member, stored)) {
+            out.write(content.getBytes(ISO_8859_1));
+        }
+        return member.toString(ISO_8859_1);
+    }
+
+    private Run importingGzip(String tenant, String bytes) throws IOException {
+        Path file = Files.writeString(directory.resolve("file.gz"), bytes, ISO_8859_1);
+        return Run.onSharedCluster("import", file.toString(), "--tenant", tenant);
     }
 
     private Run importing(String tenant, String content, String... options) throws IOException {

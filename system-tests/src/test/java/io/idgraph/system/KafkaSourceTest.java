@@ -66,7 +66,7 @@ class KafkaSourceTest {
 
         for (int kill = 0; kill < 2; kill++) {
             long before = tenant.info().position();
-            startSource("killed", "native");
+            startSource("killed", "native", broker.address());
             await(() -> tenant.info().position() > before + 500);
             killSource();
             assertThat(broker.committed("killed"))
@@ -74,7 +74,7 @@ class KafkaSourceTest {
                     .isLessThanOrEqualTo(tenant.info().identifiers())
                     .isLessThan(events.size());
         }
-        startSource("killed", "native");
+        startSource("killed", "native", broker.address());
         await(() -> broker.committed("killed") == events.size());
 
         assertThat(tenant.info().profiles()).isEqualTo(2L * PEOPLE);
@@ -97,7 +97,14 @@ class KafkaSourceTest {
         String nobody = "{\"type\":\"track\",\"userId\":\"null\"}";
         broker.produce("segment", Arrays.asList("not json", null, identify, nobody));
 
-        startSource("segment", "segment", "interceptor.classes=" + OldInterceptor.class.getName());
+        startSource(
+                "segment",
+                "segment",
+                broker.saslAddress(),
+                "security.protocol=SASL_PLAINTEXT",
+                "sasl.mechanism=PLAIN",
+                "sasl.jaas.config=" + Broker.PLAIN_LOGIN + " username=ada password=secret;",
+                "interceptor.classes=" + OldInterceptor.class.getName());
         await(() -> broker.committed("segment") == 4);
         source.destroy();
         source.waitFor();
@@ -115,7 +122,7 @@ class KafkaSourceTest {
     }
 
     /** Small polls leave room for a kill, and a fixed instance ID lets the next process take over at once. */
-    private void startSource(String name, String format, String... settings) throws IOException {
+    private void startSource(String name, String format, String brokers, String... settings) throws IOException {
         Path config = Files.writeString(directory.resolve("source.properties"), """
                 max.poll.records=200
                 group.instance.id=only
@@ -125,7 +132,7 @@ class KafkaSourceTest {
                 "--tenant=" + name,
                 "--topic=" + name,
                 "--format=" + format,
-                "--brokers=" + broker.address(),
+                "--brokers=" + brokers,
                 "--config=" + config);
         source = Run.process(SharedCluster.SHORT_LIVED_JVM, List.of(arguments))
                 .redirectOutput(directory.resolve(name + ".log").toFile())

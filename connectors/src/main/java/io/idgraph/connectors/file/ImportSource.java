@@ -29,12 +29,34 @@ public final class ImportSource implements Closeable {
     }
 
     public InputStream open() throws IOException {
+        if (name.endsWith(".gz") && Files.isRegularFile(Path.of(name))) {
+            checkGzip();
+        }
+        return start();
+    }
+
+    /** A checksum follows the rows it covers, and by then a garbled row would have linked strangers. */
+    private void checkGzip() throws IOException {
+        try (InputStream packed = Files.newInputStream(Path.of(name))) {
+            try (InputStream unpacked = unpack(packed)) {
+                IOUtils.consume(unpacked);
+            } catch (IOException flaw) {
+                throw new IOException("nothing was imported, because " + name + " is not whole, valid gzip", flaw);
+            }
+        }
+    }
+
+    private static InputStream unpack(InputStream packed) throws IOException {
+        return GzipCompressorInputStream.builder()
+                .setInputStream(packed)
+                .setDecompressConcatenated(true)
+                .get();
+    }
+
+    private InputStream start() throws IOException {
         stream = name.equals("-") ? System.in : Files.newInputStream(Path.of(name));
         if (name.endsWith(".gz")) {
-            stream = GzipCompressorInputStream.builder()
-                    .setInputStream(stream)
-                    .setDecompressConcatenated(true)
-                    .get();
+            stream = unpack(stream);
         }
         if (name.equals("-") || !Files.isRegularFile(Path.of(name))) {
             // The file is its owner's alone, and on Unix has no name once it is open.
@@ -53,7 +75,7 @@ public final class ImportSource implements Closeable {
     /** Starts again. Of a pipe, it gives as much as had been read. */
     public InputStream reopen() throws IOException {
         stream.close();
-        return copy == null ? open() : Channels.newInputStream(copy.position(0));
+        return copy == null ? start() : Channels.newInputStream(copy.position(0));
     }
 
     @Override

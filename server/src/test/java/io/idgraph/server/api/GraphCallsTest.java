@@ -139,6 +139,8 @@ class GraphCallsTest {
         assertThat(get("/links?identifier=login:a").get("links")).isEqualTo(links);
         assertThat(get("/explain?from=login:a&to=login:big").get("path").isNull())
                 .isTrue();
+        assertThat(get("/explain?from=login:nobody&to=login:a").get("path").isNull())
+                .isTrue();
         assertThat(get("/blocked")).isEqualTo(json("{blocked:['cookie:hub'], cursor:null}"));
         assertThat(get("/hotspots").at("/largest_profiles/0/size").intValue()).isEqualTo(201);
     }
