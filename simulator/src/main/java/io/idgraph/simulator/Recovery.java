@@ -2,6 +2,7 @@ package io.idgraph.simulator;
 
 import io.idgraph.cluster.TenantInfo;
 import io.idgraph.cluster.control.ClusterView;
+import io.idgraph.graph.query.Link;
 import io.idgraph.simulated.World;
 import io.idgraph.simulator.run.Cluster;
 import io.idgraph.simulator.run.Observer;
@@ -10,9 +11,14 @@ import io.idgraph.simulator.traffic.Client;
 import io.idgraph.simulator.traffic.Tenant;
 import io.idgraph.testkit.history.History;
 import io.idgraph.testkit.history.Read;
+import io.idgraph.testkit.model.Event;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What a healed cluster must do with no operator's help. It also collects what the checker still needs. */
@@ -20,6 +26,7 @@ record Recovery(World world, Observer observer, Cluster cluster) {
     private static final long LIMIT_MILLIS = 60_000;
     private static final long POLL_MILLIS = 200;
     private static final long CLIENTS_RUN_ON_MILLIS = 1_000;
+    private static final int IDENTIFIERS_COMPARED = 16;
     private static final int PAGE = 5_000;
 
     void demand(List<Tenant> tenants, List<Client> clients) {
@@ -63,6 +70,32 @@ record Recovery(World world, Observer observer, Cluster cluster) {
                 || !pieced.log().subList(0, reread.log().size()).equals(reread.log())) {
             throw new AssertionError("the log is not what it was when read during the faults: "
                     + tenant.plan().name());
+        }
+        compareReplicas(tenant);
+    }
+
+    /** A wrong mark on a follower shows in no other answer until it leads, and then only after a retraction. */
+    private void compareReplicas(Tenant tenant) {
+        List<String> newest = tenant.history().log().reversed().stream()
+                .flatMap(
+                        logged -> logged.entry() instanceof Event event ? event.identifiers().stream() : Stream.empty())
+                .distinct()
+                .limit(IDENTIFIERS_COMPARED)
+                .toList();
+        for (String identifier : newest) {
+            Map<Long, Set<Link>> linksByPosition = new HashMap<>();
+            for (SimulatedNode node : cluster.members()) {
+                answered(
+                        "the links",
+                        () -> tenant.links(node, identifier, found -> {
+                            Set<Link> links = Set.copyOf(found.links());
+                            Set<Link> elsewhere = linksByPosition.computeIfAbsent(found.asOf(), _ -> links);
+                            if (!found.truncated() && !links.equals(elsewhere)) {
+                                observer.fail(
+                                        "a promise was broken: replicas differ on the links of " + identifier, null);
+                            }
+                        }));
+            }
         }
     }
 

@@ -15,10 +15,13 @@ import io.idgraph.cluster.shard.Shard;
 import io.idgraph.cluster.shard.Shards;
 import io.idgraph.cluster.shard.TenantReplica;
 import io.idgraph.cluster.shard.View;
+import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.query.Inquiries;
+import io.idgraph.graph.query.WholeResolution;
 import io.idgraph.graph.rules.Home;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 
@@ -87,6 +90,11 @@ public final class HomeReads {
 
     private static <R> CompletableFuture<ByteWriter> answerInPlace(
             TenantReplica tenant, HomeReplica home, Query<R> query, ByteWriter reply) {
+        List<Identifier> lookups = query.plainLookups();
+        if (lookups != null) {
+            return CompletableFuture.completedFuture(
+                    new WholeResolution(home.rules(), tenant.slice().records()).write(lookups, reply));
+        }
         var inquiries = new Inquiries(
                 tenant.keys(), home.view().placement(), home.rules().position());
         return InquiryRunner.run(query.open(inquiries), Questions.inPlace(tenant, home))

@@ -28,6 +28,9 @@ public final class Query<R> {
     private final BiConsumer<R, ByteWriter> resultWriter;
     private final Function<ByteReader, R> resultReader;
 
+    /** The identifiers, if this only asks which profiles they are in. */
+    private @Nullable List<Identifier> plainLookups;
+
     private Query(
             ByteWriter encoded,
             Function<Inquiries, Inquiry<R>> opener,
@@ -42,7 +45,10 @@ public final class Query<R> {
     public static Query<Resolution> resolve(List<Identifier> identifiers, boolean members) {
         var encoded =
                 Kind.RESOLVE.start().list(identifiers, Identifier::writeTo).bool(members);
-        return new Query<>(encoded, ask -> ask.resolve(identifiers, members), Resolution::writeTo, Resolution::read);
+        var query =
+                new Query<>(encoded, ask -> ask.resolve(identifiers, members), Resolution::writeTo, Resolution::read);
+        query.plainLookups = members ? null : identifiers;
+        return query;
     }
 
     public static Query<ProfileAnswer> profile(String id, boolean members) {
@@ -92,6 +98,10 @@ public final class Query<R> {
 
     public void writeTo(ByteWriter out) {
         out.raw(encoded.array(), 0, encoded.size());
+    }
+
+    public @Nullable List<Identifier> plainLookups() {
+        return plainLookups;
     }
 
     public Inquiry<R> open(Inquiries inquiries) {

@@ -23,8 +23,10 @@ import java.util.concurrent.CompletableFuture;
  * </pre>
  */
 public final class EffectsPost {
-    private static final long GATHER_MILLIS = 40;
-    private static final int MESSAGE_BYTES_WANTED = 128 << 10;
+    /** Every other beat on which Raft sends its lumps, so that both share a write and a wake-up. */
+    private static final long GATHER_MILLIS = 50;
+
+    private static final int MESSAGE_BYTES_WANTED = 256 << 10;
     private static final int UNANSWERED_BYTES_MAX = 4 << 20;
     private static final long ANSWER_MILLIS = 1_000;
     private static final long HELD_BYTES_MAX = 16 << 20;
@@ -110,7 +112,7 @@ public final class EffectsPost {
                 flush();
             } else if (!isScheduled) {
                 isScheduled = true;
-                loop.schedule(GATHER_MILLIS, () -> {
+                loop.schedule(GATHER_MILLIS - Math.floorMod(loop.millis(), GATHER_MILLIS), () -> {
                     isScheduled = false;
                     flush();
                 });

@@ -1,5 +1,6 @@
 package io.idgraph.graph.profile;
 
+import io.idgraph.graph.identifier.PackedIdentifier;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import io.idgraph.wire.MalformedException;
@@ -41,6 +42,17 @@ public final class ProfileRecord {
             profile.enrol(member, in.varint());
         }
         profile.holds().read(in);
+    }
+
+    /** What users see of a packed record, without its members and without unpacking it. */
+    public static ProfileView viewOfPacked(ProfileIds ids, byte[] record, int length) {
+        int members = record[0];
+        int at = PackedProfile.headLength(record, 0);
+        for (int member = 0; member < members; member++) {
+            at += PackedIdentifier.length(record, at);
+        }
+        ByteReader in = new ByteReader(record, at, length - at);
+        return new ProfileView(ids.text(in.varint()), in.varint(), members, null);
     }
 
     /** The profile must have no holes among its members. */

@@ -11,31 +11,43 @@ import org.jspecify.annotations.Nullable;
 
 /** The profiles of some identifiers at one prefix of the log, in the order asked. An unknown identifier has null. */
 public record Resolution(long asOf, List<@Nullable ProfileView> profiles) {
-    private static final int UNKNOWN = 0;
+    // Each identifier has one of these codes, or else FIRST_EARLIER plus the place of one with the same profile.
+    static final int UNKNOWN = 0;
+    static final int NEW = 1;
+    private static final int FIRST_EARLIER = 2;
 
     public static Resolution read(ByteReader in) {
         long asOf = in.varint();
-        List<ProfileView> distinct = in.list(ProfileView::read);
-        List<@Nullable ProfileView> profiles = new ArrayList<>();
-        for (int left = in.count(); left > 0; left--) {
-            int number = in.smallVarint();
-            profiles.add(number == UNKNOWN ? null : distinct.get(number - 1));
+        int count = in.count();
+        List<@Nullable ProfileView> profiles = new ArrayList<>(count);
+        for (int i = 0; i < count; i++) {
+            int code = in.smallVarint();
+            profiles.add(
+                    switch (code) {
+                        case UNKNOWN -> null;
+                        case NEW -> ProfileView.read(in);
+                        default -> profiles.get(code - FIRST_EARLIER);
+                    });
         }
         return new Resolution(asOf, profiles);
     }
 
     /** Writes each profile once, however many of the identifiers are in it. */
     public void writeTo(ByteWriter out) {
-        List<ProfileView> distinct = new ArrayList<>();
-        Map<String, Integer> numbers = new HashMap<>();
-        for (ProfileView profile : profiles) {
-            if (profile != null && numbers.putIfAbsent(profile.id(), distinct.size() + 1) == null) {
-                distinct.add(profile);
+        out.varint(asOf).varint(profiles.size());
+        Map<String, Integer> places = new HashMap<>();
+        for (int i = 0; i < profiles.size(); i++) {
+            ProfileView profile = profiles.get(i);
+            if (profile == null) {
+                out.varint(UNKNOWN);
+                continue;
             }
-        }
-        out.varint(asOf).list(distinct, ProfileView::writeTo).varint(profiles.size());
-        for (ProfileView profile : profiles) {
-            out.varint(profile == null ? UNKNOWN : numbers.getOrDefault(profile.id(), UNKNOWN));
+            Integer earlier = places.putIfAbsent(profile.id(), i);
+            if (earlier == null) {
+                profile.writeTo(out.varint(NEW));
+            } else {
+                out.varint(FIRST_EARLIER + earlier);
+            }
         }
     }
 }

@@ -2,7 +2,9 @@ package io.idgraph.graph.rules;
 
 import io.idgraph.graph.profile.PackedProfile;
 import io.idgraph.graph.profile.Profile;
+import io.idgraph.graph.profile.ProfileIds;
 import io.idgraph.graph.profile.ProfileRecord;
+import io.idgraph.graph.profile.ProfileView;
 import io.idgraph.graph.slice.Slice;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
@@ -40,6 +42,13 @@ public final class ProfileReader {
         return spare;
     }
 
+    /** The profile fetched last, without its members. */
+    public ProfileView view(ProfileIds ids) {
+        return live != null
+                ? new ProfileView(ids.text(live.id()), live.version(), live.size(), null)
+                : ProfileRecord.viewOfPacked(ids, record.array(), record.size());
+    }
+
     @Nullable
     Profile live() {
         return live;
@@ -51,7 +60,7 @@ public final class ProfileReader {
     }
 
     /** The identifier's member number in the profile fetched last, or {@code IdentifierList.ABSENT}. */
-    int indexOf(byte[] array, int offset, int length) {
+    public int indexOf(byte[] array, int offset, int length) {
         return live != null
                 ? live.members().indexOf(array, offset, length)
                 : PackedProfile.indexOf(record.array(), 0, array, offset, offset + length);

@@ -10,6 +10,8 @@ import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.profile.ProfileView;
 import io.idgraph.graph.query.Explanation;
 import io.idgraph.graph.query.ProfileAnswer;
+import io.idgraph.graph.query.Resolution;
+import io.idgraph.graph.query.WholeResolution;
 import io.idgraph.graph.table.Keys;
 import io.idgraph.graph.table.Memory;
 import io.idgraph.testkit.model.Event;
@@ -111,6 +113,9 @@ final class ModelComparison {
     }
 
     void compareReads(String one, String other) {
+        List<Identifier> asked = List.of(Identifier.of(one), Identifier.of(other), Identifier.of(one));
+        ByteWriter direct = new WholeResolution(tenant.home, tenant.slice).write(asked, new ByteWriter());
+        assertThat(Resolution.read(direct.reader())).isEqualTo(tenant.read(reads -> reads.resolve(asked, false)));
         assertThat(describe(tenant.resolve(one))).isEqualTo(describe(model.resolve(one)));
 
         Map<Pair, io.idgraph.testkit.model.HoldReason> held = new HashMap<>(model.heldPairs());

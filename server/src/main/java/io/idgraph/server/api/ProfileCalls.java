@@ -1,28 +1,24 @@
 package io.idgraph.server.api;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import io.idgraph.cluster.IdentityService;
 import io.idgraph.cluster.read.Query;
 import io.idgraph.graph.identifier.Flaw;
 import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.identifier.InvalidIdentifierException;
-import io.idgraph.graph.identifier.Normaliser;
 import io.idgraph.graph.profile.ProfileView;
 import io.idgraph.graph.query.Resolution;
 import io.idgraph.server.api.Tenants.Tenant;
 import io.idgraph.server.http.HttpError;
+import io.idgraph.server.http.RequestBody;
 import io.idgraph.server.http.Response;
+import io.idgraph.server.intake.LookupRequest;
 import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
-import org.jspecify.annotations.Nullable;
 
 /** Reads of a tenant's graph as it stands. */
 record ProfileCalls(Tenants tenants) {
-    private static final int MAX_LOOKUPS = 1000;
     private static final int MAX_LOOKUP_BODY_BYTES = 4 << 20;
     private static final int DEFAULT_PAGE = 100;
     private static final int MAX_PAGE = 1000;
@@ -61,38 +57,18 @@ record ProfileCalls(Tenants tenants) {
     }
 
     private CompletableFuture<Response> resolveMany(Call call, Tenant tenant) {
-        JsonNode body = JsonBody.read(call, List.of("identifiers", "members", "at_least"));
-        JsonNode texts = body.path("identifiers");
-        JsonNode members = body.path("members");
-        JsonNode atLeast = body.path("at_least");
-        JsonBody.require(
-                texts.isArray() && texts.valueStream().allMatch(JsonNode::isTextual),
-                "identifiers must be an array of strings");
-        JsonBody.require(!body.hasNonNull("members") || members.isBoolean(), "members must be true or false");
-        JsonBody.require(
-                !body.hasNonNull("at_least")
-                        || (atLeast.isIntegralNumber() && atLeast.canConvertToLong() && atLeast.longValue() >= 0),
-                "at_least must be a whole number, 0 or more");
-        if (texts.size() > MAX_LOOKUPS) {
-            throw HttpError.tooLarge("a request resolves at most " + MAX_LOOKUPS + " identifiers");
+        RequestBody body = call.request().body();
+        LookupRequest asked = LookupRequest.parse(body.array(), body.length(), tenant.normaliser());
+        List<Identifier> valid = new ArrayList<>(asked.identifiers().size());
+        for (Identifier identifier : asked.identifiers()) {
+            if (identifier != null) {
+                valid.add(identifier);
+            }
         }
-        Normaliser normaliser = tenant.normaliser();
-        List<@Nullable Identifier> asked = new ArrayList<>(texts.size());
-        texts.forEach(text -> asked.add(parseOrNull(normaliser, text.textValue())));
-        Query<Resolution> query =
-                Query.resolve(asked.stream().filter(Objects::nonNull).toList(), members.booleanValue());
-        long position = atLeast.isNumber() ? atLeast.longValue() : IdentityService.LATEST;
-        return call.onLoop(() -> tenants.service().read(tenant.entry(), query, position))
-                .thenApply(found -> {
-                    Iterator<@Nullable ProfileView> next = found.profiles().iterator();
-                    List<@Nullable ProfileView> profiles = new ArrayList<>(asked.size());
-                    asked.forEach(identifier -> profiles.add(identifier == null ? null : next.next()));
-                    return Response.json(json -> {
-                        json.writeNumberField("as_of", found.asOf());
-                        JsonParts.objects(
-                                json, "profiles", profiles, profile -> JsonParts.profile(json, profile, found.asOf()));
-                    });
-                });
+        Query<Resolution> query = Query.resolve(valid, asked.members());
+        long atLeast = asked.atLeast().orElse(IdentityService.LATEST);
+        return call.onLoop(() -> tenants.service().read(tenant.entry(), query, atLeast))
+                .thenApply(found -> LookupResults.of(asked.identifiers(), found));
     }
 
     private CompletableFuture<Response> profile(Call call) {
@@ -179,15 +155,6 @@ record ProfileCalls(Tenants tenants) {
     private static Identifier identifier(Call call, Tenant tenant, String parameter) {
         byte[] text = call.requiredBytes(parameter);
         return tenant.normaliser().parse(text, 0, text.length);
-    }
-
-    /** An invalid identifier has no profile, and is no reason to fail the others. */
-    private static @Nullable Identifier parseOrNull(Normaliser normaliser, String text) {
-        try {
-            return normaliser.parse(text);
-        } catch (InvalidIdentifierException e) {
-            return null;
-        }
     }
 
     private static Response unknownIdentifier(long asOf) {

@@ -207,7 +207,12 @@ class GraphCallsTest {
             POST | /events                           | [{"ts":1}                    | byte 10
             POST | /events?format=csv                | []                           | format
             POST | /resolve                          | {"identifiers":[1]}          | identifiers
-            POST | /resolve                          | [[[[[[[[[[[[[[[[[[[[[[[[[[[[ | nested
+            POST | /resolve                          | [[[[[[[[[[[[[[[[[[[[[[[[[[[[ | object
+            POST | /keys                             | [[[[[[[[[[[[[[[[[[[[[[[[[[[[ | nested
+            POST | /resolve                          | {"members":1}                | members
+            POST | /resolve                          | {"at_least":1.5}             | at_least
+            POST | /resolve                          | {"at_lest":1}                | at_lest
+            POST | /resolve                          | {"identifiers":[]} x         | malformed
             GET  | /resolve                          | ''                           | identifier
             GET  | /resolve?identifier=x:%ff         | ''                           | Unicode
             GET  | /resolve?identifier=x:a&members=y | ''                           | members

@@ -7,6 +7,7 @@ import io.idgraph.cluster.call.ServiceException;
 import io.idgraph.cluster.control.TenantEntry;
 import io.idgraph.cluster.read.Query;
 import io.idgraph.graph.identifier.Identifier;
+import io.idgraph.graph.query.ProfileLinks;
 import io.idgraph.simulated.World;
 import io.idgraph.simulator.run.Observer;
 import io.idgraph.simulator.run.SimulatedNode;
@@ -27,6 +28,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -117,6 +119,12 @@ public final class Tenant {
         return read(via, "explain", Query.explain(Identifier.of(from), Identifier.of(to)), atLeast, (span, found) -> {
             record(span, atLeast, found.asOf(), new Read.Explained(from, to, Translation.textsOrNull(found.path())));
         });
+    }
+
+    /** Not recorded, since the model's answers have no marks. */
+    public CompletableFuture<Boolean> links(SimulatedNode via, String identifier, Consumer<ProfileLinks> onAnswer) {
+        return read(
+                via, "links", Query.links(Identifier.of(identifier)), position, (_, found) -> onAnswer.accept(found));
     }
 
     public CompletableFuture<Boolean> changes(SimulatedNode via, long after, int limit) {
