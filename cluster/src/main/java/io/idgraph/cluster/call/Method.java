@@ -27,5 +27,6 @@ public enum Method {
     RELAY,
     DRAFT_EPOCH,
     PASS_ON_WRITE_SETS,
-    SHARE_EFFECTS
+    SHARE_EFFECTS,
+    VIEW
 }

@@ -31,12 +31,10 @@ final class TenantReader {
     private final Questions questions;
     private final TenantEntry tenant;
     private final Keys keys;
+    private final SharedViews sharedViews;
 
     /** Null while the tenant is believed to be whole. */
     private @Nullable View lastView;
-
-    private boolean fetchingView;
-    private @Nullable CompletableFuture<@Nullable Views> nextViews;
 
     TenantReader(Loop loop, HomeRouter router, Questions questions, TenantEntry tenant) {
         this.loop = loop;
@@ -44,6 +42,7 @@ final class TenantReader {
         this.questions = questions;
         this.tenant = tenant;
         keys = new Keys(tenant.seed());
+        sharedViews = new SharedViews(loop, router, tenant);
     }
 
     Keys keys() {
@@ -60,9 +59,10 @@ final class TenantReader {
             result = readWhileStill(query, deadline);
         } else if (tries == 1 && atLeast == IdentityService.LATEST && lastView != null) {
             // Only at first: a shared view may take a whole call's time, which a later try no longer has.
-            result = sharedViews()
-                    .thenCompose(views ->
-                            views == null ? askHome(query, atLeast, deadline) : askSlices(query, views, deadline));
+            result = sharedViews
+                    .fetch(query.identifierKeys(keys))
+                    .thenCompose(view ->
+                            view == null ? askHome(query, atLeast, deadline) : askSlices(query, view, deadline));
         } else {
             result = askHome(query, atLeast, deadline);
         }
@@ -85,7 +85,9 @@ final class TenantReader {
 
     private <R> CompletableFuture<R> askHome(Query<R> query, long atLeast, long deadline) {
         View known = lastView;
-        return callHome(query, known, atLeast, deadline).thenCompose(reply -> {
+        long placedEpochKnown = known == null ? View.NO_PLACEMENT_KNOWN : known.placedEpoch();
+        HomeRouter.Body body = (out, _) -> query.writeTo(out.zigzag(atLeast).zigzag(placedEpochKnown));
+        return router.call(tenant, Method.READ, body, atLeast, deadline).thenCompose(reply -> {
             Views views = readViews(reply, known);
             return views != null
                     ? askSlices(query, views, deadline)
@@ -108,44 +110,6 @@ final class TenantReader {
     private <R> CompletableFuture<R> askSlices(Query<R> query, View view, long deadline) {
         var inquiry = query.open(new Inquiries(keys, view.placement(), view.position()));
         return InquiryRunner.run(inquiry, questions.forReader(router.lastKnown(tenant), view, deadline));
-    }
-
-    /** A view asked for before a read began is too old for it, so reads share the next one. */
-    private CompletableFuture<@Nullable Views> sharedViews() {
-        CompletableFuture<@Nullable Views> waiting = nextViews != null ? nextViews : new CompletableFuture<>();
-        nextViews = waiting;
-        fetchViews();
-        return waiting;
-    }
-
-    private void fetchViews() {
-        CompletableFuture<@Nullable Views> waiting = nextViews;
-        if (fetchingView || waiting == null) {
-            return;
-        }
-        fetchingView = true;
-        nextViews = null;
-        View known = lastView;
-        // Half the time of a call, since a read may wait for the fetch before its own.
-        long deadline = loop.millis() + Gateway.CALL_MILLIS_MAX / 2;
-        CompletableFuture<@Nullable Views> fetched =
-                callHome(null, known, IdentityService.LATEST, deadline).thenApply(reply -> readViews(reply, known));
-        fetched.whenComplete((_, _) -> {
-            fetchingView = false;
-            fetchViews();
-        });
-        Futures.forward(fetched, waiting);
-    }
-
-    private CompletableFuture<ByteReader> callHome(
-            @Nullable Query<?> query, @Nullable View known, long atLeast, long deadline) {
-        HomeRouter.Body body = (out, _) -> {
-            out.zigzag(atLeast).zigzag(known == null ? View.NO_PLACEMENT_KNOWN : known.placedEpoch());
-            if (query != null) {
-                query.writeTo(out);
-            }
-        };
-        return router.call(tenant, Method.READ, body, atLeast, deadline);
     }
 
     private @Nullable Views readViews(ByteReader reply, @Nullable View known) {

@@ -49,12 +49,12 @@ public record Drafting(HomeContext context) {
                         helpers.get(Math.floorMod(turn, Math.min(HELPERS_MAX, helpers.size()))),
                         Method.DRAFT_EPOCH,
                         request.list(batches, EventBatch::writeTo),
-                        reply -> readDraft(reply, batches),
+                        reply -> readDraft(reply, tenant, batches),
                         () -> draftHere(tenant, view, batches));
     }
 
-    private static Optional<EpochDraft> readDraft(ByteReader reply, List<EventBatch> batches) {
-        return Optional.ofNullable(reply.optional(in -> EpochDraft.read(in, batches)));
+    private static Optional<EpochDraft> readDraft(ByteReader reply, TenantRef tenant, List<EventBatch> batches) {
+        return Optional.ofNullable(reply.optional(in -> EpochDraft.read(in, new Keys(tenant.seed()), batches)));
     }
 
     private CompletableFuture<Optional<EpochDraft>> draftHere(TenantRef tenant, View view, List<EventBatch> batches) {

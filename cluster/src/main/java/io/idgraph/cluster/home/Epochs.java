@@ -43,6 +43,8 @@ final class Epochs {
     /** In the order in which they will be committed. */
     private final Deque<Epoch> underWay = new ArrayDeque<>();
 
+    private final Undelivered undelivered = new Undelivered();
+
     private long begun;
     private int eventsMax;
 
@@ -68,6 +70,10 @@ final class Epochs {
         return !underWay.isEmpty();
     }
 
+    Undelivered undelivered() {
+        return undelivered;
+    }
+
     /** Begins as many epochs as are worth having. Their writes are acknowledged when every slice has its part. */
     void begin(HomeReplica home) {
         while (!queue.isEmpty() && (underWay.isEmpty() || isWorthOverlapping())) {
@@ -79,7 +85,7 @@ final class Epochs {
             var draft = new Drafting(context).draft(shard.id(), tenant.ref(), home.view(), batches, begun++);
             underWay.add(new Epoch(parts, draft));
             if (underWay.size() == 1) {
-                decideFirst(home, EpochHeader.after(home.view()));
+                decideFirst(home);
             }
         }
     }
@@ -101,16 +107,17 @@ final class Epochs {
                 && underWay.stream().allMatch(epoch -> epoch.proposed || !epoch.draft.isDone());
     }
 
-    /** The header is the state that the epoch will be brought up to. Another leader may take the home past it. */
-    private void decideFirst(HomeReplica home, EpochHeader header) {
+    /** The epoch will be brought up to the present state, and is void if another leader takes the home past that. */
+    private void decideFirst(HomeReplica home) {
+        View before = home.view();
         Epoch epoch = underWay.getFirst();
         epoch.draft
                 .thenCombine(courier.makeRoom(home), (draft, _) -> draft)
-                .thenCompose(draft -> decide(home, header, epoch, draft))
+                .thenCompose(draft -> decide(home, before, epoch, draft))
                 .whenCompleteAsync(
                         (decided, thrown) -> {
                             if (thrown == null && decided) {
-                                finishFirst(home, header);
+                                finishFirst(home, before);
                             } else {
                                 giveUp();
                             }
@@ -120,9 +127,8 @@ final class Epochs {
     }
 
     /** Gives false if the epoch was too large. */
-    private CompletableFuture<Boolean> decide(
-            HomeReplica home, EpochHeader header, Epoch epoch, Optional<EpochDraft> draft) {
-        EpochPlan plan = draft.map(found -> found.finish(tenant.keys(), epoch.missed, EpochPlanner.READ_SET_BYTES))
+    private CompletableFuture<Boolean> decide(HomeReplica home, View before, Epoch epoch, Optional<EpochDraft> draft) {
+        EpochPlan plan = draft.map(found -> found.finish(epoch.missed, EpochPlanner.READ_SET_BYTES))
                 .orElse(null);
         if (plan == null) {
             eventsMax = Math.max(1, epoch.events() / 4);
@@ -130,17 +136,17 @@ final class Epochs {
         }
         eventsMax = Math.min(context.settings().epochEventsMax(), eventsMax + eventsMax / 4 + 1);
         epoch.proposed = true;
-        var committed = commit(header, plan, Write.requests(epoch.parts));
-        Write.answer(
-                epoch.parts,
-                committed.thenCompose(outcomes -> courier.deliver(home).thenApply(_ -> outcomes)));
+        var committed = commit(EpochHeader.after(before), plan, Write.requests(epoch.parts));
+        var delivered = committed.thenCompose(outcomes -> courier.deliver(home).thenApply(_ -> outcomes));
+        undelivered.add(before, epoch.events(), draft.orElseThrow(), delivered);
+        Write.answer(epoch.parts, delivered);
         context.loop().execute(() -> onProgress.accept(null));
         return committed.thenApply(_ -> true);
     }
 
-    private void finishFirst(HomeReplica home, EpochHeader header) {
-        long position = header.afterPosition() + underWay.removeFirst().events();
-        boolean nothingRanSince = home.outboxes().getFirst().epoch() == header.afterEpoch()
+    private void finishFirst(HomeReplica home, View before) {
+        long position = before.position() + underWay.removeFirst().events();
+        boolean nothingRanSince = home.outboxes().getFirst().epoch() == before.epoch()
                 && home.view().position() == position;
         if (!nothingRanSince) {
             giveUp();
@@ -148,7 +154,7 @@ final class Epochs {
         if (!underWay.isEmpty()) {
             var written = new Written(home.outboxes().getLast().mutations());
             underWay.forEach(later -> later.missed.add(written));
-            decideFirst(home, EpochHeader.after(home.view()));
+            decideFirst(home);
         }
     }
 

@@ -21,9 +21,13 @@ import io.idgraph.graph.query.WholeResolution;
 import io.idgraph.graph.rules.Home;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
+import java.util.BitSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /** Serves the start of every read: picks the position it is for, and answers it outright for a whole tenant. */
 public final class HomeReads {
@@ -45,6 +49,7 @@ public final class HomeReads {
     public void serve(Calls calls) {
         calls.serve(Method.DESCRIBE_TENANT, (_, in) -> describe(in));
         calls.serve(Method.READ, (_, in) -> read(in));
+        calls.serve(Method.VIEW, (_, in) -> view(in));
         calls.serve(Method.READ_WHILE_STILL, (_, in) -> readWhileStill(Address.read(in), Query.read(in)));
         calls.serve(Method.OPEN_EXPORT, (_, in) -> openExport(Address.read(in)));
     }
@@ -63,20 +68,56 @@ public final class HomeReads {
         });
     }
 
-    /** The reply says whether the tenant is whole. If so the result of any query follows, and if not the views. */
+    /** The reply says whether the tenant is whole. If so the result of the query follows, and if not the views. */
     private CompletableFuture<ByteWriter> read(ByteReader in) {
         var address = Address.read(in);
         long atLeast = in.zigzag();
         long placedEpochKnown = in.zigzag();
         return whenReadable(address, atLeast, (tenant, home) -> {
             var reply = new ByteWriter().bool(home.isWhole());
-            if (!home.isWhole()) {
-                writeViews(home, atLeast, placedEpochKnown, reply);
-            } else if (in.hasMore()) {
+            if (home.isWhole()) {
                 return answerInPlace(tenant, home, Query.read(in), reply);
             }
+            writeViews(home, atLeast, placedEpochKnown, reply);
             return CompletableFuture.completedFuture(reply);
         });
+    }
+
+    /** The reply has no view for a whole tenant. An early one is followed by the keys for which it is not good. */
+    private CompletableFuture<ByteWriter> view(ByteReader in) {
+        var address = Address.read(in);
+        long placedEpochKnown = in.zigzag();
+        long[] keys = in.optional(HomeReads::readKeys);
+        var affected = new BitSet();
+        Shard shard = shards.leader(address.shard());
+        // After the loop's other tasks, among which is the start of any epoch that has just been committed.
+        return shard.group()
+                .readBarrier()
+                .thenComposeAsync(_ -> newestView(shard, address.tenant(), keys, affected), context.loop())
+                .thenApply(view -> new ByteWriter()
+                        .optional(view.orElse(null), (found, out) -> found.writeTo(out, placedEpochKnown))
+                        .blob(affected.toByteArray()));
+    }
+
+    private CompletableFuture<Optional<View>> newestView(
+            Shard shard, int tenantId, long @Nullable [] keys, BitSet affected) {
+        TenantReplica tenant = shard.tenant(tenantId);
+        HomeReplica active = tenant == null ? null : tenant.succession().active();
+        if (tenant != null && active != null && keys != null) {
+            View early =
+                    sequencers.of(shard, tenant).undelivered().earlyView(active, !tenant.hasWork(), keys, affected);
+            if (early != null) {
+                return CompletableFuture.completedFuture(Optional.of(early));
+            }
+        }
+        return shard.caughtUp(tenantId)
+                .thenApply(current -> Optional.of(current.succession().require())
+                        .filter(home -> !home.isWhole())
+                        .map(HomeReplica::view));
+    }
+
+    private static long[] readKeys(ByteReader in) {
+        return LongStream.generate(in::i64).limit(in.count()).toArray();
     }
 
     /** A reader who allows it also gets an older view, which slices can serve while one of them has no leader. */

@@ -104,6 +104,10 @@ final class Sequencer {
         return InquiryRunner.run(opener.apply(new Inquiries(tenant.keys(), view.placement(), view.position())), asker);
     }
 
+    Undelivered undelivered() {
+        return epochs.undelivered();
+    }
+
     /** Looks for work that no request announces. */
     void tick() {
         queue.expire();

@@ -12,6 +12,7 @@ import io.idgraph.graph.query.ProfileAnswer;
 import io.idgraph.graph.query.ProfileLinks;
 import io.idgraph.graph.query.Resolution;
 import io.idgraph.graph.spread.Inquiry;
+import io.idgraph.graph.table.Keys;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import java.util.List;
@@ -27,9 +28,8 @@ public final class Query<R> {
     private final Function<Inquiries, Inquiry<R>> opener;
     private final BiConsumer<R, ByteWriter> resultWriter;
     private final Function<ByteReader, R> resultReader;
-
-    /** The identifiers, if this only asks which profiles they are in. */
-    private @Nullable List<Identifier> plainLookups;
+    private @Nullable List<Identifier> resolved;
+    private boolean withMembers;
 
     private Query(
             ByteWriter encoded,
@@ -47,7 +47,8 @@ public final class Query<R> {
                 Kind.RESOLVE.start().list(identifiers, Identifier::writeTo).bool(members);
         var query =
                 new Query<>(encoded, ask -> ask.resolve(identifiers, members), Resolution::writeTo, Resolution::read);
-        query.plainLookups = members ? null : identifiers;
+        query.resolved = identifiers;
+        query.withMembers = members;
         return query;
     }
 
@@ -100,8 +101,18 @@ public final class Query<R> {
         out.raw(encoded.array(), 0, encoded.size());
     }
 
+    /** The identifiers, if this only asks which profiles they are in. */
     public @Nullable List<Identifier> plainLookups() {
-        return plainLookups;
+        return withMembers ? null : resolved;
+    }
+
+    /** Null unless the result depends only on the members, IDs and versions of these identifiers' profiles. */
+    public long @Nullable [] identifierKeys(Keys keys) {
+        return resolved == null
+                ? null
+                : resolved.stream()
+                        .mapToLong(identifier -> keys.identifier(identifier.packed()))
+                        .toArray();
     }
 
     public Inquiry<R> open(Inquiries inquiries) {

@@ -172,7 +172,7 @@ final class CommandRunner {
         HomeReplica home = succession.require();
         EpochRun run = epochRun;
         if (run == null) {
-            home.requireAt(header);
+            home.beginEpoch(header);
             work += plan.remaining() / PLAN_BYTES_PER_WORK_UNIT;
             run = new EpochRun(home.rules(), home.view().placement(), memory, EpochPlan.read(plan));
             epochRun = run;

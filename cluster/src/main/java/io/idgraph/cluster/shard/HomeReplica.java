@@ -31,6 +31,7 @@ public final class HomeReplica {
 
     // Not stored: a restored replica can do without them.
     private final Deque<OlderView> olderViews = new ArrayDeque<>();
+    private long begunAfterEpoch = -1;
 
     HomeReplica(int shard, Home rules, Receipts receipts) {
         this.receipts = receipts;
@@ -88,10 +89,16 @@ public final class HomeReplica {
         return formerHomes.size();
     }
 
-    void requireAt(EpochHeader header) {
+    /** Whether the epoch that follows this one has proved valid, and has run or is running. */
+    public boolean hasBegunEpochAfter(long epoch) {
+        return begunAfterEpoch >= epoch;
+    }
+
+    void beginEpoch(EpochHeader header) {
         if (header.afterEpoch() != view.epoch() || header.afterPosition() != rules.position()) {
             throw new ServiceException(Failure.OVERTAKEN, "the epoch was planned against an older state");
         }
+        begunAfterEpoch = view.epoch();
     }
 
     /** This shard's own part is applied at once, and the others wait in the outbox. */

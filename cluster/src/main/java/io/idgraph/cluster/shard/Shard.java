@@ -78,13 +78,16 @@ public final class Shard implements StateMachine {
 
     /** Completes once this leader has run all that was committed for the tenant before the call. */
     public CompletableFuture<TenantReplica> latest(int tenantId) {
-        return GroupCalls.requireLeader(group).readBarrier().thenCompose(_ -> {
-            TenantReplica tenant = tenants.get(tenantId);
-            if (tenant == null) {
-                throw Succession.unknownTenant();
-            }
-            return tenant.untilCaughtUp().thenApply(_ -> tenant);
-        });
+        return GroupCalls.requireLeader(group).readBarrier().thenCompose(_ -> caughtUp(tenantId));
+    }
+
+    /** The same, for a caller who has passed a read barrier already. */
+    public CompletableFuture<TenantReplica> caughtUp(int tenantId) {
+        TenantReplica tenant = tenants.get(tenantId);
+        if (tenant == null) {
+            throw Succession.unknownTenant();
+        }
+        return tenant.untilCaughtUp().thenApply(_ -> tenant);
     }
 
     /** A time, on the loop's clock, at which this replica's log lacked nothing committed. */

@@ -45,7 +45,7 @@ public record View(
         return sliceEpochs.getOrDefault(shard, 0L);
     }
 
-    View at(long newPosition) {
+    public View at(long newPosition) {
         return new View(newPosition, epoch, placedEpoch, placement, sliceEpochs);
     }
 }

@@ -177,6 +177,32 @@ public final class Mutations {
         out.raw(mutations, start, in.position() - start);
     }
 
+    /** The record of the profile whose replacement starts here. It is empty if the profile is deleted. */
+    public static ByteReader recordAt(byte[] mutations, int start) {
+        ByteReader in = new ByteReader(mutations, start, mutations.length - start);
+        Kind kind = kindOf(in.u8());
+        in.skip(KEY_BYTES);
+        return kind == Kind.DELETE ? new ByteReader(mutations, start, 0) : in.nested();
+    }
+
+    static void applyApartFromProfiles(ByteReader in, Store store, ScratchProfiles profiles) {
+        while (in.hasMore()) {
+            int start = in.position();
+            if (tableOf(in.array()[start]) != Table.PROFILES) {
+                applyOne(in, store);
+                continue;
+            }
+            Kind kind = kindOf(in.u8());
+            long key = readKey(in);
+            switch (kind) {
+                case PUT, PUT_MARKED -> profiles.load(key, in.nested());
+                case DELETE -> profiles.load(key, new ByteReader(in.array(), start, 0));
+                case RAISE_MARKS -> profiles.loadMarks(key, in.nested());
+                default -> skipBody(kind, in);
+            }
+        }
+    }
+
     /** Stops at the end, or soon after {@code aboutBytes}. */
     static void apply(ByteReader in, Store store, long aboutBytes) {
         ByteReader ahead = new ByteReader(in.array(), in.position(), in.remaining());

@@ -1,12 +1,11 @@
 package io.idgraph.graph.slice;
 
-import io.idgraph.graph.table.Entries;
 import io.idgraph.graph.table.Keys;
+import io.idgraph.graph.table.LargeRecord;
 import io.idgraph.graph.table.Memory;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntConsumer;
@@ -14,51 +13,32 @@ import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A slice that holds only what an epoch reads, and records what is written to it.
+ * A slice that holds only what an epoch reads, and records what is written to it. It serves the rules and nobody else.
  *
- * <p>A profile or ID is written whole, so only its last state counts. Index entries and bucket entries share their
- * key with others that may not have been read, so their writes are kept as changes.
+ * <p>A profile is written whole, so only its last state counts. Index entries and bucket entries share their key with
+ * others that may not have been read, so their writes are kept as changes. So are IDs, which the rules never read.
  */
 public final class ScratchSlice extends Slice {
     public static final int MUTATIONS_PER_STEP = 512;
 
-    private final LongLinkedOpenHashSet writtenProfiles;
-    private final LongLinkedOpenHashSet markedProfiles = new LongLinkedOpenHashSet();
-    private final LongLinkedOpenHashSet writtenIds;
+    private final ScratchProfiles profiles;
     private final IndexChanges indexChanges = new IndexChanges();
-    /** Each is a key and a nested mutation. */
-    private final ByteWriter entryChanges = new ByteWriter();
-
+    // Apart, since a slice applies a run of mutations to one table faster.
+    private final Pending idChanges = new Pending();
+    private final Pending entryChanges = new Pending();
     private final LongArrayList handles = new LongArrayList();
-    private int entryChangeCount;
-    private final WriteWatcher recorder = new WriteWatcher() {
-        @Override
-        public void beforeWrite(Table table, long key) {
-            record(table, key);
-        }
-
-        @Override
-        public void beforeMarksChange(long profileKey) {
-            markedProfiles.add(profileKey);
-        }
-    };
+    private final ByteWriter mutation = new ByteWriter();
 
     /** The number of events that will go through the rules only sets the first size of the tables. */
     public ScratchSlice(Keys keys, Memory memory, int events) {
         super(keys, memory);
-        writtenProfiles = new LongLinkedOpenHashSet(events);
-        writtenIds = new LongLinkedOpenHashSet(events / 2);
+        profiles = new ScratchProfiles(keys, events);
         store.expect(Table.INDEX, 0, Keys.END, 2 * events);
-        store.expect(Table.PROFILES, 0, Keys.END, events);
-        store.expect(Table.IDS, 0, Keys.END, events / 2);
-        watch(recorder);
     }
 
-    /** Takes in part of the read set, which is not recorded. */
+    /** Takes in part of the read set, which is not recorded. The array is kept. */
     public void load(ByteReader mutations) {
-        unwatch(recorder);
-        apply(mutations);
-        watch(recorder);
+        Mutations.applyApartFromProfiles(mutations, store, profiles);
     }
 
     @Override
@@ -78,40 +58,80 @@ public final class ScratchSlice extends Slice {
         // The read set has every key that the epoch can look up, so most members of a large profile need no entry here.
         indexEntries(key, handles);
         if (handles.contains(fromHandle)) {
-            super.removeFromIndex(key, fromHandle);
-            super.addToIndex(key, toHandle);
+            super.moveInIndex(key, fromHandle, toHandle);
         }
         indexChanges.remove(key, fromHandle);
         indexChanges.add(key, toHandle);
     }
 
     @Override
+    public boolean readProfileAt(long profileKey, ByteWriter into) {
+        into.resize(0);
+        return profiles.read(profileKey, into);
+    }
+
+    @Override
+    public @Nullable LargeRecord liveProfileAt(long profileKey) {
+        return profiles.live(profileKey);
+    }
+
+    @Override
+    public void putProfile(long handle, byte[] record, int offset, int length) {
+        profiles.put(keys().profile(handle), record, offset, length);
+    }
+
+    @Override
+    public void keepLive(long handle, LargeRecord live) {
+        profiles.keepLive(keys().profile(handle), live);
+    }
+
+    @Override
+    public void beforeChange(long handle) {
+        profiles.noteChange(keys().profile(handle), true);
+    }
+
+    @Override
+    public void beforeMarksChange(long handle) {
+        profiles.noteChange(keys().profile(handle), false);
+    }
+
+    @Override
+    public void patchProfile(long handle, int at, byte[] source, int offset, int length) {
+        profiles.patch(keys().profile(handle), at, source, offset, length);
+    }
+
+    @Override
+    public void deleteProfile(long handle) {
+        profiles.delete(keys().profile(handle));
+    }
+
+    @Override
+    void putIdRecord(long key, ByteWriter record) {
+        Mutations.put(mutation, Table.IDS, key, record.array(), 0, record.size());
+        idChanges.take(key, mutation);
+    }
+
+    @Override
     void setEntry(Table table, long key, byte[] name, byte @Nullable [] value) {
         super.setEntry(table, key, name, value);
-        ByteWriter mutation = new ByteWriter();
         Mutations.setEntry(mutation, table, key, name, value);
-        entryChanges.i64(key).blob(mutation.toBytes());
-        entryChangeCount++;
+        entryChanges.take(key, mutation);
     }
 
     /** Steps that, run in order, write the effect of all writes, each mutation to the stream that its key belongs in. */
     public List<Runnable> effects(LongFunction<ByteWriter> streamOfKey) {
         List<Runnable> steps = new ArrayList<>();
         addSteps(steps, indexChanges.size(), i -> indexChanges.writeMutation(i, streamOfKey));
-        addLastStates(steps, Table.PROFILES, writtenProfiles, streamOfKey);
-        long[] marked = markedProfiles
-                .longStream()
-                .filter(key -> !writtenProfiles.contains(key))
-                .toArray();
-        addSteps(steps, marked.length, i -> {
-            ByteWriter stream = streamOfKey.apply(marked[i]);
-            int start = stream.size();
-            copyTo(stream, Table.PROFILES, marked[i]);
-            Mutations.noteOnlyMarksChanged(stream, start);
-        });
-        addLastStates(steps, Table.IDS, writtenIds, streamOfKey);
-        ByteReader changes = new ByteReader(entryChanges.array(), 0, entryChanges.size());
-        addSteps(steps, entryChangeCount, _ -> streamOfKey.apply(changes.i64()).raw(changes.blob()));
+        List<ScratchProfiles.Slot> changed = profiles.changed();
+        addSteps(steps, changed.size(), i -> changed.get(i).writeTo(streamOfKey.apply(changed.get(i).key)));
+        for (Pending pending : List.of(idChanges, entryChanges)) {
+            ByteReader in = pending.bytes.reader();
+            addSteps(steps, pending.count, _ -> {
+                ByteWriter stream = streamOfKey.apply(in.i64());
+                int length = in.count();
+                stream.raw(in.array(), in.skip(length), length);
+            });
+        }
         return steps;
     }
 
@@ -122,12 +142,16 @@ public final class ScratchSlice extends Slice {
                 out.bool(true).blob(chunk);
             }
         }
-        out.bool(false);
-        writtenProfiles.addAll(markedProfiles);
-        out.list(writtenProfiles, (key, to) -> to.i64(key));
-        out.list(writtenIds, (key, to) -> to.i64(key));
+        ByteWriter records = new ByteWriter();
+        profiles.all().forEach(slot -> slot.writeTo(records));
+        out.bool(true).blob(records.toBytes()).bool(false);
+        out.list(profiles.changed(), (slot, to) -> to.i64(slot.key));
+        out.varint(0); // Version 1 had the IDs in the content, and listed them here.
         indexChanges.writeTo(out);
-        out.blob(entryChanges.toBytes());
+        out.blob(new ByteWriter()
+                .raw(idChanges.bytes.toBytes())
+                .raw(entryChanges.bytes.toBytes())
+                .toBytes());
     }
 
     public static ScratchSlice read(ByteReader in, Keys keys, Memory memory) {
@@ -135,36 +159,17 @@ public final class ScratchSlice extends Slice {
         while (in.bool()) {
             slice.load(in.nested());
         }
-        slice.writtenProfiles.addAll(in.list(ByteReader::i64));
-        slice.writtenIds.addAll(in.list(ByteReader::i64));
+        in.list(ByteReader::i64).forEach(key -> slice.profiles.noteChange(key, true));
+        for (long key : in.list(ByteReader::i64)) {
+            slice.copyTo(slice.mutation, Table.IDS, key);
+            slice.idChanges.take(key, slice.mutation);
+        }
         slice.indexChanges.read(in);
-        for (ByteReader changes = in.nested(); changes.hasMore(); slice.entryChangeCount++) {
-            slice.entryChanges.i64(changes.i64()).blob(changes.blob());
+        // Later writes of an ID must follow the restored ones, so all of these go first.
+        for (ByteReader changes = in.nested(); changes.hasMore(); ) {
+            slice.idChanges.take(changes.i64(), slice.mutation.raw(changes.blob()));
         }
         return slice;
-    }
-
-    private void record(Table table, long key) {
-        if (table == Table.PROFILES) {
-            writtenProfiles.add(key);
-        } else if (table == Table.IDS) {
-            writtenIds.add(key);
-        }
-    }
-
-    private void addLastStates(
-            List<Runnable> steps, Table table, LongLinkedOpenHashSet keys, LongFunction<ByteWriter> streamOfKey) {
-        Entries written = new Entries();
-        keys.forEach((long key) -> written.add(key, 0));
-        addSteps(steps, written.size(), i -> {
-            store.touchNext(table, written, i);
-            long key = written.key(i);
-            if (contains(table, key)) {
-                copyTo(streamOfKey.apply(key), table, key);
-            } else {
-                Mutations.delete(streamOfKey.apply(key), table, key);
-            }
-        });
     }
 
     private static void addSteps(List<Runnable> steps, int mutations, IntConsumer write) {
@@ -176,6 +181,19 @@ public final class ScratchSlice extends Slice {
                     write.accept(i);
                 }
             });
+        }
+    }
+
+    /** Mutations in order, each nested and after its key. */
+    private static final class Pending {
+        final ByteWriter bytes = new ByteWriter();
+        int count;
+
+        /** Leaves the writer empty. */
+        void take(long key, ByteWriter mutation) {
+            bytes.i64(key).varint(mutation.size()).raw(mutation.array(), 0, mutation.size());
+            mutation.resize(0);
+            count++;
         }
     }
 }

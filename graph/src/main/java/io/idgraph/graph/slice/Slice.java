@@ -147,7 +147,7 @@ public class Slice implements AutoCloseable {
         idRecord.resize(0);
         Mutations.writeKey(idRecord, ownerKey);
         idRecord.varint(ownerAge);
-        store.put(Table.IDS, keys.id(counter), idRecord.array(), 0, idRecord.size());
+        putIdRecord(keys.id(counter), idRecord);
     }
 
     public @Nullable Owner owner(long counter) {
@@ -277,6 +277,10 @@ public class Slice implements AutoCloseable {
     @Override
     public void close() {
         store.clear();
+    }
+
+    void putIdRecord(long key, ByteWriter record) {
+        store.put(Table.IDS, key, record.array(), 0, record.size());
     }
 
     void setEntry(Table table, long key, byte[] name, byte @Nullable [] value) {

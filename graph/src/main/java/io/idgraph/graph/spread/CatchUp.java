@@ -3,6 +3,8 @@ package io.idgraph.graph.spread;
 import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.event.EventCursor;
 import io.idgraph.graph.slice.Mutations;
+import io.idgraph.graph.slice.Slice;
+import io.idgraph.graph.slice.Table;
 import io.idgraph.graph.spread.EpochPlan.ShardMarks;
 import io.idgraph.graph.table.Keys;
 import io.idgraph.wire.ByteReader;
@@ -27,80 +29,86 @@ final class CatchUp {
     private final List<Written> since;
     private final BitSet settled;
     private final ByteWriter news = new ByteWriter();
-    /** Of the unsettled events' identifiers, pairs and ops. */
-    private final LongOpenHashSet keysRead;
-
+    private final Footprint footprint;
     private final LongOpenHashSet profilesRead;
     private final LongOpenHashSet profilesUnsettled = new LongOpenHashSet();
 
     /** The epochs come oldest first. */
-    CatchUp(Keys keys, EpochDraft draft, List<Written> since) {
-        this.keys = keys;
+    CatchUp(EpochDraft draft, List<Written> since) {
+        this.keys = draft.keys;
         this.draft = draft;
         this.since = since;
-        settled = (BitSet) draft.plan().settled.clone();
-        int events = draft.plan().unsettledEvents();
-        keysRead = new LongOpenHashSet(3 * events, 0.5f);
-        profilesRead = new LongOpenHashSet(events, 0.5f);
+        settled = (BitSet) draft.plan.settled.clone();
+        footprint = draft.footprint();
+        profilesRead = new LongOpenHashSet(draft.plan.unsettledEvents(), 0.5f);
     }
 
     EpochPlan run() {
-        EpochPlan plan = draft.plan();
+        EpochPlan plan = draft.plan;
         plan.readSet.forEach(part -> Mutations.forEach(new ByteReader(part), (effect, key, _) -> {
             if (effect == Mutations.Effect.RESHAPES_PROFILE) {
                 profilesRead.add(key);
             }
         }));
-        gatherKeys(plan.batches());
+        unsettleRepeats();
         since.forEach(this::addIndexAndPairs);
         addProfiles();
         List<byte[]> readSet = new ArrayList<>(plan.readSet);
         readSet.add(news.toBytes());
+        footprint.addMembers(keys, readSet.getLast());
         List<ShardMarks> marks = profilesUnsettled.isEmpty()
                 ? plan.marks
                 : plan.marks.stream().map(this::stillSettled).toList();
         return new EpochPlan(plan.batches(), settled, readSet, marks, null);
     }
 
-    private void gatherKeys(List<EventBatch> batches) {
-        ByteReader handles = new ByteReader(draft.settledHandles());
-        EventKeys eventKeys = new EventKeys(keys);
-        int number = 0;
-        for (EventBatch batch : batches) {
-            for (EventCursor event = batch.cursor(); event.next(); number++) {
-                if (settled.get(number) && unsettleIfReshaped(event, handles.varint())) {
+    /** Few are, so it walks a batch only as far as it must. */
+    private void unsettleRepeats() {
+        ByteReader handles = new ByteReader(draft.settledHandles);
+        int first = 0;
+        for (EventBatch batch : draft.plan.batches()) {
+            EventCursor link = batch.cursor();
+            int end = first + batch.count();
+            for (int number = first; number < end; number++) {
+                long handle = settled.get(number) ? handles.varint() : Slice.NO_HANDLE;
+                if (handle != Slice.NO_HANDLE && isReshaped(keys.profile(handle))) {
+                    while (link.index() < number - first) {
+                        link.next();
+                    }
                     settled.clear(number);
-                }
-                if (!settled.get(number)) {
-                    eventKeys.forEach(event, (_, key) -> keysRead.add(key));
+                    unsettle(link, handle);
                 }
             }
+            first = end;
         }
     }
 
-    private boolean unsettleIfReshaped(EventCursor link, long handle) {
-        long profileKey = keys.profile(handle);
+    private boolean isReshaped(long profileKey) {
         boolean reshaped = false;
         for (int i = 0; i < since.size(); i++) {
             reshaped |= since.get(i).reshapes(profileKey);
         }
-        if (reshaped) {
-            profilesUnsettled.add(profileKey);
-            for (int i = 0; i < link.identifierCount(); i++) {
-                addHint(keys.identifier(link.array(), link.identifierOffset(i), link.identifierLength(i)), handle);
-            }
-        }
         return reshaped;
+    }
+
+    private void unsettle(EventCursor link, long handle) {
+        profilesUnsettled.add(keys.profile(handle));
+        new EventKeys(keys).forEach(link, (table, key) -> {
+            footprint.add(key);
+            if (table == Table.INDEX) {
+                addHint(key, handle);
+            }
+        });
     }
 
     private void addIndexAndPairs(Written epoch) {
         for (int i = 0; i < epoch.additions.size(); i++) {
-            if (keysRead.contains(epoch.additions.key(i))) {
+            if (footprint.mayContain(epoch.additions.key(i))) {
                 addHint(epoch.additions.key(i), epoch.additions.value(i));
             }
         }
         for (int i = 0; i < epoch.entries.size(); i++) {
-            if (keysRead.contains(epoch.entries.key(i))) {
+            if (footprint.mayContain(epoch.entries.key(i))) {
                 epoch.copy(epoch.entries.value(i), news);
             }
         }

@@ -9,10 +9,15 @@ import org.jspecify.annotations.Nullable;
 
 /** What the slices said about an epoch's events. Other epochs may have run since. */
 public final class EpochDraft {
-    private final EpochPlan plan;
-    private final byte[] settledHandles;
+    final Keys keys;
+    final EpochPlan plan;
+    /** The profile of each settled repeat, as varints. */
+    final byte[] settledHandles;
 
-    EpochDraft(EpochPlan plan, byte[] settledHandles) {
+    private @Nullable Footprint footprint;
+
+    EpochDraft(Keys keys, EpochPlan plan, byte[] settledHandles) {
+        this.keys = keys;
         this.plan = plan;
         this.settledHandles = settledHandles;
     }
@@ -21,28 +26,30 @@ public final class EpochDraft {
      * The plan for the state after these epochs, which come oldest first. They must be all that a slice may have lacked
      * when it answered. Null if the read set is over the limit, which a single event never is.
      */
-    public @Nullable EpochPlan finish(Keys keys, List<Written> since, int mostReadSetBytes) {
-        EpochPlan finished = since.isEmpty() ? plan : new CatchUp(keys, this, since).run();
+    public @Nullable EpochPlan finish(List<Written> since, int mostReadSetBytes) {
+        EpochPlan finished = since.isEmpty() ? plan : new CatchUp(this, since).run();
         return finished.fits(mostReadSetBytes) ? finished : null;
+    }
+
+    /** After {@link #finish}, it is that of the finished plan. An epoch that has the tenant to itself needs none. */
+    public Footprint footprint() {
+        if (footprint == null) {
+            footprint = Footprint.of(keys, plan);
+        }
+        return footprint;
     }
 
     /** Leaves out the batches, which whoever asked for the draft has already. */
     public void writeTo(ByteWriter out) {
-        out.reserve(plan.findingsByteSize() + settledHandles.length + Long.BYTES);
-        plan.writeFindings(out.blob(settledHandles));
+        out.reserve(
+                plan.findingsByteSize() + settledHandles.length + footprint().byteSize() + Long.BYTES);
+        plan.writeFindings(out);
+        footprint().writeTo(out.blob(settledHandles));
     }
 
-    public static EpochDraft read(ByteReader in, List<EventBatch> batches) {
-        byte[] settledHandles = in.blob();
-        return new EpochDraft(EpochPlan.readFindings(in, batches), settledHandles);
-    }
-
-    EpochPlan plan() {
-        return plan;
-    }
-
-    /** The profile of each settled repeat, as varints. */
-    byte[] settledHandles() {
-        return settledHandles;
+    public static EpochDraft read(ByteReader in, Keys keys, List<EventBatch> batches) {
+        EpochDraft draft = new EpochDraft(keys, EpochPlan.readFindings(in, batches), in.blob());
+        draft.footprint = Footprint.read(in);
+        return draft;
     }
 }

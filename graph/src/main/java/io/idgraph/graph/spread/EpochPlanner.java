@@ -140,7 +140,7 @@ public final class EpochPlanner implements Inquiry<Optional<EpochDraft>> {
         EpochPlan plan = new EpochPlan(batches, settled, readSet, List.copyOf(marks.values()), null);
         return tooLarge || !plan.fits(mostReadSetBytes)
                 ? Optional.empty()
-                : Optional.of(new EpochDraft(plan, settledHandles()));
+                : Optional.of(new EpochDraft(keys, plan, settledHandles()));
     }
 
     private void askProbes(SortedMap<Integer, byte[]> questions) {

@@ -3,10 +3,13 @@ package io.idgraph.graph.spread;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.idgraph.graph.event.EventBatch;
+import io.idgraph.graph.profile.Profile;
 import io.idgraph.graph.rules.Home;
+import io.idgraph.graph.rules.ProfileReader;
 import io.idgraph.graph.slice.Scan;
 import io.idgraph.graph.slice.Slice;
 import io.idgraph.graph.slice.SliceContent;
+import io.idgraph.graph.slice.Table;
 import io.idgraph.graph.table.Keys;
 import io.idgraph.graph.table.Memory;
 import io.idgraph.wire.ByteReader;
@@ -21,6 +24,8 @@ import java.util.Random;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A tenant run by epochs in one thread. Every choice that must not matter is made at random. */
@@ -57,12 +62,20 @@ final class SpreadTenant {
             drafts.subList(i, epochs.size())
                     .forEach(draft -> draft.answerSome(
                             random.nextInt(2 * placement.shards().size() + 1)));
-            EpochDraft draft = drafts.get(i).finish().orElse(null);
-            EpochPlan plan = draft == null ? null : draft.finish(keys, written, mostReadSetBytes);
+            EpochDraft draft = drafts.get(i).finish().map(found -> sent(found)).orElse(null);
+            EpochPlan plan = draft == null ? null : draft.finish(written, mostReadSetBytes);
             if (plan != null) {
-                repeatsUnsettled += draft.plan().settledRepeats() - plan.settledRepeats();
+                repeatsUnsettled += draft.plan.settledRepeats() - plan.settledRepeats();
             }
+            Map<Long, String> before = profilesByMember();
             runOrSplit(plan, epochs.get(i));
+            if (plan != null) {
+                profilesByMember().forEach((key, profile) -> {
+                    if (!profile.equals(before.get(key))) {
+                        assertThat(draft.footprint().mayAffect(key)).isTrue();
+                    }
+                });
+            }
         }
     }
 
@@ -70,7 +83,7 @@ final class SpreadTenant {
         runOrSplit(
                 new Asking<>(new EpochPlanner(keys, placement, batches, mostReadSetBytes))
                         .finish()
-                        .map(EpochDraft::plan)
+                        .map(draft -> draft.plan)
                         .orElse(null),
                 batches);
     }
@@ -81,9 +94,36 @@ final class SpreadTenant {
 
     /** For a draft that has missed only the last epoch. */
     EpochPlan runAfterLastEpoch(EpochDraft draft) {
-        EpochPlan plan = Objects.requireNonNull(draft.finish(keys, List.of(written.getLast()), mostReadSetBytes));
+        EpochPlan plan = Objects.requireNonNull(draft.finish(List.of(written.getLast()), mostReadSetBytes));
         run(plan);
         return plan;
+    }
+
+    private EpochDraft sent(EpochDraft draft) {
+        return EpochDraft.read(new ByteWriter().add(draft::writeTo).reader(), keys, draft.plan.batches());
+    }
+
+    /** For each identifier key, the IDs and versions of the profiles that it leads to. */
+    private Map<Long, String> profilesByMember() {
+        Map<Long, String> found = new TreeMap<>();
+        var reader = new ProfileReader();
+        var spare = new Profile(keys);
+        for (Slice slice : Stream.concat(slices.values().stream(), Stream.of(home.giants()))
+                .toList()) {
+            for (long from = 0; from < Keys.END; ) {
+                from = slice.walk(Table.PROFILES, from, 1_000, key -> {
+                    reader.peek(slice, key);
+                    Profile profile = reader.unpack(spare);
+                    IntStream.range(0, profile.members().slots())
+                            .filter(member -> !profile.members().isHole(member))
+                            .forEach(member -> found.merge(
+                                    profile.members().hash(member),
+                                    profile.id() + "@" + profile.version(),
+                                    String::concat));
+                });
+            }
+        }
+        return found;
     }
 
     private void runOrSplit(@Nullable EpochPlan plan, List<EventBatch> batches) {

@@ -1,0 +1,93 @@
+package io.idgraph.cluster.gateway;
+
+import io.idgraph.cluster.call.Futures;
+import io.idgraph.cluster.call.Method;
+import io.idgraph.cluster.control.TenantEntry;
+import io.idgraph.cluster.shard.View;
+import io.idgraph.platform.Loop;
+import io.idgraph.wire.ByteReader;
+import io.idgraph.wire.ByteWriter;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.BitSet;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Fetches a spread tenant's newest view for this node's reads. One asked for before a read began is too old for it, so
+ * reads share the next.
+ */
+final class SharedViews {
+    /** More would cost the home's leader more than an early view is worth. */
+    private static final int KEYS_MAX = 4_096;
+
+    private final Loop loop;
+    private final HomeRouter router;
+    private final TenantEntry tenant;
+    private @Nullable View known;
+    private @Nullable Fetch next;
+    private boolean fetching;
+
+    SharedViews(Loop loop, HomeRouter router, TenantEntry tenant) {
+        this.loop = loop;
+        this.router = router;
+        this.tenant = tenant;
+    }
+
+    /**
+     * Gives null if the reader must ask the home itself.
+     *
+     * @param identifierKeys given if the read is only of these identifiers' profiles, and may do with an early view
+     */
+    CompletableFuture<@Nullable View> fetch(long @Nullable [] identifierKeys) {
+        Fetch fetch = next != null ? next : new Fetch();
+        next = fetch;
+        int first = fetch.keys.size();
+        if (identifierKeys == null || first + identifierKeys.length > KEYS_MAX) {
+            fetch.mayBeEarly = false;
+        } else {
+            fetch.keys.addElements(first, identifierKeys);
+        }
+        int end = fetch.keys.size();
+        sendNext();
+        return fetch.reply.thenApply(reply -> reply.affected.get(first, end).isEmpty() ? reply.view : null);
+    }
+
+    private void sendNext() {
+        Fetch fetch = next;
+        if (fetching || fetch == null) {
+            return;
+        }
+        fetching = true;
+        next = null;
+        // Half the time of a call, since a read may wait for the fetch before its own.
+        long deadline = loop.millis() + Gateway.CALL_MILLIS_MAX / 2;
+        CompletableFuture<Reply> reply = router.toLeader(tenant, Method.VIEW, (out, _) -> write(fetch, out), deadline)
+                .thenApply(this::read);
+        reply.whenComplete((_, _) -> {
+            fetching = false;
+            sendNext();
+        });
+        Futures.forward(reply, fetch.reply);
+    }
+
+    private void write(Fetch fetch, ByteWriter out) {
+        out.zigzag(known == null ? View.NO_PLACEMENT_KNOWN : known.placedEpoch());
+        out.optional(fetch.mayBeEarly ? fetch.keys : null, (keys, to) -> {
+            to.varint(keys.size());
+            keys.forEach((long key) -> to.i64(key));
+        });
+    }
+
+    private Reply read(ByteReader in) {
+        known = in.optional(view -> View.read(view, known));
+        return new Reply(known, BitSet.valueOf(in.blob()));
+    }
+
+    private static final class Fetch {
+        final LongArrayList keys = new LongArrayList();
+        final CompletableFuture<Reply> reply = new CompletableFuture<>();
+        boolean mayBeEarly = true;
+    }
+
+    private record Reply(@Nullable View view, BitSet affected) {}
+}
