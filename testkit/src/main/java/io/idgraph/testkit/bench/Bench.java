@@ -108,6 +108,8 @@ public final class Bench {
     }
 
     private Map<String, Object> runPhase(Driver driver, Plan.Phase phase) throws IOException {
+        // A pause of the driver's own would count as the servers' latency. This puts the next one off.
+        System.gc();
         double[] before = servers.cpuSeconds();
         var measurement = new Measurement();
         try (var ticker = Executors.newSingleThreadScheduledExecutor()) {
