@@ -7,6 +7,8 @@ import io.idgraph.platform.Loop;
 import io.netty.channel.EventLoop;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.SingleThreadEventExecutor;
+import java.lang.management.ManagementFactory;
 import java.security.SecureRandom;
 import java.util.ArrayDeque;
 import java.util.Queue;
@@ -78,6 +80,12 @@ public final class SystemLoop implements Loop, AutoCloseable {
     @Override
     public long wallMillis() {
         return System.currentTimeMillis();
+    }
+
+    /** The CPU time that the loop's thread has used. Any thread may ask. */
+    public long cpuNanos() {
+        long thread = ((SingleThreadEventExecutor) eventLoop).threadProperties().id();
+        return ManagementFactory.getThreadMXBean().getThreadCpuTime(thread);
     }
 
     /** Unpredictable, because hash keys and API keys are drawn from it. */

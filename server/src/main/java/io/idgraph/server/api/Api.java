@@ -103,7 +103,11 @@ public final class Api implements Application {
         int maxBodyBytes =
                 hasKey ? route.maxBodyBytes() : Math.min(route.maxBodyBytes(), IntakeCalls.MAX_KEYLESS_BYTES);
         return new Admission(
-                account, hasKey, maxBodyBytes, () -> route.handler().serve(call));
+                account,
+                hasKey,
+                hasKey && route.quick(),
+                maxBodyBytes,
+                () -> route.handler().serve(call));
     }
 
     private static @Nullable String tenantInPath(Router.Match match) {

@@ -64,7 +64,8 @@ final class IntakeCalls {
                     Access.SEGMENT,
                     call -> segment(call, (parser, _) -> parser.segmentEvent(path.equals("group")))));
         }
-        routes.replaceAll(route -> route.withBodyUpTo(MAX_BODY_BYTES)
+        routes.replaceAll(route -> route.asQuick()
+                .withBodyUpTo(MAX_BODY_BYTES)
                 .withGate(call -> shed(call, call.request().declaredLength())));
         return routes;
     }

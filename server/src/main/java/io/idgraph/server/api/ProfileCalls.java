@@ -25,10 +25,13 @@ record ProfileCalls(Tenants tenants) {
 
     List<Route> routes() {
         return List.of(
-                Route.get(Route.TENANT + "/resolve", Access.READ, withRegion(this::resolveOne)),
+                Route.get(Route.TENANT + "/resolve", Access.READ, withRegion(this::resolveOne))
+                        .asQuick(),
                 Route.post(Route.TENANT + "/resolve", Access.READ, withRegion(this::resolveMany))
+                        .asQuick()
                         .withBodyUpTo(MAX_LOOKUP_BODY_BYTES),
-                Route.get(Route.TENANT + "/profiles/{id}", Access.READ, this::profile),
+                Route.get(Route.TENANT + "/profiles/{id}", Access.READ, this::profile)
+                        .asQuick(),
                 Route.get(Route.TENANT + "/explain", Access.READ, withRegion(this::explain)),
                 Route.get(Route.TENANT + "/links", Access.READ, withRegion(this::links)),
                 Route.get(Route.TENANT + "/held", Access.READ, withRegion(this::held)),

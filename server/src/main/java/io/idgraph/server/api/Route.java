@@ -8,15 +8,17 @@ import java.util.concurrent.CompletableFuture;
  * One call of the API.
  *
  * @param path with {@code {name}} for each part that varies, as in OpenAPI
+ * @param quick whether a small body means little work
  * @param gate a cheap check that is made before the body is read
  */
-record Route(HttpMethod method, String path, Access access, int maxBodyBytes, Gate gate, Handler handler) {
+record Route(
+        HttpMethod method, String path, Access access, boolean quick, int maxBodyBytes, Gate gate, Handler handler) {
     static final String TENANT = "/v1/tenants/{tenant}";
 
     private static final int SMALL_BODY_BYTES = 64 * 1024;
 
     static Route of(HttpMethod method, String path, Access access, Handler handler) {
-        return new Route(method, path, access, SMALL_BODY_BYTES, _ -> {}, handler);
+        return new Route(method, path, access, false, SMALL_BODY_BYTES, _ -> {}, handler);
     }
 
     static Route get(String path, Access access, Handler handler) {
@@ -28,11 +30,15 @@ record Route(HttpMethod method, String path, Access access, int maxBodyBytes, Ga
     }
 
     Route withBodyUpTo(int bytes) {
-        return new Route(method, path, access, bytes, gate, handler);
+        return new Route(method, path, access, quick, bytes, gate, handler);
+    }
+
+    Route asQuick() {
+        return new Route(method, path, access, true, maxBodyBytes, gate, handler);
     }
 
     Route withGate(Gate check) {
-        return new Route(method, path, access, maxBodyBytes, check, handler);
+        return new Route(method, path, access, quick, maxBodyBytes, check, handler);
     }
 
     /** Runs on the request's thread, and may throw in place of returning a failed future. */

@@ -20,8 +20,9 @@ public interface Application {
      *
      * @param account whose share of memory the request uses
      * @param trusted whether the sender has shown a key, and so may reserve memory for bytes it has not yet sent
+     * @param quick whether a small body means little work, so that the node's loop may do it
      */
-    record Admission(String account, boolean trusted, int maxBodyBytes, Endpoint endpoint) {}
+    record Admission(String account, boolean trusted, boolean quick, int maxBodyBytes, Endpoint endpoint) {}
 
     /** Answers a request whose body has arrived. */
     interface Endpoint {

@@ -20,6 +20,7 @@ import io.netty.util.ReferenceCountUtil;
 import java.util.ArrayDeque;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -45,12 +46,14 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Respo
 
     private final Channel channel;
     private final Application application;
-    private final HttpWorker worker;
+    private final HttpThreads threads;
     private final MemoryBudget budget;
     private final HttpLimits limits;
     private final ResponseWriter writer;
     private final Queue<HttpObject> backlog = new ArrayDeque<>();
     private final InputGate gate = new InputGate(this::bytesWanted);
+    private HttpWorker worker;
+    private boolean isFirstRequest = true;
     private State state = State.IDLE;
     private long deadline;
     private boolean draining;
@@ -60,26 +63,26 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Respo
     private static final class Exchange {
         final Request request;
         final long startNanos = System.nanoTime();
-        final long startMillis;
+        long startMillis;
         boolean keepAlive;
         boolean awaitsContinue;
         boolean received;
         Application.@Nullable Endpoint endpoint;
         MemoryBudget.@Nullable Lease lease;
 
-        Exchange(Request request, long startMillis) {
+        Exchange(Request request) {
             this.request = request;
-            this.startMillis = startMillis;
             this.keepAlive = HttpUtil.isKeepAlive(request.head());
             this.awaitsContinue = HttpUtil.is100ContinueExpected(request.head());
         }
     }
 
     HttpConnection(
-            Channel channel, Application application, HttpWorker worker, MemoryBudget budget, HttpLimits limits) {
+            Channel channel, Application application, HttpThreads threads, MemoryBudget budget, HttpLimits limits) {
         this.channel = channel;
         this.application = application;
-        this.worker = worker;
+        this.threads = threads;
+        this.worker = threads.workerOf(channel.eventLoop());
         this.budget = budget;
         this.limits = limits;
         this.writer = new ResponseWriter(channel, application, this);
@@ -219,14 +222,15 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Respo
     }
 
     private void begin(HttpRequest head) {
-        Request request = new Request(head, channel, worker.bridge());
-        exchange = new Exchange(request, worker.millis());
+        Request request = new Request(head, channel, () -> worker.bridge());
+        exchange = new Exchange(request);
         becomeBusy();
         if (head.decoderResult().isFailure()) {
             abort(undecodable(head.decoderResult().cause()));
             return;
         }
         LoopBridge.start(() -> application.admit(request))
+                .thenCompose(this::moveToBestThread)
                 .thenAccept(this::openBody)
                 .whenComplete((_, thrown) -> {
                     if (thrown != null) {
@@ -236,11 +240,29 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Respo
                 });
     }
 
+    /** A move costs more than it saves a client that makes only one request. */
+    private CompletableFuture<Admission> moveToBestThread(Admission admission) {
+        HttpWorker best = threads.choose(worker, current().request, admission.quick() && !isFirstRequest);
+        isFirstRequest = false;
+        if (best.equals(worker) || !channel.isActive()) {
+            return CompletableFuture.completedFuture(admission);
+        }
+        worker.remove(this);
+        return best.adopt(channel).thenApply(_ -> {
+            worker = best;
+            if (channel.isActive()) {
+                worker.add(this);
+            }
+            return admission;
+        });
+    }
+
     private void openBody(Admission admission) {
         Exchange open = current();
         if (!channel.isActive()) {
             return;
         }
+        open.startMillis = worker.millis();
         open.endpoint = admission.endpoint();
         open.lease = budget.lease(admission.account());
         open.request.setBody(new RequestBody(open.request, admission, open.lease));

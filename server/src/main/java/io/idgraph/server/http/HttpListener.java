@@ -1,58 +1,43 @@
 package io.idgraph.server.http;
 
-import static java.util.concurrent.TimeUnit.SECONDS;
-
+import io.idgraph.platform.system.SystemLoop;
 import io.idgraph.platform.system.Transport;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
-import io.netty.channel.EventLoopGroup;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.ssl.SslContext;
-import io.netty.util.concurrent.DefaultThreadFactory;
-import io.netty.util.concurrent.EventExecutor;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
-/** Serves an {@link Application} over HTTP/1.1, on threads of its own. */
+/** Serves an {@link Application} over HTTP/1.1. */
 public final class HttpListener implements AutoCloseable {
     /** Two identifiers of the greatest length fit in a request line, even with every byte escaped. */
     private static final int MAX_LINE_BYTES = 8 * 1024;
 
     private static final int MAX_HEADER_BYTES = 16 * 1024;
     private static final int MAX_CHUNK_BYTES = 64 * 1024;
-    /** Parsing is about a third of an event's cost, and one loop does the rest, so more threads would only idle. */
-    private static final int MAX_THREADS = 2;
-
     private final HttpLimits limits;
     private final MemoryBudget budget;
-    private final EventLoopGroup threads;
-    private final Map<EventExecutor, HttpWorker> workers = new HashMap<>();
+    private final HttpThreads threads;
     private final AtomicInteger connections = new AtomicInteger();
 
-    public HttpListener(Executor loop, HttpLimits limits) {
+    public HttpListener(SystemLoop loop, HttpLimits limits) {
         this.limits = limits;
         this.budget = new MemoryBudget(limits.inFlightBytes());
-        int threadCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, MAX_THREADS);
-        threads = new MultiThreadIoEventLoopGroup(
-                threadCount, new DefaultThreadFactory("http"), Transport.BEST.ioHandlers());
-        threads.forEach(thread -> workers.put(thread, new HttpWorker(thread, loop, limits)));
+        this.threads = new HttpThreads(loop, limits, budget::leaseCount);
     }
 
     /** Starts listening, and returns the address with its real port. */
     public InetSocketAddress bind(InetSocketAddress address, @Nullable SslContext tls, Application application)
             throws IOException {
         ChannelFuture bound = new ServerBootstrap()
-                .group(threads)
+                .group(threads.group())
                 .channel(Transport.BEST.serverChannel())
                 .option(ChannelOption.SO_REUSEADDR, true)
                 .childHandler(new ChannelInitializer<>() {
@@ -82,13 +67,12 @@ public final class HttpListener implements AutoCloseable {
 
     @Override
     public void close() {
-        threads.shutdownGracefully(0, 5, SECONDS).syncUninterruptibly();
+        threads.close();
     }
 
     private void accept(Channel channel, @Nullable SslContext tls, Application application) {
         channel.closeFuture().addListener(_ -> connections.decrementAndGet());
-        HttpWorker worker = workers.get(channel.eventLoop());
-        if (connections.incrementAndGet() > limits.connections() || worker == null) {
+        if (connections.incrementAndGet() > limits.connections()) {
             channel.close();
             return;
         }
@@ -99,7 +83,7 @@ public final class HttpListener implements AutoCloseable {
                 .setMaxInitialLineLength(MAX_LINE_BYTES)
                 .setMaxHeaderSize(MAX_HEADER_BYTES)
                 .setMaxChunkSize(MAX_CHUNK_BYTES);
-        HttpConnection connection = new HttpConnection(channel, application, worker, budget, limits);
+        HttpConnection connection = new HttpConnection(channel, application, threads, budget, limits);
         channel.pipeline()
                 .addLast(connection.gate(), connection.headTimer(), new HttpServerCodec(decoding), connection);
     }

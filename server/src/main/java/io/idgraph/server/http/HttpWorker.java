@@ -2,10 +2,12 @@ package io.idgraph.server.http;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import io.netty.util.concurrent.EventExecutor;
+import io.netty.channel.Channel;
+import io.netty.channel.EventLoop;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 
 /**
@@ -15,11 +17,13 @@ import java.util.concurrent.Executor;
 final class HttpWorker {
     private static final int SWEEPS_PER_STALL = 10;
 
+    private final EventLoop thread;
     private final LoopBridge bridge;
     private final Set<HttpConnection> connections = new HashSet<>();
     private long millis;
 
-    HttpWorker(EventExecutor thread, Executor loop, HttpLimits limits) {
+    HttpWorker(EventLoop thread, Executor loop, HttpLimits limits) {
+        this.thread = thread;
         bridge = new LoopBridge(thread, loop);
         long period = limits.stallMillis() / SWEEPS_PER_STALL;
         thread.scheduleWithFixedDelay(() -> sweep(period), period, period, MILLISECONDS);
@@ -31,6 +35,13 @@ final class HttpWorker {
 
     long millis() {
         return millis;
+    }
+
+    /** Takes over another thread's channel. Completes on this thread, even if the channel has closed meanwhile. */
+    CompletableFuture<Void> adopt(Channel channel) {
+        var adopted = new CompletableFuture<Void>();
+        channel.deregister().addListener(_ -> thread.register(channel).addListener(_ -> adopted.complete(null)));
+        return adopted;
     }
 
     void add(HttpConnection connection) {

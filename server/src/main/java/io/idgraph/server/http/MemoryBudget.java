@@ -2,6 +2,7 @@ package io.idgraph.server.http;
 
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * Bounds the memory held by requests and answers in flight. An account may use no more than it leaves free, so one
@@ -10,6 +11,7 @@ import java.util.Map;
 public final class MemoryBudget {
     private final long capacity;
     private final Map<String, Long> usedByAccount = new HashMap<>();
+    private final AtomicInteger leases = new AtomicInteger();
     private long used;
 
     public MemoryBudget(long capacity) {
@@ -20,7 +22,12 @@ public final class MemoryBudget {
         return used;
     }
 
+    int leaseCount() {
+        return leases.get();
+    }
+
     Lease lease(String account) {
+        leases.incrementAndGet();
         return new Lease(account);
     }
 
@@ -75,8 +82,11 @@ public final class MemoryBudget {
         }
 
         void end() {
-            set(0);
-            ended = true;
+            if (!ended) {
+                set(0);
+                ended = true;
+                leases.decrementAndGet();
+            }
         }
     }
 }

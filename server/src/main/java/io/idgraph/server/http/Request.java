@@ -3,6 +3,7 @@ package io.idgraph.server.http;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.netty.channel.Channel;
+import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpUtil;
@@ -25,11 +26,11 @@ public final class Request {
     private final HttpRequest head;
     private final QueryStringDecoder uri;
     private final Channel channel;
-    private final LoopBridge bridge;
+    private final Supplier<LoopBridge> bridge;
     private @Nullable RequestBody body;
     private String label = "unknown";
 
-    Request(HttpRequest head, Channel channel, LoopBridge bridge) {
+    Request(HttpRequest head, Channel channel, Supplier<LoopBridge> bridge) {
         this.channel = channel;
         this.head = head;
         this.bridge = bridge;
@@ -70,7 +71,7 @@ public final class Request {
 
     /** Starts the call on the node's loop. The result completes on this request's thread. */
     public <T> CompletableFuture<T> onLoop(Supplier<CompletableFuture<T>> call) {
-        return bridge.call(call);
+        return bridge.get().call(call);
     }
 
     /** The result of work on another thread, brought back to this request's. */
@@ -102,6 +103,12 @@ public final class Request {
 
     public void setLabel(String label) {
         this.label = label;
+    }
+
+    boolean hasPlainBodyBelow(int bytes) {
+        return declaredLength() < bytes
+                && !head.headers().contains(HttpHeaderNames.CONTENT_ENCODING)
+                && !head.headers().contains(HttpHeaderNames.TRANSFER_ENCODING);
     }
 
     HttpRequest head() {

@@ -69,6 +69,33 @@ class HttpListenerTest implements Application {
     }
 
     @Test
+    void servesOnlySmallQuickRequestsOnTheLoop() throws IOException {
+        RawClient client = connect(PATIENT);
+        assertThat(client.send(post("/thread", "")).read().body()).startsWith("http");
+        for (String other : List.of(
+                post("/thread?slow", ""),
+                post("/thread", "x".repeat(300_000)),
+                head("/thread", "Transfer-Encoding: chunked") + "0\r\n\r\n")) {
+            assertThat(client.send(post("/thread", "small")).read().body()).startsWith("protocol");
+            assertThat(client.send(other).read().body()).startsWith("http");
+        }
+    }
+
+    @Test
+    void losesNothingWhileConnectionsChangeThreadsOrHangUp() throws IOException {
+        RawClient client = connect(PATIENT);
+        for (int round = 0; round < 40; round++) {
+            String body = round + "x".repeat(200 * round);
+            String requests = (post("/echo", body) + post("/echo?slow", body)).repeat(10);
+            client.send(requests);
+            connect(PATIENT).send(requests).close();
+            for (int i = 0; i < 20; i++) {
+                assertThat(client.read().body()).isEqualTo(body);
+            }
+        }
+    }
+
+    @Test
     void refusesByTheHeadAloneAndCanCarryOn() throws IOException {
         RawClient client = connect(PATIENT);
         assertThat(client.send(head("/denied", "Content-Length: 3")).read().status())
@@ -200,7 +227,7 @@ class HttpListenerTest implements Application {
             }
             String account =
                     request.query().getOrDefault("account", List.of("")).getFirst();
-            return new Admission(account, true, MAX_BODY, () -> serve(request));
+            return new Admission(account, true, !request.query().containsKey("slow"), MAX_BODY, () -> serve(request));
         });
     }
 
@@ -218,6 +245,10 @@ class HttpListenerTest implements Application {
                 "text/plain",
                 new ByteWriter().raw(request.body().array(), 0, request.body().length()));
         return switch (request.path()) {
+            case "/thread" ->
+                CompletableFuture.completedFuture(Response.of(
+                        "text/plain",
+                        new ByteWriter().raw(Thread.currentThread().getName().getBytes(ISO_8859_1))));
             case "/wait" -> request.onLoop(() -> released).thenApply(_ -> echo);
             case "/stream" -> completedFuture(echo.followedBy(new Parts(request)));
             default -> completedFuture(echo);

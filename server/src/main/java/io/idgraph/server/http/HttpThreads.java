@@ -1,0 +1,60 @@
+package io.idgraph.server.http;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.idgraph.platform.system.SystemLoop;
+import io.idgraph.platform.system.Transport;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.EventExecutor;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.IntSupplier;
+
+/**
+ * Says which thread serves a request. Every connection starts on an HTTP thread. While the node's loop has time to
+ * spare, connections that make small requests move to it, which saves waking a thread twice for each. They move back
+ * for anything that could keep the loop from its heartbeats, and when a second thread would get more done.
+ */
+final class HttpThreads implements AutoCloseable {
+    /** Parsing is about a third of an event's cost, and one loop does the rest, so more threads would only idle. */
+    private static final int MAX_THREADS = 2;
+
+    private static final int SMALL_BODY_BYTES = 256 << 10;
+
+    private final EventLoopGroup group;
+    private final Map<EventExecutor, HttpWorker> workers = new HashMap<>();
+    private final HttpWorker onLoop;
+    private final SpareTime spareTime;
+
+    HttpThreads(SystemLoop loop, HttpLimits limits, IntSupplier requestsInFlight) {
+        int count = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, MAX_THREADS);
+        group = new MultiThreadIoEventLoopGroup(count, new DefaultThreadFactory("http"), Transport.BEST.ioHandlers());
+        group.forEach(thread -> workers.put(thread, new HttpWorker((EventLoop) thread, loop, limits)));
+        onLoop = new HttpWorker(loop.eventLoop(), loop, limits);
+        spareTime = new SpareTime(loop::nanoTime, loop::cpuNanos, requestsInFlight);
+    }
+
+    EventLoopGroup group() {
+        return group;
+    }
+
+    HttpWorker workerOf(EventLoop httpThread) {
+        return Objects.requireNonNull(workers.get(httpThread));
+    }
+
+    HttpWorker choose(HttpWorker current, Request request, boolean quick) {
+        if (quick && request.hasPlainBodyBelow(SMALL_BODY_BYTES) && spareTime.isLeft()) {
+            return onLoop;
+        }
+        return current.equals(onLoop) ? workerOf(group.next()) : current;
+    }
+
+    @Override
+    public void close() {
+        group.shutdownGracefully(0, 5, SECONDS).syncUninterruptibly();
+    }
+}
