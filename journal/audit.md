@@ -16,8 +16,13 @@ The code was read against what it relies on, and then every decoder was fed dama
 All are fixed. For pipelining, raising Netty's limit was one line, but it would have let each of 10,000 connections hold a
 whole read's worth of decoded requests. `InputGate` holds the bytes back instead.
 
-The SDKs' source was not read; `node-tests/` runs the Node ones. The JDK's `GZIPInputStream` takes a later member
-with a damaged header for the end of the stream, so gzip is now read with Commons Compress, which refuses it.
+Segment's and RudderStack's Node and Java SDKs were read for paths, credentials, gzip, batch sizes, times and retries.
+Nothing disagreed with the intake, and tests now run all four.
+
+The JDK's `GZIPInputStream` takes a later member
+with a damaged header for the end of the stream, so gzip is now read with Commons Compress, which refuses it. A test of that in
+`import` showed a worse fault: rows were sent before their checksum was reached, so a garbled row could link strangers. A
+file is now checked to its end first.
 
 ## A bad request from a peer
 

@@ -53,7 +53,7 @@ Every run also falsifies its own record in seven ways, and expects each to be no
 | On a wiped node, log, changes, profile and tenant reads took up to 10.4 seconds. Finding the tenant and making the call each had a time limit, and the whole had none. It first looked like a busy machine | Fixed (`StrainedClusterTest`) |
 | In that run 26 answers took 8.0 to 8.5 seconds, at a load near 90. All began within a quarter of a second of their node's start | Open. The likely cause is a cold JVM before the time limit starts. The `timing` verdict failed, and stays as strict. It passed in the repeat, on a quieter machine |
 | A disk rolled back in place loses acknowledged writes if its only witness left before the snapshot and the third node is away. Tried once, outside the check: the event was gone, and its position and profile ID were given out again | Fixed for a copy written over the files (`OverwriteGuard`), unless that is [within a second](#the-rollback-again) of the copy. Open for a volume snapshot, where refusing would also stop an honest restart with one node away |
-| A node that retries inside a request can save it twice: 139 entries in that run, none with any effect | Documented |
+| A node that retries inside a request can save it twice: 139 entries in that run, none with any effect | [Fixed](requests-once.md). The check now fails on one |
 | Changes were said to be kept as long as their events. They get 64 bytes an event, and expired first | The docs were corrected, and the check follows them |
 | One page gave the largest page of held pairs as 10,000. It is 1,000 | Corrected |
 | Other nodes' refusals are listed about 100 ms late | Documented |

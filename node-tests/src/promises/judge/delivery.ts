@@ -27,8 +27,8 @@ export function judgeDelivery(history: History, verdict: Verdict): void {
     if (entry.op !== "policy" && !isAutomatic(entry)) {
       const left = deliveriesLeft.get(keyOf(entry));
       verdict.require("explicit", left !== undefined, () => `nobody sent ${JSON.stringify(entry)}, or got only 429`);
-      // Saving a request twice is allowed to a node that retries it, as long as the replay finds the repeat harmless.
-      verdict.count(left === 0 ? "log entries beyond the number sent" : "log entries");
+      verdict.require("once", left !== 0, () => `${JSON.stringify(entry)} is in the log more often than it was sent`);
+      verdict.count("log entries");
       deliveriesLeft.set(keyOf(entry), Math.max(0, (left ?? 0) - 1));
     }
   });
