@@ -34,9 +34,6 @@ public interface IdentityService {
     @Nullable
     String fixedPhoneRegion(TenantEntry tenant);
 
-    /** Whether links were refused a moment ago, so that parsing more of them would be wasted. Any thread. */
-    boolean isOverloaded(TenantEntry tenant);
-
     /** Saves a batch of at least one event, which was normalised with the given region. */
     CompletableFuture<Outcomes> write(TenantEntry tenant, String phoneRegion, EventBatch batch);
 

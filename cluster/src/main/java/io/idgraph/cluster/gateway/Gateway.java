@@ -23,7 +23,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
@@ -32,8 +31,6 @@ import org.jspecify.annotations.Nullable;
 public final class Gateway implements IdentityService {
     /** Clients are promised an answer within 8 seconds. */
     static final long CALL_MILLIS_MAX = 6_500;
-
-    private static final long SHED_MILLIS = 50;
 
     private final Loop loop;
     private final Calls calls;
@@ -46,7 +43,6 @@ public final class Gateway implements IdentityService {
     private final Refusals refusals;
     private final Map<Integer, TenantReader> readers = new HashMap<>();
     private final Map<Integer, String> fixedPhoneRegions = new ConcurrentHashMap<>();
-    private final Set<Integer> overloaded = ConcurrentHashMap.newKeySet();
 
     public Gateway(Loop loop, Calls calls, GroupCalls groups, Directory directory, Questions questions) {
         this.loop = loop;
@@ -99,11 +95,6 @@ public final class Gateway implements IdentityService {
     }
 
     @Override
-    public boolean isOverloaded(TenantEntry tenant) {
-        return overloaded.contains(tenant.id());
-    }
-
-    @Override
     public CompletableFuture<Outcomes> write(TenantEntry tenant, String phoneRegion, EventBatch batch) {
         return requestIds
                 .open(
@@ -115,7 +106,7 @@ public final class Gateway implements IdentityService {
                                 deadline()))
                 .handle((reply, thrown) -> {
                     if (thrown != null) {
-                        throw writeFailure(tenant, batch, ServiceException.of(thrown));
+                        throw writeFailure(ServiceException.of(thrown));
                     }
                     return Outcomes.read(reply);
                 });
@@ -152,10 +143,7 @@ public final class Gateway implements IdentityService {
         return refusals.recent(tenant);
     }
 
-    private ServiceException writeFailure(TenantEntry tenant, EventBatch batch, ServiceException error) {
-        if (error.failure() == Failure.OVERLOADED && batch.hasLinks() && overloaded.add(tenant.id())) {
-            loop.schedule(SHED_MILLIS, () -> overloaded.remove(tenant.id()));
-        }
+    private static ServiceException writeFailure(ServiceException error) {
         // Only a new request can help: its events are normalised with a new region, and get outcomes of their own.
         return error.failure() == Failure.CONFLICT
                 ? new ServiceException(Failure.UNAVAILABLE, error.getMessage())

@@ -1,13 +1,16 @@
 package io.idgraph.server.api;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.idgraph.cluster.IdentityService;
 import io.idgraph.cluster.Refusal;
+import io.idgraph.cluster.call.Failure;
+import io.idgraph.cluster.call.Futures;
+import io.idgraph.cluster.call.ServiceException;
 import io.idgraph.cluster.control.KeyScope;
 import io.idgraph.cluster.control.TenantEntry;
 import io.idgraph.graph.rules.Outcomes;
-import io.idgraph.server.http.HttpError;
 import io.idgraph.server.http.RequestBody;
 import io.idgraph.server.http.Response;
 import io.idgraph.server.intake.EventParser;
@@ -18,6 +21,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -28,9 +32,10 @@ final class IntakeCalls {
     static final int MAX_KEYLESS_BYTES = 1 << 20;
 
     private static final int MAX_BODY_BYTES = 8 << 20;
-    /** A body this small is parsed even under overload, since it may hold the unlink or block that ends it. */
-    private static final int CURE_BYTES = 4096;
+    /** A body this small is read even under overload, since it may hold the unlinks or blocks that end it. */
+    private static final int CURE_BYTES = 64 << 10;
 
+    private static final int CURE_HEAD_BYTES = 1024;
     private static final int LONG_BODY_BYTES = 256 << 10;
     private static final long LONG_BODY_WAIT_MILLIS = 500;
     private static final int NOTES_PER_REQUEST = 20;
@@ -43,6 +48,7 @@ final class IntakeCalls {
     private final IdentityService service;
     private final Authenticator authenticator;
     private final Metrics metrics;
+    private final WriteWindows windows = new WriteWindows();
     private final LongParses longParses = new LongParses(LONG_BODY_WAIT_MILLIS);
 
     IntakeCalls(Tenants tenants, Authenticator authenticator, Metrics metrics) {
@@ -64,9 +70,7 @@ final class IntakeCalls {
                     Access.SEGMENT,
                     call -> segment(call, (parser, _) -> parser.segmentEvent(path.equals("group")))));
         }
-        routes.replaceAll(route -> route.asQuick()
-                .withBodyUpTo(MAX_BODY_BYTES)
-                .withGate(call -> shed(call, call.request().declaredLength())));
+        routes.replaceAll(route -> route.asQuick().withBodyUpTo(MAX_BODY_BYTES).withGate(this::shedUnread));
         return routes;
     }
 
@@ -108,7 +112,17 @@ final class IntakeCalls {
     private CompletableFuture<Response> save(
             Call call, String source, Function<EventParser, Submission> parse, Answer answer) {
         RequestBody body = call.request().body();
-        shed(call, body.length());
+        if (!mayBeCure(body)) {
+            windows.requireRoom(call.tenant());
+        }
+        WriteWindows.Place place = windows.enter(call.tenant(), body.length() + 1);
+        return Futures.attempt(() -> parseAndWrite(call, source, parse, answer))
+                .whenComplete((_, thrown) -> windows.leave(place, thrown != null && isOverload(thrown)));
+    }
+
+    private CompletableFuture<Response> parseAndWrite(
+            Call call, String source, Function<EventParser, Submission> parse, Answer answer) {
+        RequestBody body = call.request().body();
         return tenants.withRegion(call, tenant -> {
             long now = System.currentTimeMillis();
             var parser = new EventParser(body.array(), body.length(), tenant.regionOrNull(), now);
@@ -138,10 +152,21 @@ final class IntakeCalls {
                 });
     }
 
-    private void shed(Call call, long bodyBytes) {
-        if (bodyBytes > CURE_BYTES && call.knownTenant() != null && tenants.isOverloaded(call.tenant())) {
-            throw HttpError.overloaded("the tenant is sending more than can be saved; nothing in this request was");
+    private void shedUnread(Call call) {
+        if (call.request().declaredLength() > CURE_BYTES && call.knownTenant() != null) {
+            windows.requireRoom(call.tenant());
         }
+    }
+
+    /** A wrong guess costs one parse: the home sorts batches by what they really hold. */
+    private static boolean mayBeCure(RequestBody body) {
+        String head = new String(body.array(), 0, Math.min(body.length(), CURE_HEAD_BYTES), ISO_8859_1);
+        return body.length() <= CURE_BYTES && (head.contains("\"unlink\"") || head.contains("\"block\""));
+    }
+
+    private static boolean isOverload(Throwable thrown) {
+        return (thrown instanceof CompletionException ? thrown.getCause() : thrown) instanceof ServiceException error
+                && error.failure() == Failure.OVERLOADED;
     }
 
     private void note(Call call, TenantEntry tenant, List<Refusal> notes) {

@@ -26,11 +26,6 @@ record Tenants(IdentityService service, Administration administration) {
         }
     }
 
-    boolean isOverloaded(String name) {
-        TenantEntry known = administration.cachedTenant(name);
-        return known != null && service.isOverloaded(known);
-    }
-
     /** Runs the work on the loop, and completes on the request's thread. */
     <T> CompletableFuture<T> onLoop(Call call, Function<TenantEntry, CompletableFuture<T>> work) {
         return onLoop(call, 0, work);

@@ -8,6 +8,7 @@ import io.idgraph.cluster.call.Failure;
 import io.idgraph.cluster.call.ServiceException;
 import io.idgraph.cluster.control.Administration;
 import io.idgraph.cluster.control.TenantEntry;
+import io.idgraph.graph.rules.Outcomes;
 import io.idgraph.platform.system.SystemLoop;
 import io.idgraph.server.TestClient;
 import io.idgraph.server.http.HttpLimits;
@@ -17,10 +18,13 @@ import java.lang.reflect.Proxy;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.http.HttpRequest.BodyPublishers;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -37,9 +41,9 @@ class StrainedClusterTest {
             "tenant",
             completedFuture(new TenantEntry(1, "t", 0, 1, 1, List.of(1))),
             "fixedPhoneRegion",
-            "",
-            "isOverloaded",
-            false));
+            ""));
+
+    private final Semaphore writesBegun = new Semaphore(0);
 
     @AutoClose
     private final SystemLoop loop = new SystemLoop();
@@ -68,14 +72,30 @@ class StrainedClusterTest {
     }
 
     @Test
-    void underOverloadLargeBodiesAreNotParsedButACureGetsThrough() {
-        returns.put("isOverloaded", true);
+    void behindAFullWindowBodiesAreNotParsedButCuresGetThrough() throws InterruptedException {
+        var stuck = new CompletableFuture<Outcomes>();
+        returns.put("write", stuck);
+        String nearlyLargest = "{ts:1, identifiers:['device:k'], unknown:'" + "x".repeat(6 << 20) + "'}";
+        List<Thread> senders = new ArrayList<>();
+        for (int i = 0; i < 3; i++) {
+            senders.add(Thread.ofVirtual().start(() -> client.post(EVENTS, nearlyLargest)));
+            writesBegun.acquire();
+        }
         returns.put("write", ServiceException.failed(Failure.UNAVAILABLE, "reached the cluster"));
 
-        client.send("POST", EVENTS, BodyPublishers.ofString("not JSON ".repeat(1000)))
-                .fails(429, "overloaded");
+        for (int repeats : new int[] {1, 10_000}) {
+            client.send("POST", EVENTS, BodyPublishers.ofString("not JSON ".repeat(repeats)))
+                    .fails(429, "overloaded");
+        }
+        assertThat(client.post(EVENTS, Collections.nCopies(500, BLOCK).toString())
+                        .body())
+                .contains("reached the cluster");
 
-        assertThat(client.post(EVENTS, BLOCK).body()).contains("reached the cluster");
+        stuck.completeExceptionally(new ServiceException(Failure.UNAVAILABLE, "over"));
+        for (Thread sender : senders) {
+            sender.join();
+        }
+        client.send("POST", EVENTS, BodyPublishers.ofString("not JSON")).fails(400, "malformed");
     }
 
     @Test
@@ -92,6 +112,14 @@ class StrainedClusterTest {
 
     private <T> T standIn(Class<T> type) {
         return type.cast(Proxy.newProxyInstance(
-                type.getClassLoader(), new Class<?>[] {type}, (_, method, _) -> returns.get(method.getName())));
+                type.getClassLoader(), new Class<?>[] {type}, (_, method, _) -> call(method.getName())));
+    }
+
+    private Object call(String method) {
+        Object result = returns.get(method);
+        if (method.equals("write")) {
+            writesBegun.release();
+        }
+        return result;
     }
 }
