@@ -6,12 +6,13 @@ import io.idgraph.cluster.shard.HomeReplica;
 import io.idgraph.cluster.shard.TenantRef;
 import io.idgraph.graph.profile.Profile;
 import io.idgraph.graph.rules.GiantLine;
+import io.idgraph.graph.slice.Table;
 import io.idgraph.wire.ByteWriter;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
 /**
- * Lowers a spread tenant's {@link GiantLine} when its events keep changing large profiles, and puts it back when the
+ * Sets a tenant's {@link GiantLine} once it has a giant. Lowers a spread tenant's when its events keep changing large profiles, and puts it back when the
  * home runs short of heap, so that those profiles return to the slices.
  */
 final class LineKeeper {
@@ -31,8 +32,9 @@ final class LineKeeper {
 
     void look(HomeReplica home) {
         GiantLine line = home.rules().giantLine();
-        int wanted = wantedSize(line);
-        if (wanted != line.size() && !home.isWhole() && !underWay) {
+        int wanted = home.isWhole() ? line.size() : wantedSize(line);
+        boolean firstGiant = !line.isSet() && home.rules().giants().size(Table.PROFILES) > 0;
+        if ((wanted != line.size() || firstGiant) && !underWay) {
             underWay = true;
             var command = Command.of(Command.Kind.MOVE_GIANT_LINE, tenant, new ByteWriter().varint(wanted));
             Futures.attempt(() -> commit.apply(command)).whenComplete((_, _) -> underWay = false);

@@ -172,10 +172,11 @@ public final class Edges {
         }
     }
 
-    void writeTo(ByteWriter out) {
+    /** Writes the edges for the long form, in which the members have these numbers. */
+    void writeTo(ByteWriter out, int[] numbers) {
         for (int edge = 0; edge < slots; edge++) {
             if (!isHole(edge)) {
-                out.varint(low(edge)).varint(high(edge)).zigzag(marks[edge]);
+                out.varint(numbers[low(edge)]).varint(numbers[high(edge)]).zigzag(marks[edge]);
             }
         }
     }

@@ -1,9 +1,10 @@
 package io.idgraph.graph.profile;
 
-import io.idgraph.graph.identifier.PackedIdentifier;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import java.util.Arrays;
+import java.util.function.IntPredicate;
+import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** The {@link UnlinkedPairs} of a profile's members. Most profiles have none. */
@@ -20,6 +21,10 @@ public final class Holds {
     private static final @Nullable UnlinkedPairs[] EMPTY = {};
 
     private @Nullable UnlinkedPairs[] byMember = EMPTY;
+
+    /** A blocked hub leaves the same on each of its partners, so they share one object. */
+    private UnlinkedPairs lastFirstHold = UnlinkedPairs.NONE;
+
     private int members;
     private long heldEnds;
     private long contentBytes;
@@ -28,27 +33,31 @@ public final class Holds {
         return member < byMember.length ? byMember[member] : null;
     }
 
-    /** The held pairs that touch the profile, counting twice those with both ends in it. */
-    public long heldEnds() {
+    long heldEnds() {
         return heldEnds;
+    }
+
+    long heldEnds(IntPredicate ofMember) {
+        long ends = 0;
+        for (int member = 0; member < byMember.length; member++) {
+            UnlinkedPairs pairs = byMember[member];
+            ends += pairs != null && ofMember.test(member) ? pairs.held() : 0;
+        }
+        return ends;
     }
 
     /** Notes that the member's pair with the partner at {@code offset} has gone from one standing to another. */
     public void change(int member, byte[] array, int offset, Standing from, Standing to) {
         UnlinkedPairs pairs = take(member);
-        if (pairs == null) {
-            pairs = new UnlinkedPairs();
+        if (pairs == null && to == Standing.HELD) {
+            if (!lastFirstHold.holdsOnly(array, offset)) {
+                lastFirstHold = UnlinkedPairs.NONE.with(array, offset, from, to);
+            }
+            put(member, lastFirstHold);
+        } else {
+            UnlinkedPairs changed = (pairs == null ? UnlinkedPairs.NONE : pairs).with(array, offset, from, to);
+            put(member, changed.partners() > 0 ? changed : null);
         }
-        int length = PackedIdentifier.length(array, offset);
-        int morePartners = (to == Standing.NONE ? 0 : 1) - (from == Standing.NONE ? 0 : 1);
-        pairs.countPartner(PackedIdentifier.kind(array, offset), morePartners);
-        if (from == Standing.HELD) {
-            pairs.removeHeld(array, offset, length);
-        }
-        if (to == Standing.HELD) {
-            pairs.addHeld(array, offset, length);
-        }
-        put(member, pairs.partners() > 0 ? pairs : null);
     }
 
     @Nullable
@@ -91,12 +100,12 @@ public final class Holds {
         }
     }
 
-    void writeTo(ByteWriter out) {
+    void writeTo(ByteWriter out, IntUnaryOperator numberOf) {
         out.varint(members);
         for (int member = 0; member < byMember.length; member++) {
             UnlinkedPairs pairs = byMember[member];
             if (pairs != null) {
-                pairs.writeTo(out.varint(member));
+                pairs.writeTo(out.varint(numberOf.applyAsInt(member)));
             }
         }
     }

@@ -154,20 +154,26 @@ public final class IdentifierList {
         holes++;
     }
 
+    /** The number that each identifier would have if the holes were closed. A hole has {@link #ABSENT}. */
+    int[] numbersWithoutHoles() {
+        int[] numbers = new int[slots];
+        for (int number = 0, kept = 0; number < slots; number++) {
+            numbers[number] = isHole(number) ? ABSENT : kept++;
+        }
+        return numbers;
+    }
+
     /** Closes the holes, and returns the new number of each identifier that is left. */
     int[] compact() {
-        int[] numbers = new int[slots];
+        int[] numbers = numbersWithoutHoles();
         int kept = 0;
         int end = 0;
         for (int number = 0; number < slots; number++) {
-            if (!isHole(number)) {
+            if (numbers[number] != ABSENT) {
                 int length = length(number);
                 System.arraycopy(bytes, offsets[number], bytes, end, length);
-                offsets[kept] = end;
+                offsets[kept++] = end;
                 end += length;
-                numbers[number] = kept++;
-            } else {
-                numbers[number] = ABSENT;
             }
         }
         offsets[kept] = end;

@@ -8,7 +8,7 @@ import java.util.Arrays;
  * order, and one of them may have come from a checkpoint.
  */
 public final class Neighbours {
-    private static final int FIRST_CAPACITY = 2;
+    private static final int FIRST_CAPACITY = 1;
 
     private int[] starts = {};
     private int[] degrees = {};
@@ -19,6 +19,10 @@ public final class Neighbours {
     private int used;
     private int[] visits = {};
     private int lastVisit;
+
+    /** Keeps the compiler from dropping the loads of {@link #touch}. */
+    @SuppressWarnings("unused")
+    private long touched;
 
     /** Builds the lists afresh, in the same arrays if they are large enough. */
     void build(Edges edges) {
@@ -64,6 +68,19 @@ public final class Neighbours {
     /** The number of the edge to {@link #neighbour}. */
     public int edge(int member, int i) {
         return (int) (entries[starts[member] + i] >> Integer.SIZE);
+    }
+
+    /** Loads these members' lists into the processor's cache, so that their misses are waited for together. */
+    void touch(int[] members, int from, int to) {
+        long sum = 0;
+        for (int i = from; i < to; i++) {
+            int degree = degree(members[i]);
+            if (degree > 0) {
+                int start = starts[members[i]];
+                sum += entries[start] + entries[start + degree / 2] + entries[start + degree - 1];
+            }
+        }
+        touched = sum;
     }
 
     /** Reads only the shorter of the two lists, so a hub's edges are as cheap to find as any. */

@@ -29,6 +29,7 @@ public final class PackedProfile {
     public static boolean fits(Profile profile) {
         Edges edges = profile.edges();
         if (profile.size() > MAX_MEMBERS
+                || profile.twins() != null
                 || edges.size() > MAX_EDGES
                 || profile.members().byteSize() + profile.holds().contentBytes() > MAX_CONTENT_BYTES) {
             return false;

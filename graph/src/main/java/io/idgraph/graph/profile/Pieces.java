@@ -16,17 +16,20 @@ public final class Pieces {
     private static final int EDGES_PER_STEP = 4096;
 
     private final Profile profile;
-    private final List<IntList> leaving = new ArrayList<>();
+    private final IntList loneMembers = new IntArrayList();
+    private final List<IntList> searchedPieces = new ArrayList<>();
     private final IntList connectedEnds = new IntArrayList();
-    /** The pieces before this one in {@link #leaving} are lone members. */
-    private int firstSearched;
-
     private int nextEnd;
     private int staying;
     /** The searches from the staying end and the next, while they are under way. */
     private @Nullable Search moving;
 
     private @Nullable Search waiting;
+
+    /** For the search from each end: the largest piece so far, and a number above all earlier searches' visits. */
+    private IntList largest = IntList.of();
+
+    private int earlierVisits;
     private long edgesSeen;
 
     /** @param looseEnds the members that lost an edge, each once. Every piece has at least one of them */
@@ -36,19 +39,17 @@ public final class Pieces {
             int end = looseEnds.getInt(i);
             boolean othersRemain = !connectedEnds.isEmpty() || i < looseEnds.size() - 1;
             if (othersRemain && profile.edges().neighbours().degree(end) == 0) {
-                leaving.add(IntList.of(end));
+                loneMembers.add(end);
             } else {
                 connectedEnds.add(end);
             }
         }
-        firstSearched = leaving.size();
     }
 
     /** Searches a little further, and returns whether all pieces have been found. */
     public boolean search() {
         if (connectedEnds.size() > MAX_PAIRWISE_ENDS) {
-            searchAll(connectedEnds);
-            return true;
+            return searchFromEachEnd();
         }
         if (moving == null || waiting == null) {
             return !beginNextPair();
@@ -64,7 +65,7 @@ public final class Pieces {
         }
         edgesSeen += moving.edgesSeen() + waiting.edgesSeen() - seenBefore;
         if (stop == Search.Stop.FOUND_ALL) {
-            leaving.add(moving.found());
+            searchedPieces.add(moving.found());
             staying = waiting.found().getInt(0);
         }
         if (stop != Search.Stop.PAUSED) {
@@ -73,9 +74,13 @@ public final class Pieces {
         return false;
     }
 
-    /** All the pieces but one, which is about the largest and can stay where it is. */
-    public List<IntList> leaving() {
-        return leaving;
+    /** All the pieces leave but one, which is about the largest and can stay where it is. */
+    public int leavingCount() {
+        return loneMembers.size() + searchedPieces.size();
+    }
+
+    public IntList leaving(int i) {
+        return i < loneMembers.size() ? IntList.of(loneMembers.getInt(i)) : searchedPieces.get(i - loneMembers.size());
     }
 
     /** Moves a piece's members into an empty profile. {@link #moveEdges} must follow for each. */
@@ -123,7 +128,7 @@ public final class Pieces {
         }
         while (nextEnd < connectedEnds.size()) {
             int end = connectedEnds.getInt(nextEnd++);
-            if (leaving.subList(firstSearched, leaving.size()).stream().noneMatch(piece -> piece.contains(end))) {
+            if (searchedPieces.stream().noneMatch(piece -> piece.contains(end))) {
                 waiting = new Search(profile, staying);
                 moving = new Search(profile, end);
                 return true;
@@ -132,23 +137,32 @@ public final class Pieces {
         return false;
     }
 
-    private void searchAll(IntList ends) {
-        Neighbours neighbours = profile.edges().neighbours();
-        int[] visits = neighbours.visits(profile.members().slots());
-        int earlierVisits = neighbours.newVisit();
-        IntList largest = IntList.of();
-        for (int i = 0; i < ends.size(); i++) {
-            if (visits[ends.getInt(i)] > earlierVisits) {
-                continue;
+    /** One step of a pass over the whole profile. Returns whether it is over. */
+    private boolean searchFromEachEnd() {
+        if (moving == null) {
+            Neighbours neighbours = profile.edges().neighbours();
+            int[] visits = neighbours.visits(profile.members().slots());
+            earlierVisits = nextEnd == 0 ? neighbours.newVisit() : earlierVisits;
+            while (nextEnd < connectedEnds.size() && visits[connectedEnds.getInt(nextEnd)] > earlierVisits) {
+                nextEnd++;
             }
-            Search search = new Search(profile, ends.getInt(i));
-            search.advance(Integer.MAX_VALUE, Search.NO_RIVAL);
-            edgesSeen += search.edgesSeen();
-            IntList smaller = search.found().size() > largest.size() ? largest : search.found();
-            largest = search.found().size() > largest.size() ? search.found() : largest;
-            if (!smaller.isEmpty()) {
-                leaving.add(smaller);
+            if (nextEnd == connectedEnds.size()) {
+                return true;
             }
+            moving = new Search(profile, connectedEnds.getInt(nextEnd++));
         }
+        long seenBefore = moving.edgesSeen();
+        Search.Stop stop = moving.advance(EDGES_PER_STEP, Search.NO_RIVAL);
+        edgesSeen += moving.edgesSeen() - seenBefore + EDGES_PER_TURN; // Even the shortest search counts as work.
+        if (stop == Search.Stop.FOUND_ALL) {
+            IntList found = moving.found();
+            IntList smaller = found.size() > largest.size() ? largest : found;
+            largest = found.size() > largest.size() ? found : largest;
+            if (!smaller.isEmpty()) {
+                searchedPieces.add(smaller);
+            }
+            moving = null;
+        }
+        return false;
     }
 }

@@ -6,6 +6,9 @@ import io.idgraph.graph.table.LargeRecord;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A profile that can be changed. A small one is unpacked into a reusable instance for the length of an event; a big one
@@ -13,6 +16,8 @@ import java.util.Arrays;
  *
  * <p>Members that leave in a split leave holes, so a split costs only what the leaving side costs. Removing the holes
  * keeps the order of members and edges, and nothing that the rules decide depends on more than that order.
+ *
+ * <p>The members, edges and holds of one of two {@link Twins} include the other's. It {@link #has} only its own.
  */
 public final class Profile implements LargeRecord, Tally {
     /** A profile with more members than this is a giant: it stays at its tenant's home and never travels. */
@@ -30,7 +35,8 @@ public final class Profile implements LargeRecord, Tally {
     private final IdentifierList members;
     private final TypeCounts types;
     private final Edges edges;
-    private final Holds holds = new Holds();
+    private final Holds holds;
+    private @Nullable Twins twins;
     private long[] ages;
     private int owner = NO_OWNER;
     private long ownerRank = Long.MAX_VALUE;
@@ -43,11 +49,21 @@ public final class Profile implements LargeRecord, Tally {
     }
 
     private Profile(Keys keys, int memberCapacity, int byteCapacity, int edgeCapacity) {
+        this(
+                keys,
+                new IdentifierList(keys, memberCapacity, byteCapacity),
+                new Edges(edgeCapacity),
+                new Holds(),
+                new long[memberCapacity]);
+    }
+
+    private Profile(Keys keys, IdentifierList members, Edges edges, Holds holds, long[] ages) {
         this.keys = keys;
-        members = new IdentifierList(keys, memberCapacity, byteCapacity);
-        types = new TypeCounts(members);
-        edges = new Edges(edgeCapacity);
-        ages = new long[memberCapacity];
+        this.members = members;
+        this.edges = edges;
+        this.holds = holds;
+        this.ages = ages;
+        types = new TypeCounts(this);
     }
 
     /** Reads a record of either form. */
@@ -60,7 +76,7 @@ public final class Profile implements LargeRecord, Tally {
     /** Writes the packed form if the profile fits it, and else the long form. */
     @Override
     public void writeTo(ByteWriter out) {
-        ProfileRecord.write(hasHoles() ? copy() : this, out);
+        ProfileRecord.write(hasHoles() && !isGiant() && twins == null ? copy() : this, out);
     }
 
     /** The counter behind the public ID; 0 until the event that made the profile ends. */
@@ -91,7 +107,7 @@ public final class Profile implements LargeRecord, Tally {
 
     @Override
     public int size() {
-        return members.size();
+        return twins == null ? members.size() : twins.size(this);
     }
 
     public boolean isGiant() {
@@ -104,7 +120,7 @@ public final class Profile implements LargeRecord, Tally {
 
     @Override
     public int linkedPairs() {
-        return edges.size();
+        return twins == null ? edges.size() : twins.linkedPairs(this);
     }
 
     @Override
@@ -115,6 +131,42 @@ public final class Profile implements LargeRecord, Tally {
     @Override
     public int countOwnType(String type) {
         return types.ofOwnType(type);
+    }
+
+    /** Whether this number in {@link #members} is one of this profile's, and neither a hole nor its twin's. */
+    public boolean has(int member) {
+        return holderOf(member).equals(this) && !members.isHole(member);
+    }
+
+    /** This profile, or its twin if the member is that one's. */
+    public Profile holderOf(int member) {
+        return twins == null ? this : twins.holderOf(member);
+    }
+
+    public @Nullable Profile twin() {
+        return twins == null ? null : twins.other(this);
+    }
+
+    /** Writes the identifiers end to end, without their count. */
+    public void writeMembers(ByteWriter out) {
+        if (twins == null) {
+            members.writeTo(out);
+        } else {
+            twins.writeMembers(this, out);
+        }
+    }
+
+    /** The held pairs that touch the profile, counting twice those with both ends in it. */
+    public long heldEnds() {
+        return twins == null || holds.heldEnds() == 0 ? holds.heldEnds() : holds.heldEnds(this::has);
+    }
+
+    /** Links two members that are not linked yet. */
+    public void link(int a, int b, long mark) {
+        edges.add(a, b, mark);
+        if (twins != null) {
+            twins.notePairs(this, 1);
+        }
     }
 
     public Edges edges() {
@@ -130,7 +182,7 @@ public final class Profile implements LargeRecord, Tally {
         return ages[member];
     }
 
-    /** The member with this age, or {@link IdentifierList#ABSENT}. */
+    /** The member with this age, which may be the twin's, or {@link IdentifierList#ABSENT}. */
     public int memberAged(long age) {
         if (ages[owner] == age) {
             return owner;
@@ -161,6 +213,11 @@ public final class Profile implements LargeRecord, Tally {
 
     /** Takes in copies of all the members and edges of another profile, which must not be changed afterwards. */
     public void absorb(Profile other) {
+        splitAt = Math.max(splitAt, other.splitAt);
+        if (other.equals(twin())) {
+            takeBackTwin();
+            return;
+        }
         int base = members.slots();
         int[] numbers = other.hasHoles() ? new int[other.members.slots()] : null;
         members.reserve(other.size(), other.hasHoles() ? 0 : other.members.byteSize());
@@ -183,7 +240,32 @@ public final class Profile implements LargeRecord, Tally {
                         source.mark(edge));
             }
         }
-        splitAt = Math.max(splitAt, other.splitAt);
+        if (twins != null) {
+            twins.notePairs(this, source.size());
+        }
+    }
+
+    /** Makes these members, which no edge joins to the rest, this profile's twin. */
+    public Profile splitOffTwin(BitSet leaving) {
+        Profile twin = new Profile(keys, members, edges, holds, ages);
+        twins = new Twins(this, twin, leaving);
+        twin.twins = twins;
+        for (int member = leaving.nextSetBit(0); member >= 0; member = leaving.nextSetBit(member + 1)) {
+            Kind kind = members.kind(member);
+            types.count(member, kind, -1);
+            twin.types.count(member, kind, 1);
+            twin.considerAsOwner(member, kind);
+        }
+        replaceLostOwner();
+        return twin;
+    }
+
+    /** Takes the twin's members. The twin must not be used afterwards. */
+    public void takeBackTwin() {
+        Profile twin = Objects.requireNonNull(twin());
+        twins = null;
+        types.addAll(twin.types);
+        considerAsOwner(twin.owner, members.kind(twin.owner));
     }
 
     /**
@@ -192,7 +274,7 @@ public final class Profile implements LargeRecord, Tally {
      * stop the node for full collections.
      */
     public boolean makeRoomFor(Profile guest) {
-        if (!hasHoles() || guest.size() < size() / COMPACT_FOR_GUESTS_OF_ONE_IN) {
+        if (!hasHoles() || twins != null || guest.size() < size() / COMPACT_FOR_GUESTS_OF_ONE_IN) {
             return false;
         }
         int[] numbers = members.compact();
@@ -221,6 +303,9 @@ public final class Profile implements LargeRecord, Tally {
      * members, because raised marks reach the replicas of other profiles under member numbers.
      */
     public boolean needsCompacting() {
+        if (twins != null) {
+            return false;
+        }
         int holes = members.slots() - size();
         return isGiant()
                 ? holes > HOLES_PER_MEMBER_OF_A_GIANT * size()
@@ -233,6 +318,7 @@ public final class Profile implements LargeRecord, Tally {
         types.clear();
         edges.clear();
         holds.clear();
+        twins = null;
         owner = NO_OWNER;
         ownerRank = Long.MAX_VALUE;
         id = 0;
@@ -256,6 +342,10 @@ public final class Profile implements LargeRecord, Tally {
             ages = Arrays.copyOf(ages, Growth.capacity(ages.length, members.slots()));
         }
         ages[member] = age;
+        if (twins != null) {
+            twins.other(this).ages = ages;
+            twins.noteMember(this, member);
+        }
         Kind kind = members.kind(member);
         types.count(member, kind, 1);
         considerAsOwner(member, kind);
@@ -272,19 +362,24 @@ public final class Profile implements LargeRecord, Tally {
 
     /** Finds the owner anew if it has left. */
     public void replaceLostOwner() {
-        if (!members.isHole(owner)) {
+        if (has(owner)) {
             return;
         }
         ownerRank = Long.MAX_VALUE;
         for (int member = 0; member < members.slots(); member++) {
-            if (!members.isHole(member)) {
+            if (has(member)) {
                 considerAsOwner(member, members.kind(member));
             }
         }
     }
 
+    @Nullable
+    Twins twins() {
+        return twins;
+    }
+
     private boolean hasHoles() {
-        return members.slots() > size();
+        return members.slots() > members.size();
     }
 
     private int addCopy(Profile other, int member) {

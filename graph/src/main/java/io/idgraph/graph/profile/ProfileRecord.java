@@ -4,6 +4,7 @@ import io.idgraph.graph.identifier.PackedIdentifier;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import io.idgraph.wire.MalformedException;
+import java.util.BitSet;
 
 /**
  * The stored form of a profile. What a repeated link needs comes first, so that it touches few cache lines.
@@ -15,10 +16,15 @@ import io.idgraph.wire.MalformedException;
  * then     varints: ID, version, position of the last split, each member's age; last, the {@link Holds}
  * </pre>
  *
+ * {@link Twins} are two zero bytes, a blob with a bit for each member of the second, and the second's ID, version and
+ * last split. The long form of the first follows, with the members, edges and holds of both.
+ *
  * A first byte above 64 is kept for later forms. The owner is not stored, since it follows from types and ages.
  */
 public final class ProfileRecord {
     static final int LONG_FORM = 0;
+    private static final int TWINS = 0;
+    private static final int USUAL_BYTES_PER_ENTRY = 12;
 
     private ProfileRecord() {}
 
@@ -28,6 +34,10 @@ public final class ProfileRecord {
         int members = in.u8();
         if (members == LONG_FORM) {
             members = in.count();
+            if (members == TWINS) {
+                readTwins(in, profile);
+                return;
+            }
             profile.edges().read(in, in.count());
         } else if (members <= PackedProfile.MAX_MEMBERS) {
             PackedProfile.readEdges(in, profile.edges());
@@ -55,19 +65,53 @@ public final class ProfileRecord {
         return new ProfileView(ids.text(in.varint()), in.varint(), members, null);
     }
 
-    /** The profile must have no holes among its members. */
+    /** A profile that fits the packed form must have no holes among its members. */
     static void write(Profile profile, ByteWriter out) {
+        IdentifierList members = profile.members();
         if (PackedProfile.fits(profile)) {
             PackedProfile.writeEdges(profile.edges(), out.u8(profile.size()));
-        } else {
-            out.u8(LONG_FORM).varint(profile.size()).varint(profile.edges().size());
-            profile.edges().writeTo(out);
+            writeRest(profile, out);
+            profile.holds().writeTo(out, member -> member);
+            return;
         }
-        profile.members().writeTo(out);
+        int[] numbers = members.numbersWithoutHoles();
+        int edges = profile.edges().size();
+        out.reserve(members.byteSize() + USUAL_BYTES_PER_ENTRY * (members.size() + edges));
+        Twins twins = profile.twins();
+        if (twins != null) {
+            out.u8(LONG_FORM).varint(TWINS).blob(twins.membersOfSecond(numbers).toByteArray());
+            writeNumbers(twins.second, out);
+        }
+        out.u8(LONG_FORM).varint(members.size()).varint(edges);
+        profile.edges().writeTo(out, numbers);
+        writeRest(twins == null ? profile : twins.first, out);
+        profile.holds().writeTo(out, member -> numbers[member]);
+    }
+
+    private static void readTwins(ByteReader in, Profile first) {
+        BitSet inSecond = BitSet.valueOf(in.blob());
+        long id = in.varint();
+        long version = in.varint();
+        long splitAt = in.varint();
+        read(in, first);
+        Profile second = first.splitOffTwin(inSecond);
+        second.setId(id);
+        second.setVersion(version);
+        second.setSplitAt(splitAt);
+    }
+
+    private static void writeNumbers(Profile profile, ByteWriter out) {
         out.varint(profile.id()).varint(profile.version()).varint(profile.splitAt());
-        for (int member = 0; member < profile.size(); member++) {
-            out.varint(profile.age(member));
+    }
+
+    private static void writeRest(Profile profile, ByteWriter out) {
+        IdentifierList members = profile.members();
+        members.writeTo(out);
+        writeNumbers(profile, out);
+        for (int member = 0; member < members.slots(); member++) {
+            if (!members.isHole(member)) {
+                out.varint(profile.age(member));
+            }
         }
-        profile.holds().writeTo(out);
     }
 }

@@ -20,7 +20,7 @@ public record ProfileView(
                 .varint(profile.size())
                 .bool(withMembers);
         if (withMembers) {
-            profile.members().writeTo(out.varint(profile.size()));
+            profile.writeMembers(out.varint(profile.size()));
         }
     }
 

@@ -14,11 +14,14 @@ final class Search {
     /** A rival that no search ever meets. */
     static final int NO_RIVAL = Integer.MAX_VALUE;
 
+    private static final int MEMBERS_AHEAD = 32;
+
     private final Neighbours neighbours;
     private final int[] visits;
     private final int visit;
     private final IntArrayList found = new IntArrayList();
     private int expanding;
+    private int fetched;
     private int nextNeighbour;
     private long edgesSeen;
 
@@ -46,6 +49,10 @@ final class Search {
     Stop advance(int maxEdges, int rivalVisit) {
         int allowance = maxEdges;
         for (; expanding < found.size(); expanding++, nextNeighbour = 0) {
+            if (expanding == fetched) {
+                fetched = Math.min(found.size(), expanding + MEMBERS_AHEAD);
+                neighbours.touch(found.elements(), expanding, fetched);
+            }
             int member = found.getInt(expanding);
             int degree = neighbours.degree(member);
             int steps = Math.min(allowance, degree - nextNeighbour);

@@ -10,12 +10,12 @@ import org.jspecify.annotations.Nullable;
 final class TypeCounts {
     private static final int KINDS = Kind.values().length;
 
-    private final IdentifierList members;
+    private final Profile profile;
     private final int[] byKind = new int[KINDS];
     private @Nullable Object2IntOpenHashMap<String> byOwnType;
 
-    TypeCounts(IdentifierList members) {
-        this.members = members;
+    TypeCounts(Profile profile) {
+        this.profile = profile;
     }
 
     int of(Kind kind) {
@@ -29,8 +29,9 @@ final class TypeCounts {
         }
         if (byOwnType == null) {
             byOwnType = new Object2IntOpenHashMap<>();
+            IdentifierList members = profile.members();
             for (int member = 0; member < members.slots(); member++) {
-                if (!members.isHole(member) && members.kind(member) == Kind.OTHER) {
+                if (profile.has(member) && members.kind(member) == Kind.OTHER) {
                     byOwnType.addTo(typeOf(member), 1);
                 }
             }
@@ -45,12 +46,18 @@ final class TypeCounts {
         }
     }
 
+    void addAll(TypeCounts other) {
+        Arrays.setAll(byKind, kind -> byKind[kind] + other.byKind[kind]);
+        byOwnType = null;
+    }
+
     void clear() {
         Arrays.fill(byKind, 0);
         byOwnType = null;
     }
 
     private String typeOf(int member) {
-        return PackedIdentifier.type(members.array(), members.offset(member));
+        return PackedIdentifier.type(
+                profile.members().array(), profile.members().offset(member));
     }
 }

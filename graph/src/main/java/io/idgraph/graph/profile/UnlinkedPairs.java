@@ -3,6 +3,7 @@ package io.idgraph.graph.profile;
 import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.identifier.Kind;
 import io.idgraph.graph.identifier.PackedIdentifier;
+import io.idgraph.graph.profile.Holds.Standing;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import java.util.ArrayList;
@@ -21,12 +22,23 @@ public final class UnlinkedPairs {
     private static final int OBJECT_BYTES = 56;
     private static final byte[] NO_LIST = {};
 
-    private long partners;
-    private long logins;
-    private long emails;
-    private long held;
+    static final UnlinkedPairs NONE = new UnlinkedPairs(0, 0, 0, 0, NO_LIST);
+
+    private final long partners;
+    private final long logins;
+    private final long emails;
+    private final long held;
+
     /** All the held partners, end to end, or none of them. */
-    private byte[] heldList = NO_LIST;
+    private final byte[] heldList;
+
+    private UnlinkedPairs(long partners, long logins, long emails, long held, byte[] heldList) {
+        this.partners = partners;
+        this.logins = logins;
+        this.emails = emails;
+        this.held = held;
+        this.heldList = heldList;
+    }
 
     public long partners() {
         return partners;
@@ -53,32 +65,21 @@ public final class UnlinkedPairs {
         return list;
     }
 
-    void countPartner(Kind kind, int difference) {
-        partners += difference;
-        logins += kind == Kind.LOGIN ? difference : 0;
-        emails += kind == Kind.EMAIL ? difference : 0;
+    /** These, after the pair with the partner at {@code offset} has gone from one standing to another. */
+    UnlinkedPairs with(byte[] array, int offset, Standing from, Standing to) {
+        Kind kind = PackedIdentifier.kind(array, offset);
+        int more = (to == Standing.NONE ? 0 : 1) - (from == Standing.NONE ? 0 : 1);
+        int moreHeld = (to == Standing.HELD ? 1 : 0) - (from == Standing.HELD ? 1 : 0);
+        return new UnlinkedPairs(
+                partners + more,
+                logins + (kind == Kind.LOGIN ? more : 0),
+                emails + (kind == Kind.EMAIL ? more : 0),
+                held + moreHeld,
+                moreHeld == 0 ? heldList : moreHeld > 0 ? listWith(array, offset) : listWithout(array, offset));
     }
 
-    void addHeld(byte[] array, int offset, int length) {
-        if (isListed() && heldList.length + length <= MAX_LIST_BYTES) {
-            heldList = Arrays.copyOf(heldList, heldList.length + length);
-            System.arraycopy(array, offset, heldList, heldList.length - length, length);
-        } else {
-            heldList = NO_LIST;
-        }
-        held++;
-    }
-
-    void removeHeld(byte[] array, int offset, int length) {
-        held--;
-        for (int at = 0; at < heldList.length; at += PackedIdentifier.length(heldList, at)) {
-            if (PackedIdentifier.equal(heldList, at, array, offset)) {
-                byte[] shorter = Arrays.copyOf(heldList, heldList.length - length);
-                System.arraycopy(heldList, at + length, shorter, at, shorter.length - at);
-                heldList = shorter;
-                return;
-            }
-        }
+    boolean holdsOnly(byte[] array, int offset) {
+        return partners == 1 && heldList.length > 0 && PackedIdentifier.equal(heldList, 0, array, offset);
     }
 
     int heapBytes() {
@@ -86,17 +87,33 @@ public final class UnlinkedPairs {
     }
 
     static UnlinkedPairs read(ByteReader in) {
-        UnlinkedPairs pairs = new UnlinkedPairs();
-        pairs.partners = in.varint();
-        pairs.logins = in.varint();
-        pairs.emails = in.varint();
-        pairs.held = in.varint();
-        pairs.heldList = in.blob();
-        return pairs;
+        return new UnlinkedPairs(in.varint(), in.varint(), in.varint(), in.varint(), in.blob());
     }
 
     void writeTo(ByteWriter out) {
         out.varint(partners).varint(logins).varint(emails).varint(held).blob(heldList);
+    }
+
+    private byte[] listWith(byte[] array, int offset) {
+        int length = PackedIdentifier.length(array, offset);
+        if (!isListed() || heldList.length + length > MAX_LIST_BYTES) {
+            return NO_LIST;
+        }
+        byte[] longer = Arrays.copyOf(heldList, heldList.length + length);
+        System.arraycopy(array, offset, longer, heldList.length, length);
+        return longer;
+    }
+
+    private byte[] listWithout(byte[] array, int offset) {
+        for (int at = 0; at < heldList.length; at += PackedIdentifier.length(heldList, at)) {
+            if (PackedIdentifier.equal(heldList, at, array, offset)) {
+                int length = PackedIdentifier.length(array, offset);
+                byte[] shorter = Arrays.copyOf(heldList, heldList.length - length);
+                System.arraycopy(heldList, at + length, shorter, at, shorter.length - at);
+                return shorter;
+            }
+        }
+        return heldList;
     }
 
     private boolean isListed() {

@@ -58,7 +58,12 @@ final class Finder<D> {
         int shard = Slice.isGiant(handle) ? Placement.HOME : rounds.placement.shardOfKey(rounds.keys.profile(handle));
         ByteWriter targets = new ByteWriter();
         seekers.forEach(seeker -> seeker.target.writeTo(targets));
-        rounds.ask(shard, Question.PROFILE, (in, exactAt) -> takeProfile(seekers, in, exactAt))
+        rounds.ask(shard, Question.PROFILE, (in, exactAt) -> {
+                    takeProfile(seekers, in, exactAt);
+                    if (Slice.isGiant(handle)) {
+                        takeProfile(seekers, in, exactAt); // Its twin, or nothing.
+                    }
+                })
                 .varint(handle)
                 .blob(targets.toBytes())
                 .constant(detail)

@@ -134,7 +134,12 @@ public final class ProfileExport implements Scan, WriteWatcher {
 
     private void add(long key) {
         if (reader.peek(slice, key)) {
-            ProfileView.write(ids, reader.unpack(spare), true, page);
+            Profile profile = reader.unpack(spare);
+            ProfileView.write(ids, profile, true, page);
+            Profile twin = profile.twin();
+            if (twin != null) {
+                ProfileView.write(ids, twin, true, page);
+            }
             if (page.size() >= PAGE_BYTES) {
                 finishPage();
             }

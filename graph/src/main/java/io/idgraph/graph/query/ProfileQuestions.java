@@ -34,17 +34,31 @@ final class ProfileQuestions {
         this.slice = slice;
     }
 
-    /** Replies whether any target is in the profile; if so, which are, then its version and the detail. */
+    /** Replies for the profile with the handle, and if that is a giant's, for its twin as well. */
     void answer(ByteReader in, ByteWriter out) {
-        Profile profile = fetch(in.varint());
-        ByteReader targets = in.nested();
+        long handle = in.varint();
+        Profile profile = fetch(handle);
+        byte[] targets = in.blob();
         Detail detail = in.constant(DETAILS);
-        ByteReader arguments = in.nested();
+        byte[] arguments = in.blob();
+        answerFor(profile, new ByteReader(targets), detail, new ByteReader(arguments), out);
+        if (Slice.isGiant(handle)) {
+            answerFor(
+                    profile == null ? null : profile.twin(),
+                    new ByteReader(targets),
+                    detail,
+                    new ByteReader(arguments),
+                    out);
+        }
+    }
 
+    /** Replies whether any target is in the profile; if so, which are, then its version and the detail. */
+    private void answerFor(
+            @Nullable Profile profile, ByteReader targets, Detail detail, ByteReader arguments, ByteWriter out) {
         ByteWriter isMember = new ByteWriter(16);
         int found = IdentifierList.ABSENT;
         while (profile != null && targets.hasMore()) {
-            int member = Target.findIn(profile, targets);
+            int member = ownOnly(profile, Target.findIn(profile, targets));
             isMember.bool(member != IdentifierList.ABSENT);
             found = Math.max(found, member);
         }
@@ -53,6 +67,10 @@ final class ProfileQuestions {
             out.blob(isMember.toBytes()).varint(profile.version());
             writeDetail(detail, profile, found, arguments, out);
         }
+    }
+
+    private static int ownOnly(Profile profile, int member) {
+        return member != IdentifierList.ABSENT && profile.has(member) ? member : IdentifierList.ABSENT;
     }
 
     private @Nullable Profile fetch(long handle) {
@@ -73,7 +91,7 @@ final class ProfileQuestions {
                 }
             }
             case PATH -> {
-                int goal = profile.members().indexOf(Identifier.read(arguments));
+                int goal = ownOnly(profile, profile.members().indexOf(Identifier.read(arguments)));
                 out.bool(goal != IdentifierList.ABSENT);
                 if (goal != IdentifierList.ABSENT) {
                     out.list(Links.shortestPath(profile, member, goal), Link::writeTo);
@@ -105,12 +123,12 @@ final class ProfileQuestions {
 
     /** The two ends of each held pair that touches the profile, or null if there are too many. */
     private static @Nullable List<Identifier> endsOfHeldPairs(Profile profile) {
-        if (profile.holds().heldEnds() > MAX_HELD_PAIRS_LISTED) {
+        if (profile.heldEnds() > MAX_HELD_PAIRS_LISTED) {
             return null;
         }
         List<Identifier> ends = new ArrayList<>();
         for (int member = 0; member < profile.members().slots(); member++) {
-            List<Identifier> partners = heldPartners(profile, member);
+            List<Identifier> partners = profile.has(member) ? heldPartners(profile, member) : List.of();
             if (partners == null) {
                 return null;
             }

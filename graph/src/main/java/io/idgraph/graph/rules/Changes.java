@@ -102,7 +102,7 @@ public final class Changes {
             for (int i = 0; i < lineage.formerIds.size(); i++) {
                 out.varint(lineage.formerIds.getLong(i));
             }
-            out.varint(lineage.id).varint(lineage.gainedCount);
+            out.varint(lineage.id).varint(lineage.gainedCount).reserve(lineage.gained.size() + 1);
             out.raw(lineage.gained.array(), 0, lineage.gained.size()).varint(ProfileIds.NONE);
         }
 
@@ -125,7 +125,7 @@ public final class Changes {
         }
 
         private void writeWhole(Profile profile) {
-            profile.members().writeTo(out.varint(profile.id()).varint(profile.size()));
+            profile.writeMembers(out.varint(profile.id()).varint(profile.size()));
         }
     }
 }

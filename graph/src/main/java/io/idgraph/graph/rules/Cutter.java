@@ -6,8 +6,7 @@ import io.idgraph.graph.profile.Holds.Standing;
 import io.idgraph.graph.profile.IdentifierList;
 import io.idgraph.graph.profile.Neighbours;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
-import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
 
@@ -24,7 +23,20 @@ final class Cutter {
     private final Splitter splitter;
     private final Steps steps;
     /** The members that lost an edge, by profile. */
-    private final Map<Draft, IntSet> looseEnds = new LinkedHashMap<>();
+    private final Map<Draft, LooseEnds> looseEnds = new LinkedHashMap<>();
+
+    /** Each member once, in the order in which they came loose. */
+    private static final class LooseEnds {
+        final IntArrayList members = new IntArrayList();
+        private final BitSet known = new BitSet();
+
+        void add(int member) {
+            if (!known.get(member)) {
+                known.set(member);
+                members.add(member);
+            }
+        }
+    }
 
     Cutter(Decision decision, Steps steps) {
         this.steps = steps;
@@ -58,6 +70,10 @@ final class Cutter {
         steps.once(() -> outcomes.add(Status.APPLIED));
     }
 
+    void separate(Draft twin) {
+        splitter.separate(twin);
+    }
+
     private void retract(End a, End b, long ts) {
         int edge = a.sharesProfileWith(b) ? a.profile().edges().find(a.member, b.member) : Edges.ABSENT;
         if (edge == Edges.ABSENT) {
@@ -79,7 +95,7 @@ final class Cutter {
         IdentifierList members = blocked.profile().members();
         Edges edges = blocked.profile().edges();
         Neighbours neighbours = edges.neighbours();
-        IntSet loose = looseEndsOf(blocked);
+        LooseEnds loose = looseEndsOf(blocked);
         loose.add(blocked.member);
         End other = new End();
         steps.repeat(neighbours.degree(blocked.member), i -> {
@@ -94,16 +110,16 @@ final class Cutter {
         steps.once(() -> edges.isolate(blocked.member));
     }
 
-    private IntSet looseEndsOf(End end) {
-        return looseEnds.computeIfAbsent(end.draft(), _ -> new IntLinkedOpenHashSet());
+    private LooseEnds looseEndsOf(End end) {
+        return looseEnds.computeIfAbsent(end.draft(), _ -> new LooseEnds());
     }
 
     private void splitAndSave() {
         splitter.beginEvent();
         steps.repeat(workspace.draftCount(), i -> {
             Draft draft = workspace.draft(i);
-            IntSet loose = looseEnds.remove(draft);
-            splitter.splitAndSave(draft, loose == null ? new IntArrayList() : new IntArrayList(loose));
+            LooseEnds loose = looseEnds.remove(draft);
+            splitter.splitAndSave(draft, loose == null ? new IntArrayList() : loose.members);
         });
     }
 }

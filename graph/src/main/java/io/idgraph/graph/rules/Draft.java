@@ -42,6 +42,10 @@ final class Draft {
         return handle == UNBORN;
     }
 
+    boolean isTwinOf(Draft other) {
+        return profile.equals(other.profile.twin());
+    }
+
     boolean isLive() {
         return !profile.equals(spare);
     }

@@ -1,13 +1,17 @@
 package io.idgraph.graph.rules;
 
 import io.idgraph.graph.profile.Profile;
+import io.idgraph.wire.ByteReader;
+import io.idgraph.wire.ByteWriter;
 
 /**
  * The size above which a profile is kept at its tenant's home. Any other travels whole, there and back, in each epoch
  * that changes it. A profile crosses the line only when it is next changed, and no answer depends on its side.
  */
 public final class GiantLine {
-    private int size = Profile.GIANT_ABOVE;
+    private static final int UNSET = 0;
+
+    private int size = UNSET;
 
     // Not stored: they only advise the home's leader.
     private long profilesSent;
@@ -16,12 +20,17 @@ public final class GiantLine {
     GiantLine() {}
 
     public int size() {
-        return size;
+        return isSet() ? size : Profile.GIANT_ABOVE;
+    }
+
+    /** Until it is, cuts make no twins: a log of release 0.1.0, which had none, must give the same handles again. */
+    public boolean isSet() {
+        return size != UNSET;
     }
 
     /** Every replica must do this at the same point of the log. Profiles never travel above the line's first place. */
     public void moveTo(int newSize) {
-        size = Math.min(newSize, Profile.GIANT_ABOVE);
+        size = Math.clamp(newSize, 1, Profile.GIANT_ABOVE);
     }
 
     /** The mean size of the profiles written to slices since the last call, or 0 if they had fewer members in all. */
@@ -32,9 +41,21 @@ public final class GiantLine {
         return mean;
     }
 
+    boolean allowsTwinOf(int members) {
+        return isSet() && members > size;
+    }
+
+    void writeTo(ByteWriter out) {
+        out.varint(size);
+    }
+
+    void read(ByteReader in) {
+        size = in.smallVarint();
+    }
+
     /** Whether a profile that is being written goes to the home. */
     boolean place(Profile profile) {
-        if (profile.size() > size) {
+        if (profile.size() > size()) {
             return true;
         }
         profilesSent++;

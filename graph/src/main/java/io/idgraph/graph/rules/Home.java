@@ -202,7 +202,8 @@ public final class Home implements AutoCloseable {
         repairs.writeTo(out);
         largestProfiles.writeTo(out);
         busiestHubs.writeTo(out);
-        return out.varint(giantLine.size()).toBytes();
+        giantLine.writeTo(out);
+        return out.toBytes();
     }
 
     private void readSummary(ByteReader in) {
@@ -213,7 +214,7 @@ public final class Home implements AutoCloseable {
         largestProfiles.read(in);
         busiestHubs.read(in);
         if (in.hasMore()) { // Version 1 ends here.
-            giantLine.moveTo(in.smallVarint());
+            giantLine.read(in);
         }
     }
 }

@@ -46,7 +46,7 @@ final class Lineage {
         for (int i = 0; i < lost.formerIds.size(); i++) {
             formerIds.add(lost.formerIds.getLong(i));
         }
-        lostProfile.members().writeTo(gained);
+        lostProfile.writeMembers(gained);
         gainedCount += lostProfile.size();
     }
 }

@@ -87,7 +87,7 @@ final class Linker {
                 merge(a.draft(), b.draft());
             }
             profiles.willChange(a.draft());
-            a.profile().edges().add(a.member, b.member, mark);
+            a.profile().link(a.member, b.member, mark);
         }
         if (before.standing() == Standing.NONE) {
             hubs.noteNewPartner(a, b.kind());
@@ -131,7 +131,7 @@ final class Linker {
             host.lineage = surviving;
         }
         profiles.willChange(host);
-        if (!guest.isUnborn()) {
+        if (!guest.isUnborn() && !guest.isTwinOf(host)) {
             profiles.dissolve(guest, host.handle);
             work.addEdgesSeen(guest.profile.linkedPairs());
             if (guest.isLive()) {

@@ -1,5 +1,6 @@
 package io.idgraph.graph.rules;
 
+import io.idgraph.graph.profile.IdentifierList;
 import io.idgraph.graph.profile.PackedProfile;
 import io.idgraph.graph.profile.Profile;
 import io.idgraph.graph.profile.ProfileIds;
@@ -59,11 +60,17 @@ public final class ProfileReader {
         return record.array();
     }
 
-    /** The identifier's member number in the profile fetched last, or {@code IdentifierList.ABSENT}. */
+    /**
+     * The identifier's member number in the profile fetched last, or {@code IdentifierList.ABSENT}. If it is in that
+     * profile's twin, the twin counts as fetched from now on.
+     */
     public int indexOf(byte[] array, int offset, int length) {
-        return live != null
-                ? live.members().indexOf(array, offset, length)
-                : PackedProfile.indexOf(record.array(), 0, array, offset, offset + length);
+        if (live == null) {
+            return PackedProfile.indexOf(record.array(), 0, array, offset, offset + length);
+        }
+        int member = live.members().indexOf(array, offset, length);
+        live = member == IdentifierList.ABSENT ? live : live.holderOf(member);
+        return member;
     }
 
     private ByteReader reader() {

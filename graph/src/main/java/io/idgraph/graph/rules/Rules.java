@@ -43,7 +43,7 @@ public final class Rules {
 
     /**
      * Applies events, at consecutive positions, from {@code firstEvent} until the batch ends or the budget is spent.
-     * There is always progress, but an unlink or block may pause. Then no event is reported, the home {@link
+     * There is always progress, but an event that cuts, or meets twins, may pause. Then no event is reported, the home {@link
      * Home#isMidEvent}, and nothing may read the tenant until calls with the same arguments have finished it.
      *
      * @param settledRepeats the links, by their place in the batch, that are known to be repeats and whose marks are
@@ -135,7 +135,17 @@ public final class Rules {
             decision = Decision.over(home, slice, outcomes, changes, work);
         }
         decision.profiles().beginEvent();
+        loadAndApply(decision, event, identifierKeys);
+    }
+
+    private void loadAndApply(Decision decision, EventCursor event, long[] identifierKeys) {
         decision.workspace().load(event, identifierKeys);
+        Draft twin = decision.workspace().twinInTheWay(event.op() == Op.UNLINK || event.op() == Op.BLOCK);
+        if (twin != null) {
+            cutter(decision).separate(twin);
+            Objects.requireNonNull(steps).once(() -> loadAndApply(decision, event, identifierKeys));
+            return;
+        }
         switch (event.op()) {
             case LINK, RELEASE, RETRY -> linker(decision).apply(event.op(), event.ts());
             case UNLINK -> cutter(decision).unlink(event.ts());

@@ -3,8 +3,12 @@ package io.idgraph.graph.rules;
 import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.profile.Pieces;
 import io.idgraph.graph.profile.Profile;
+import io.idgraph.graph.slice.Slice;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
-import java.util.List;
+import java.util.BitSet;
+import java.util.Objects;
+import java.util.stream.IntStream;
 
 /**
  * Turns a profile that has lost edges into its pieces. About the largest piece keeps the record and the handle, so only
@@ -51,16 +55,40 @@ final class Splitter {
         steps.once(() -> split(draft, pieces));
     }
 
+    /** Moves one twin out to a record of its own, as its cut would have. No answer changes. The workspace is spoilt. */
+    void separate(Draft draft) {
+        Profile one = draft.profile;
+        Profile other = Objects.requireNonNull(one.twin());
+        boolean oneLeaves = one.size() == other.size() ? one.id() > other.id() : one.size() < other.size();
+        Profile leaver = oneLeaves ? one : other;
+        Profile stayer = oneLeaves ? other : one;
+        IntList members =
+                IntArrayList.toList(IntStream.range(0, leaver.members().slots()).filter(leaver::has));
+        draft.openStored(draft.handle, stayer);
+        profiles.willChange(draft);
+        leaving.openEmpty();
+        leaving.lineage.startFrom(leaver);
+        stayer.takeBackTwin();
+        moveOut(new Pieces(stayer, IntList.of()), members);
+        steps.once(() -> {
+            leaving.profile.setVersion(leaver.version());
+            leaving.profile.setSplitAt(leaver.splitAt());
+            profiles.save(leaving);
+            profiles.relabel(leaving.profile, draft.handle, leaving.handle);
+            stayer.replaceLostOwner();
+            profiles.save(draft);
+        });
+    }
+
     private void split(Draft draft, Pieces pieces) {
-        List<IntList> found = pieces.leaving();
-        if (found.isEmpty()) {
+        if (pieces.leavingCount() == 0) {
             profiles.save(draft);
             endsTogether |= countEnds(draft) > 1;
             return;
         }
         long ownerRank = draft.profile.ownerRank();
         changes.beginSplit(home.counters.position, draft.lineage.id);
-        steps.repeat(found.size(), i -> splitOff(draft, pieces, found.get(i), ownerRank));
+        steps.repeat(pieces.leavingCount(), i -> splitOff(draft, pieces, pieces.leaving(i), ownerRank));
         steps.once(() -> {
             draft.profile.replaceLostOwner();
             savePiece(draft, draft.profile.ownerRank() == ownerRank);
@@ -71,6 +99,31 @@ final class Splitter {
 
     private void splitOff(Draft draft, Pieces pieces, IntList members, long ownerRank) {
         leaving.openEmpty();
+        if (pieces.leavingCount() == 1 && mayBeTwins(draft, members.size())) {
+            leaveAsTwin(draft, members);
+        } else {
+            moveOut(pieces, members);
+        }
+        steps.once(() -> saveLeaving(draft, ownerRank));
+    }
+
+    private boolean mayBeTwins(Draft draft, int leavingSize) {
+        return Slice.isGiant(draft.handle)
+                && home.giantLine().allowsTwinOf(Math.min(leavingSize, draft.profile.size() - leavingSize));
+    }
+
+    private void leaveAsTwin(Draft draft, IntList members) {
+        if (!draft.isLive()) {
+            draft.profile = draft.profile.copy();
+        }
+        BitSet set = new BitSet(draft.profile.members().slots());
+        members.forEach((int member) -> set.set(member));
+        leaving.profile = draft.profile.splitOffTwin(set);
+        leaving.handle = draft.handle;
+        work.addEdgesSeen(members.size());
+    }
+
+    private void moveOut(Pieces pieces, IntList members) {
         if (members.size() > Profile.GIANT_ABOVE) {
             leaving.profile = home.spareGiant.take(members.size());
         }
@@ -82,7 +135,6 @@ final class Splitter {
             }
             work.addEdgesSeen(pieces.takeEdgesSeen());
         });
-        steps.once(() -> saveLeaving(draft, ownerRank));
     }
 
     private void saveLeaving(Draft draft, long ownerRank) {
@@ -94,7 +146,9 @@ final class Splitter {
             leaving.lineage = owners;
         }
         savePiece(leaving, keepsId);
-        profiles.relabel(leaving.profile, draft.handle, leaving.handle);
+        if (!leaving.isTwinOf(draft)) {
+            profiles.relabel(leaving.profile, draft.handle, leaving.handle);
+        }
     }
 
     private void savePiece(Draft piece, boolean keepsId) {
@@ -109,7 +163,7 @@ final class Splitter {
     }
 
     private void queueForRepair(Profile piece) {
-        if (!home.policy().autoRepair() || piece.holds().heldEnds() == 0) {
+        if (!home.policy().autoRepair() || piece.heldEnds() == 0) {
             return;
         }
         Identifier owner = piece.members().get(piece.owner());
@@ -124,7 +178,7 @@ final class Splitter {
         int moved = 0;
         for (int i = 0; i < workspace.endCount(); i++) {
             End end = workspace.end(i);
-            if (draft.equals(end.draft) && draft.profile.members().isHole(end.member)) {
+            if (draft.equals(end.draft) && !draft.profile.has(end.member)) {
                 end.draft = null;
                 moved++;
             }

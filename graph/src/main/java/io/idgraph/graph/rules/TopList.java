@@ -39,14 +39,18 @@ public final class TopList {
         return count >= floor;
     }
 
+    /** A listed count may only rise; to lower one, remove it first. */
     void put(Entry entry) {
-        remove(entry.key, entry.count);
         note(entry.key, entry.count, entry.identifier);
-        int place = entries.size();
-        while (place > 0 && entries.get(place - 1).count < entry.count) {
-            place--;
+        int place = placeOf(entry.key);
+        if (place < 0) {
+            place = entries.size();
+            entries.add(entry);
         }
-        entries.add(place, entry);
+        for (; place > 0 && entries.get(place - 1).count < entry.count; place--) {
+            entries.set(place, entries.get(place - 1));
+        }
+        entries.set(place, entry);
         if (entries.size() > KEPT) {
             entries.removeLast();
         }
@@ -55,7 +59,9 @@ public final class TopList {
 
     /** Takes something off the list if it is there. Its count, or a higher one, spares most calls the search. */
     void remove(long key, long count) {
-        if (count + 1 >= floor && entries.removeIf(entry -> entry.key == key)) {
+        int place = count + 1 >= floor ? placeOf(key) : -1;
+        if (place >= 0) {
+            entries.remove(place);
             note(key, count, null);
             updateFloor();
         }
@@ -98,6 +104,15 @@ public final class TopList {
     void read(ByteReader in) {
         entries.addAll(in.list(_ -> new Entry(in.varint(), in.varint(), Identifier.read(in))));
         updateFloor();
+    }
+
+    private int placeOf(long key) {
+        for (int place = 0; place < entries.size(); place++) {
+            if (entries.get(place).key == key) {
+                return place;
+            }
+        }
+        return -1;
     }
 
     private void updateFloor() {

@@ -8,6 +8,7 @@ import io.idgraph.graph.slice.Slice;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The current event's identifiers, and the profiles they are in. */
 final class Workspace {
@@ -36,7 +37,24 @@ final class Workspace {
             }
             ends[i].pointAt(event.array(), event.identifierOffset(i), event.identifierLength(i), keys[i]);
             locate(ends[i]);
+            if (ends[i].exists() && ends[i].profile().twin() != null) {
+                placeInItsTwin(ends[i]);
+            }
         }
+    }
+
+    /** A twin that must be separated before the event, which could cut it or pour it into a larger profile. */
+    @Nullable
+    Draft twinInTheWay(boolean eventCuts) {
+        for (int i = 0; i < draftCount; i++) {
+            Draft draft = drafts.get(i);
+            Profile twin = draft.profile.twin();
+            if (twin != null
+                    && (eventCuts || mayMeetLarger(draft.handle, Math.min(draft.profile.size(), twin.size())))) {
+                return draft;
+            }
+        }
+        return null;
     }
 
     int endCount() {
@@ -93,6 +111,27 @@ final class Workspace {
                 draftCount -= end.exists() ? 0 : 1;
             }
         }
+    }
+
+    private void placeInItsTwin(End end) {
+        Profile holder = end.profile().holderOf(end.member);
+        int open = 0;
+        while (open < draftCount && !drafts.get(open).profile.equals(holder)) {
+            open++;
+        }
+        if (open == draftCount) {
+            takeDraft().openStored(end.draft().handle, holder);
+        }
+        end.placeIn(drafts.get(open), end.member);
+    }
+
+    /** New identifiers alone never take in a stored profile, but may swell one that does. */
+    private boolean mayMeetLarger(long handle, int size) {
+        int others = 0;
+        for (int i = 0; i < draftCount; i++) {
+            others += drafts.get(i).handle == handle ? 0 : drafts.get(i).profile.size();
+        }
+        return others > 0 && others + endCount >= size;
     }
 
     private static void placeIfMember(End end, Draft draft) {

@@ -12,34 +12,43 @@ final class Bucket {
 
     static byte @Nullable [] get(ByteReader bucket, byte[] name) {
         while (bucket.hasMore()) {
-            boolean found = Arrays.equals(bucket.blob(), name);
-            byte[] value = bucket.blob();
-            if (found) {
-                return value;
+            if (compareName(bucket, name) == 0) {
+                return bucket.blob();
             }
+            bucket.skip(bucket.count());
         }
         return null;
     }
 
-    /** The bucket with this entry put in, or taken out if the value is null. */
-    static ByteWriter with(ByteReader bucket, byte[] name, byte @Nullable [] value) {
-        ByteWriter below = new ByteWriter();
-        ByteWriter above = new ByteWriter(0);
-        forEach(bucket, (otherName, otherValue) -> {
-            int order = Arrays.compare(otherName, name);
-            if (order != 0) {
-                (order < 0 ? below : above).blob(otherName).blob(otherValue);
-            }
-        });
-        if (value != null) {
-            below.blob(name).blob(value);
+    /** Writes the bucket with this entry put in, or taken out if the value is null. */
+    static void writeWith(ByteReader bucket, byte[] name, byte @Nullable [] value, ByteWriter out) {
+        int start = bucket.position();
+        int end = start + bucket.remaining();
+        int endOfLower = start;
+        int startOfHigher = start;
+        for (int order = -1; order < 0 && bucket.hasMore(); ) {
+            order = compareName(bucket, name);
+            bucket.skip(bucket.count());
+            endOfLower = order < 0 ? bucket.position() : endOfLower;
+            startOfHigher = order <= 0 ? bucket.position() : startOfHigher;
         }
-        return below.raw(above.array(), 0, above.size());
+        out.raw(bucket.array(), start, endOfLower - start);
+        if (value != null) {
+            out.blob(name).blob(value);
+        }
+        out.raw(bucket.array(), startOfHigher, end - startOfHigher);
     }
 
     static void forEach(ByteReader bucket, BiConsumer<byte[], byte[]> action) {
         while (bucket.hasMore()) {
             action.accept(bucket.blob(), bucket.blob());
         }
+    }
+
+    /** Reads an entry's name, and compares it with the one given. */
+    private static int compareName(ByteReader bucket, byte[] name) {
+        int length = bucket.count();
+        int at = bucket.skip(length);
+        return Arrays.compare(bucket.array(), at, at + length, name, 0, name.length);
     }
 }

@@ -34,6 +34,7 @@ final class Store {
     private final long[] keysToTouch = new long[Prefetch.MOST_KEYS];
     private final RecordTable[] records = new RecordTable[Table.values().length - 1];
     private final LongArrayList handles = new LongArrayList(2);
+    private final ByteWriter bucket = new ByteWriter(0);
     private ByteWriter record = new ByteWriter(0);
 
     Store(Keys keys, Memory memory) {
@@ -133,7 +134,8 @@ final class Store {
     }
 
     void setEntry(Table table, long key, byte[] name, byte @Nullable [] value) {
-        ByteWriter bucket = Bucket.with(read(table, key), name, value);
+        bucket.resize(0);
+        Bucket.writeWith(read(table, key), name, value, bucket);
         if (bucket.size() == 0) {
             delete(table, key);
         } else {

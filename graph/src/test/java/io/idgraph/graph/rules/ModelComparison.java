@@ -12,6 +12,7 @@ import io.idgraph.graph.query.Explanation;
 import io.idgraph.graph.query.ProfileAnswer;
 import io.idgraph.graph.query.Resolution;
 import io.idgraph.graph.query.WholeResolution;
+import io.idgraph.graph.slice.Table;
 import io.idgraph.graph.table.Keys;
 import io.idgraph.graph.table.Memory;
 import io.idgraph.testkit.model.Event;
@@ -31,7 +32,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 
 /**
- * Gives the same log to the rules and to the naive model, and fails at the first difference. A twin that gets each
+ * Gives the same log to the rules and to the naive model, and fails at the first difference. A replica that gets each
  * batch in one piece, and is never restored from a checkpoint, must produce the same bytes. A follower that
  * copies the effects, and runs the rules only where there are none, must reach the same state.
  */
@@ -42,7 +43,7 @@ final class ModelComparison {
 
     LocalTenant tenant;
 
-    private final LocalTenant twin;
+    private final LocalTenant unbroken;
     private final LocalTenant follower;
     private final Effects.Recorder recorder = new Effects.Recorder();
     private final Random random;
@@ -52,7 +53,7 @@ final class ModelComparison {
     ModelComparison(Keys keys, Memory memory, Random random) {
         this.random = random;
         tenant = new LocalTenant(keys, memory);
-        twin = new LocalTenant(keys, memory);
+        unbroken = new LocalTenant(keys, memory);
         follower = new LocalTenant(keys, memory);
     }
 
@@ -63,7 +64,7 @@ final class ModelComparison {
         List<String> weakTypes = List.copyOf(new TreeSet<>(policy.weakTypes()));
         var change = new PolicyChange(policy.maxProfileSize(), limits, weakTypes, policy.autoRepair(), null, null);
         tenant.home.changePolicy(change);
-        twin.home.changePolicy(change);
+        unbroken.home.changePolicy(change);
         follower.home.changePolicy(change);
         model.apply(tenant.home.position(), policy);
     }
@@ -81,7 +82,21 @@ final class ModelComparison {
                 compareEvent(events.get(done++), step.outcomes(), i, decoded);
             }
         }
-        assertThat(changes.toBytes()).isEqualTo(twin.apply(batch).changes());
+        if (hasTwins()) {
+            seen.merge("TWINS", 1, Integer::sum);
+        }
+        assertThat(changes.toBytes()).isEqualTo(unbroken.apply(batch).changes());
+    }
+
+    void moveGiantLine(int size) {
+        List.of(tenant, unbroken, follower)
+                .forEach(each -> each.home.giantLine().moveTo(size));
+    }
+
+    /** Whether two profiles share a record. */
+    private boolean hasTwins() {
+        return tenant.home.counts().profiles()
+                > tenant.slice.size(Table.PROFILES) + tenant.home.giants().size(Table.PROFILES);
     }
 
     void restart() {
@@ -136,7 +151,7 @@ final class ModelComparison {
 
     void close() {
         tenant.close();
-        twin.close();
+        unbroken.close();
         follower.close();
     }
 

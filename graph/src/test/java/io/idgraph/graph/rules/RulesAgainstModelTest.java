@@ -39,6 +39,9 @@ class RulesAgainstModelTest {
                 if (batch % 10 == 0) {
                     comparison.setPolicy(anyPolicy());
                 }
+                if (seed % 2 == 1 && batch % 10 == 5) {
+                    comparison.moveGiantLine(1 + batch / 20);
+                }
                 comparison.apply(world.next(1 + random.nextInt(30)).stream()
                         .map(this::withAnyTime)
                         .toList());
@@ -55,7 +58,7 @@ class RulesAgainstModelTest {
                 .contains("APPLIED", "HELD", "STALE", "DUPLICATE")
                 .contains("BLOCKED", "PROFILE_SIZE", "TYPE_LIMIT", "SHARED")
                 .contains("CREATED", "GROWN", "MERGED", "SPLIT")
-                .contains("COPIED", "NOT_COPIED");
+                .contains("COPIED", "NOT_COPIED", "TWINS");
     }
 
     @Test
@@ -92,6 +95,19 @@ class RulesAgainstModelTest {
             stepsWithGiants += cutAndJoin(start(seed, 12), Profile.GIANT_ABOVE * 5 / 2, 80);
         }
         assertThat(stepsWithGiants).isGreaterThan(SEEDS / 2);
+    }
+
+    @Test
+    void halvesThatShareTheirRecord() {
+        int stepsWithTwins = 0;
+        for (int seed = 0; seed < SEEDS / 2; seed++) {
+            ModelComparison comparison = start(seed, 8);
+            boolean large = seed % 10 == 0;
+            comparison.moveGiantLine(large ? Profile.GIANT_ABOVE / 4 : 1 + seed % 8);
+            cutAndJoin(comparison, large ? Profile.GIANT_ABOVE * 2 : 100, 80);
+            stepsWithTwins += comparison.seen.getOrDefault("TWINS", 0);
+        }
+        assertThat(stepsWithTwins).isGreaterThan(SEEDS * 2);
     }
 
     /** Builds a chain with short cuts and a hub, then keeps cutting and joining it at a few places. */

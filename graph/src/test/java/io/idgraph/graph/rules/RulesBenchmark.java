@@ -10,6 +10,7 @@ import io.idgraph.graph.event.Event;
 import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.event.Op;
 import io.idgraph.graph.identifier.Identifier;
+import io.idgraph.graph.profile.Profile;
 import io.idgraph.testkit.traffic.Backfill;
 import io.idgraph.testkit.traffic.LiveTraffic;
 import io.idgraph.testkit.traffic.Population;
@@ -124,6 +125,7 @@ final class RulesBenchmark {
     private static LocalTenant build(List<EventBatch> batches) {
         LocalTenant tenant = new LocalTenant();
         tenant.home.changePolicy(new PolicyChange(GIANT, Map.of(), List.of(), false, null, null));
+        tenant.home.giantLine().moveTo(Profile.GIANT_ABOVE);
         batches.forEach(tenant::apply);
         return tenant;
     }
