@@ -18,8 +18,10 @@ import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.query.Resolution;
 import io.idgraph.graph.rules.Outcomes;
 import io.idgraph.graph.rules.PolicyChange;
+import io.idgraph.platform.Network;
 import io.idgraph.replication.ReplicaHost;
 import io.idgraph.replication.ReplicationSettings;
+import io.idgraph.replication.model.Envelope;
 import io.idgraph.simulated.Machine;
 import io.idgraph.simulated.World;
 import java.io.IOException;
@@ -29,6 +31,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 
 /** Three whole nodes in a simulated world, with calls that wait for their answer. */
@@ -80,6 +83,20 @@ final class TestCluster {
     }
 
     void startStopped() {
+        startStoppedWithoutWaiting();
+        assertThat(world.runUntil(() -> nodes.values().stream().allMatch(Node::isReady), 60_000))
+                .isTrue();
+    }
+
+    /** The node hears nothing more of these groups. */
+    void starve(String node, IntPredicate groups) {
+        world.network()
+                .setFilter(sent -> !sent.to().equals(node)
+                        || sent.lane() != Network.Lane.REPLICATION
+                        || !groups.test(Envelope.decode(sent.bytes()).group()));
+    }
+
+    void startStoppedWithoutWaiting() {
         for (Machine machine : nodeMachines()) {
             if (!machine.isRunning()) {
                 var self =
@@ -91,8 +108,6 @@ final class TestCluster {
                 }
             }
         }
-        assertThat(world.runUntil(() -> nodes.values().stream().allMatch(Node::isReady), 60_000))
-                .isTrue();
     }
 
     IdentityService service(String node) {

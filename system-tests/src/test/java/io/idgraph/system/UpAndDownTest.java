@@ -17,6 +17,7 @@ import java.util.Map;
 import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 class UpAndDownTest {
@@ -55,6 +56,39 @@ class UpAndDownTest {
     }
 
     @Test
+    @Timeout(120)
+    void twoLostDisksWaitForAcceptLoss() throws IOException, InterruptedException {
+        LocalCluster cluster = LocalCluster.onFreePorts(directory, 3);
+        up("--port=" + cluster.url(0).getPort()).succeeded();
+        Tenant tenant = cluster.client().tenant("kept");
+        tenant.put(Map.of());
+        tenant.send(List.of(Event.link(1, "login:a", "cookie:a")));
+        assertThat(acceptLoss("--yes").succeeded().out()).startsWith("No shard is waiting");
+        for (int node : List.of(1, 2)) {
+            cluster.kill(node);
+            PathUtils.deleteDirectory(cluster.nodeDir(node));
+        }
+        cluster.start(1);
+
+        Run listed = acceptLoss();
+        while (listed.out()
+                        .lines()
+                        .filter(line -> line.endsWith("forgetful: node-1; absent: node-2"))
+                        .count()
+                < 5) {
+            Thread.sleep(200);
+            listed = acceptLoss();
+        }
+        assertThat(listed.exitCode()).isEqualTo(Exit.FAILED);
+        assertThat(acceptLoss("--yes").err()).contains("named with --gone");
+        assertThat(acceptLoss("--yes", "--gone=node-2").succeeded().out()).contains("Shard 1 reopens");
+
+        assertThat(tenant.resolve("cookie:a").orElseThrow().size()).isEqualTo(2);
+        tenant.send(List.of(Event.link(2, "login:a", "cookie:b")));
+        assertThat(tenant.resolve("cookie:b").orElseThrow().size()).isEqualTo(3);
+    }
+
+    @Test
     void aPortInUseStartsNothing() throws IOException {
         int port = LocalCluster.onFreePorts(directory, 3).url(0).getPort();
         try (ServerSocket taken = new ServerSocket(port + 2, 1, InetAddress.getLoopbackAddress())) {
@@ -81,7 +115,15 @@ class UpAndDownTest {
     }
 
     private Run up(String... options) {
-        List<String> arguments = new ArrayList<>(List.of("up", "--dir=" + directory));
+        return run("up", options);
+    }
+
+    private Run acceptLoss(String... options) {
+        return run("accept-loss", options);
+    }
+
+    private Run run(String command, String... options) {
+        List<String> arguments = new ArrayList<>(List.of(command, "--dir=" + directory));
         arguments.addAll(List.of(options));
         return Run.of(arguments.toArray(String[]::new));
     }

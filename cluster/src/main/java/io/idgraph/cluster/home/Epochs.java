@@ -138,7 +138,7 @@ final class Epochs {
         epoch.proposed = true;
         var committed = commit(EpochHeader.after(before), plan, Write.requests(epoch.parts));
         var delivered = committed.thenCompose(outcomes -> courier.deliver(home).thenApply(_ -> outcomes));
-        undelivered.add(before, epoch.events(), draft.orElseThrow(), delivered);
+        undelivered.add(before, home.positionAfter(epoch.events()), draft.orElseThrow(), delivered);
         Write.answer(epoch.parts, delivered);
         context.loop().execute(() -> onProgress.accept(null));
         return committed.thenApply(_ -> true);

@@ -17,8 +17,8 @@ final class Undelivered {
     /** Each follows the one before at once. */
     private final Deque<Proposed> epochs = new ArrayDeque<>();
 
-    void add(View before, int events, EpochDraft draft, CompletableFuture<?> delivered) {
-        var epoch = new Proposed(before, events, draft);
+    void add(View before, long endPosition, EpochDraft draft, CompletableFuture<?> delivered) {
+        var epoch = new Proposed(before, endPosition, draft);
         epochs.add(epoch);
         delivered.whenComplete((_, thrown) -> {
             if (thrown == null) {
@@ -51,17 +51,17 @@ final class Undelivered {
                 }
             }
         }
-        return epochs.getFirst().before.at(last.before.position() + (lastCounts ? last.events : 0));
+        return epochs.getFirst().before.at(lastCounts ? last.endPosition : last.before.position());
     }
 
     private static final class Proposed {
         final View before;
-        final int events;
+        final long endPosition;
         final EpochDraft draft;
 
-        Proposed(View before, int events, EpochDraft draft) {
+        Proposed(View before, long endPosition, EpochDraft draft) {
             this.before = before;
-            this.events = events;
+            this.endPosition = endPosition;
             this.draft = draft;
         }
     }

@@ -64,7 +64,7 @@ public final class Questions {
         return (shard, question) -> {
             var address = new Address(shard, tenant);
             TenantReplica here = question.length <= localQuestionBytes ? idleHere(address) : null;
-            if (here != null && here.slice().epoch() >= view.epochOf(shard)) {
+            if (here != null && here.slice().has(view.epochOf(shard))) {
                 return CompletableFuture.completedFuture(plan(here.slice(), question));
             }
             var request = address.request().varint(view.epochOf(shard)).blob(question);

@@ -37,9 +37,13 @@ final class Arrival {
     }
 
     /** Takes back the attempt under way, whose content could not be used. Any sender may start afresh. */
-    ServiceException reject(long completedBefore) {
+    void rewind(long completedBefore) {
         completedSerial = completedBefore;
         nextIndex = 0;
+    }
+
+    ServiceException reject(long completedBefore) {
+        rewind(completedBefore);
         return new ServiceException(Failure.INVALID, "a transfer between shards is malformed");
     }
 

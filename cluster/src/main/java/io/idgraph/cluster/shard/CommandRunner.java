@@ -161,6 +161,7 @@ final class CommandRunner {
         if (!home.isWhole()) {
             throw new ServiceException(Failure.OVERTAKEN, "the tenant has spread");
         }
+        home.takePendingLeap();
         Decided piece = effects.decide(home.rules(), slice.records(), batch, nextEvent, budget);
         eventIsPaused = home.rules().isMidEvent();
         slice.changedInPlace(home.rules().position());
@@ -202,6 +203,7 @@ final class CommandRunner {
         if (objection != null) {
             throw new ServiceException(Failure.CONFLICT, objection);
         }
+        home.takePendingLeap();
         rules.changePolicy(change);
         home.receipts().policyChangedAt(rules.position());
         histories.policyChanged(tenant, rules.position(), rules.policy());

@@ -19,13 +19,18 @@ import org.jspecify.annotations.Nullable;
 
 /** What only a tenant's home knows: the rules' own state, where the slices are, and what they are still owed. */
 public final class HomeReplica {
+    private static final int OUTBOXES = 2;
+
     private final int shard;
     private final Home rules;
     private final Receipts receipts;
     private final List<FormerHome> formerHomes = new ArrayList<>();
-    private Outbox earlierOutbox = Outbox.empty(0);
-    private Outbox outbox = Outbox.empty(0);
+    private final List<Outbox> outboxes = new ArrayList<>(List.of(Outbox.empty(0), Outbox.empty(0)));
     private View view;
+
+    /** Waits for the next entry, so that the tenant's position is always that of an entry. */
+    private @Nullable Leap pendingLeap;
+
     private boolean ledgerRestored;
     private int users = 1;
 
@@ -33,11 +38,13 @@ public final class HomeReplica {
     private final Deque<OlderView> olderViews = new ArrayDeque<>();
     private long begunAfterEpoch = -1;
 
-    HomeReplica(int shard, Home rules, Receipts receipts) {
+    /** A home that is made after a loss may be that of a lost tenant, so it too begins with the leap. */
+    HomeReplica(int shard, Home rules, Receipts receipts, @Nullable Leap leap) {
+        this.pendingLeap = leap;
         this.receipts = receipts;
         this.shard = shard;
         this.rules = rules;
-        this.view = new View(0, 0, 0, Placement.single(shard), new TreeMap<>());
+        this.view = new View(0, leap == null ? 0 : leap.past(0), 0, Placement.single(shard), new TreeMap<>());
     }
 
     public Home rules() {
@@ -76,9 +83,9 @@ public final class HomeReplica {
         return shards.size() == 1 && shards.getFirst() == shard;
     }
 
-    /** Those of the last two epochs, oldest first. Every slice has the epochs before them. */
+    /** Those of the last two epochs, or more just after a loss, oldest first. Every slice has the epochs before them. */
     public List<Outbox> outboxes() {
-        return List.of(earlierOutbox, outbox);
+        return List.copyOf(outboxes);
     }
 
     public List<FormerHome> formerHomes() {
@@ -99,12 +106,49 @@ public final class HomeReplica {
             throw new ServiceException(Failure.OVERTAKEN, "the epoch was planned against an older state");
         }
         begunAfterEpoch = view.epoch();
+        if (header.losing() == EpochHeader.NO_SHARD && header.gaining() == EpochHeader.NO_SHARD) {
+            takePendingLeap();
+        }
     }
 
     /** This shard's own part is applied at once, and the others wait in the outbox. */
     void finishEpoch(
             EpochHeader header, Placement placement, Map<Integer, byte[]> mutations, SliceReplica own, long freshAt) {
-        long epoch = view.epoch() + 1;
+        outboxes.subList(0, outboxes.size() - (OUTBOXES - 1)).clear();
+        addEpoch(view.epoch() + 1, header, placement, mutations, own, freshAt);
+    }
+
+    /**
+     * Adds an empty epoch for every slice. One that has gone back, or has epochs that were lost here, refuses it, and is
+     * then never read or written again.
+     */
+    void resumeAfterLoss(Leap leap, SliceReplica own) {
+        pendingLeap = leap;
+        Map<Integer, byte[]> nothing = new TreeMap<>();
+        view.placement().shards().forEach(slice -> nothing.put(slice, new byte[0]));
+        addEpoch(leap.past(view.epoch()), EpochHeader.after(view()), view.placement(), nothing, own, Long.MIN_VALUE);
+    }
+
+    /** Where the tenant will be after its next entries. */
+    public long positionAfter(int entries) {
+        return (pendingLeap == null ? rules.position() : pendingLeap.past(rules.position())) + entries;
+    }
+
+    /** To be called before anything that takes a position. */
+    void takePendingLeap() {
+        if (pendingLeap != null) {
+            pendingLeap.applyTo(rules);
+            pendingLeap = null;
+        }
+    }
+
+    private void addEpoch(
+            long epoch,
+            EpochHeader header,
+            Placement placement,
+            Map<Integer, byte[]> mutations,
+            SliceReplica own,
+            long freshAt) {
         boolean movesRange = header.losing() != EpochHeader.NO_SHARD;
         var written = new TreeMap<>(mutations);
         if (movesRange) {
@@ -112,18 +156,21 @@ public final class HomeReplica {
             written.putIfAbsent(header.gaining(), new byte[0]);
         }
         var sliceEpochs = new TreeMap<>(view.sliceEpochs());
-        earlierOutbox = outbox;
-        outbox = Outbox.empty(epoch);
+        Outbox outbox = Outbox.empty(epoch);
+        outboxes.add(outbox);
         written.forEach((target, bytes) -> {
             sliceEpochs.put(target, epoch);
-            outbox.writeSets().put(target, WriteSet.encode(rules.position(), target == header.losing(), bytes));
+            outbox.writeSets()
+                    .put(
+                            target,
+                            WriteSet.encode(rules.position(), target == header.losing(), view.epochOf(target), bytes));
         });
         byte[] ownPart = outbox.writeSets().get(shard);
         if (ownPart != null) {
             own.take(epoch, WriteSet.read(new ByteReader(ownPart)));
         }
         olderViews.add(new OlderView(view.at(header.afterPosition()), freshAt));
-        while (olderViews.size() > (movesRange ? 0 : outboxes().size())) {
+        while (olderViews.size() > (movesRange ? 0 : OUTBOXES)) {
             olderViews.removeFirst();
         }
         view = new View(rules.position(), epoch, movesRange ? epoch : view.placedEpoch(), placement, sliceEpochs);
@@ -140,9 +187,12 @@ public final class HomeReplica {
     public Snapshot snapshot() {
         var ledger = new ByteWriter();
         view.writeTo(ledger, View.NO_PLACEMENT_KNOWN);
-        ledger.list(formerHomes, FormerHome::writeTo).add(outbox::writeTo);
+        ledger.list(formerHomes, FormerHome::writeTo).add(outboxes.getLast()::writeTo);
         receipts.writeTo(ledger);
-        earlierOutbox.writeTo(ledger.varint(earlierOutbox.epoch()));
+        ledger.list(
+                outboxes.subList(0, outboxes.size() - 1),
+                (earlier, out) -> earlier.writeTo(out.varint(earlier.epoch())));
+        ledger.optional(pendingLeap, Leap::writeTo);
         users++;
         return Snapshots.concat(
                 List.of(Snapshots.of(ledger), Snapshots.of(rules.scan()), Snapshots.onClose(this::release)));
@@ -164,10 +214,12 @@ public final class HomeReplica {
         var in = new ByteReader(chunk);
         view = View.read(in, null);
         formerHomes.addAll(in.list(FormerHome::read));
-        outbox = Outbox.read(view.epoch(), in);
+        outboxes.set(OUTBOXES - 1, Outbox.read(view.epoch(), in));
         if (in.hasMore()) { // Version 1 ends here.
             receipts.restore(in);
-            earlierOutbox = Outbox.read(in.varint(), in);
+            outboxes.removeFirst();
+            outboxes.addAll(0, in.list(item -> Outbox.read(item.varint(), item)));
+            pendingLeap = in.optional(Leap::read);
         }
     }
 

@@ -32,6 +32,7 @@ public final class Shard implements StateMachine {
     private final Pieces.Joiner pieces = new Pieces.Joiner();
     private @Nullable Group group;
     private @Nullable Proposer proposer;
+    private @Nullable Leap leap;
     private long workAtSnapshot;
 
     Shard(int id, ShardContext context, Listener listener) {
@@ -121,10 +122,23 @@ public final class Shard implements StateMachine {
         for (TenantReplica tenant : tenants.values()) {
             parts.add(Snapshots.labelled(tenant.ref().writeTo(Section.TENANT.label()), tenant.snapshot()));
         }
+        if (leap != null) {
+            parts.add(Snapshots.of(Section.LEAP.label().add(leap::writeTo)));
+        }
         parts.add(Snapshots.labelled(Section.LOG.label(), histories.log().snapshot()));
         parts.add(
                 Snapshots.labelled(Section.CHANGES.label(), histories.changes().snapshot()));
         return Snapshots.cut(Snapshots.concat(parts), context.settings().chunkBytes(), Section.PIECE.label());
+    }
+
+    /** The waiting commands may have been answered already, so they run first and keep their positions. */
+    @Override
+    public void resumeAfterLoss(long wallMillis) {
+        tenants.values().forEach(TenantReplica::finishWork);
+        leap = Leap.at(wallMillis);
+        for (TenantReplica tenant : tenants.values()) {
+            tenant.resumeAfterLoss(leap);
+        }
     }
 
     @Override
@@ -135,6 +149,7 @@ public final class Shard implements StateMachine {
             case TENANT -> tenantFor(TenantRef.read(in)).restore(in);
             case LOG -> histories.log().restore(in);
             case CHANGES -> histories.changes().restore(in);
+            case LEAP -> leap = Leap.read(in);
             case PIECE -> restorePiece(in.bool(), in.raw(in.remaining()));
         }
     }
@@ -168,6 +183,12 @@ public final class Shard implements StateMachine {
         group = null;
     }
 
+    /** That of the last loss, if there was one. */
+    @Nullable
+    Leap leap() {
+        return leap;
+    }
+
     private TenantReplica tenantFor(TenantRef ref) {
         return tenants.computeIfAbsent(ref.id(), _ -> new TenantReplica(this, ref, context));
     }
@@ -187,7 +208,8 @@ public final class Shard implements StateMachine {
         LOG,
         CHANGES,
         /** Part of another chunk, such as a giant profile, that would not fit in a message. */
-        PIECE;
+        PIECE,
+        LEAP;
 
         ByteWriter label() {
             return new ByteWriter().u8(FORMAT_VERSION).constant(this);

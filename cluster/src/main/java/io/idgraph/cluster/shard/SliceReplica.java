@@ -1,5 +1,7 @@
 package io.idgraph.cluster.shard;
 
+import io.idgraph.cluster.call.Failure;
+import io.idgraph.cluster.call.ServiceException;
 import io.idgraph.graph.slice.Mutations;
 import io.idgraph.graph.slice.Slice;
 import io.idgraph.wire.ByteReader;
@@ -15,6 +17,10 @@ public final class SliceReplica {
     private long position;
     private long lostRangeEpoch;
 
+    // The epochs between these two were leapt over after a loss, so they belong to another history.
+    private long leapFromEpoch;
+    private long leapToEpoch;
+
     SliceReplica(Slice records) {
         this.records = records;
     }
@@ -26,6 +32,10 @@ public final class SliceReplica {
     /** The last epoch applied. */
     public long epoch() {
         return writeSets.completedSerial();
+    }
+
+    public boolean has(long epoch) {
+        return epoch <= epoch() && !wasLeaptOver(epoch);
     }
 
     /** The tenant's position when these records last changed. */
@@ -41,6 +51,9 @@ public final class SliceReplica {
     /** Takes a chunk of the {@link WriteSet} of an epoch. After the last, it waits for {@link #applySome}. */
     void receive(Chunk chunk) {
         long epochBefore = epoch();
+        if (wasLeaptOver(chunk.serial())) {
+            throw otherHistory();
+        }
         if (!writeSets.admit(chunk)) {
             return;
         }
@@ -55,6 +68,10 @@ public final class SliceReplica {
 
     /** The same for a whole write set that this replica made itself. */
     void take(long epoch, WriteSet writeSet) {
+        if (epoch - writeSet.afterEpoch() >= Leap.LEAST) {
+            leapFromEpoch = writeSet.afterEpoch();
+            leapToEpoch = epoch;
+        }
         writeSets.skipTo(epoch);
         unapplied = writeSet.mutations();
         position = writeSet.position();
@@ -91,7 +108,29 @@ public final class SliceReplica {
         } catch (MalformedException flaw) {
             throw writeSets.reject(epochBefore);
         }
-        return WriteSet.read(new ByteReader(whole));
+        WriteSet writeSet = WriteSet.read(new ByteReader(whole));
+        if (writeSet.afterEpoch() != epochBefore && writeSet.afterEpoch() != WriteSet.UNSTATED) {
+            writeSets.rewind(epochBefore);
+            throw otherHistory();
+        }
+        return writeSet;
+    }
+
+    private boolean wasLeaptOver(long epoch) {
+        return leapFromEpoch < epoch && epoch < leapToEpoch;
+    }
+
+    private static ServiceException otherHistory() {
+        return new ServiceException(Failure.UNAVAILABLE, "the tenant's shards disagree, since one has lost data");
+    }
+
+    void writeLeap(ByteWriter out) {
+        out.zigzag(leapFromEpoch).varint(leapToEpoch);
+    }
+
+    void readLeap(ByteReader in) {
+        leapFromEpoch = in.zigzag();
+        leapToEpoch = in.varint();
     }
 
     void writeProgress(ByteWriter out) {

@@ -48,8 +48,8 @@ public final class TenantReplica implements WorkScheduler.Worker {
         loop = context.loop();
         scheduler = context.scheduler();
         slice = new SliceReplica(new Slice(keys, context.memory()));
-        succession = new Succession(() ->
-                new HomeReplica(shard.id(), new Home(keys, context.memory()), new Receipts(context.recentOutcomes())));
+        succession = new Succession(() -> new HomeReplica(
+                shard.id(), new Home(keys, context.memory()), new Receipts(context.recentOutcomes()), shard.leap()));
         effects = new SharedEffects(loop, ref.id(), shard::group, context.effectsPost());
         patience = new Patience(loop, scheduler, this::wakeIfReady);
         runner = new CommandRunner(ref.id(), slice, succession, shard.histories(), context.memory(), effects);
@@ -86,7 +86,7 @@ public final class TenantReplica implements WorkScheduler.Worker {
     }
 
     public CompletableFuture<Void> untilSliceHas(long epoch) {
-        return orTryElsewhere(hurryUntil(() -> !runner.isChangingSlice() && slice.epoch() >= epoch, WAIT_MILLIS_MAX));
+        return orTryElsewhere(hurryUntil(() -> !runner.isChangingSlice() && slice.has(epoch), WAIT_MILLIS_MAX));
     }
 
     /** The home, between epochs, once it has reached this position. Fails if it has left. */
@@ -133,18 +133,22 @@ public final class TenantReplica implements WorkScheduler.Worker {
     public long work(long budget) {
         long done = 0;
         while (done < budget && isReady()) {
-            Job job = jobs.getFirst();
-            try {
-                if (runner.step(job.command(), budget - done, job.logFreshAt())) {
-                    dequeue().complete(runner.takeOutcomes());
-                }
-            } catch (ServiceException refused) {
-                dequeue().completeExceptionally(refused);
-            }
-            done += runner.takeWork();
+            done += step(budget - done);
         }
-        bytes = UNCOUNTED;
         return Math.max(1, done);
+    }
+
+    void resumeAfterLoss(Leap leap) {
+        HomeReplica home = succession.active();
+        if (home != null) {
+            home.resumeAfterLoss(leap, slice);
+        }
+    }
+
+    void finishWork() {
+        while (hasWork()) {
+            step(Integer.MAX_VALUE);
+        }
     }
 
     void close() {
@@ -167,6 +171,7 @@ public final class TenantReplica implements WorkScheduler.Worker {
         var progress = new ByteWriter();
         slice.writeProgress(progress);
         succession.writeProgress(progress);
+        slice.writeLeap(progress);
         var running = new ByteWriter();
         runner.writeProgress(running);
         List<Snapshot> parts = new ArrayList<>(List.of(
@@ -188,12 +193,29 @@ public final class TenantReplica implements WorkScheduler.Worker {
             case PROGRESS -> {
                 slice.readProgress(in);
                 succession.readProgress(in);
+                if (in.hasMore()) { // Version 1 ends here.
+                    slice.readLeap(in);
+                }
             }
             case SLICE -> slice.records().apply(in.raw(in.remaining()));
             case HOME -> succession.restoreHome(in.raw(in.remaining()));
             case RUNNING -> runner.readProgress(in);
             case COMMAND -> enqueue(Command.read(in), Long.MIN_VALUE);
         }
+    }
+
+    /** Returns the work done. */
+    private long step(long budget) {
+        Job job = jobs.getFirst();
+        try {
+            if (runner.step(job.command(), budget, job.logFreshAt())) {
+                dequeue().complete(runner.takeOutcomes());
+            }
+        } catch (ServiceException refused) {
+            dequeue().completeExceptionally(refused);
+        }
+        bytes = UNCOUNTED;
+        return runner.takeWork();
     }
 
     private boolean awaitsEffects(Job job) {

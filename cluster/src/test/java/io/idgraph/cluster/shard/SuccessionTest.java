@@ -47,7 +47,7 @@ class SuccessionTest {
     }
 
     private HomeReplica emptyHome() {
-        return new HomeReplica(1, new Home(new Keys(1), memory), new Receipts(new RecentOutcomes()));
+        return new HomeReplica(1, new Home(new Keys(1), memory), new Receipts(new RecentOutcomes()), null);
     }
 
     private HomeReplica homeWithLargeProfile() {

@@ -13,7 +13,7 @@ final class Counters {
     long profiles;
     long heldPairs;
 
-    private long lastId;
+    long lastId;
     private long lastHandle;
 
     long newId() {

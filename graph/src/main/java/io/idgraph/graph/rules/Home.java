@@ -53,6 +53,17 @@ public final class Home implements AutoCloseable {
         return counters.position;
     }
 
+    /** The counter behind the newest profile ID. */
+    public long lastId() {
+        return counters.lastId;
+    }
+
+    /** Leaves a gap: the next entry and the next profile ID follow these. Only between events. */
+    public void skipTo(long position, long id) {
+        counters.position = position;
+        counters.lastId = id;
+    }
+
     /** While this holds, the home and its slice show no prefix of the log. */
     public boolean isMidEvent() {
         return paused != null;

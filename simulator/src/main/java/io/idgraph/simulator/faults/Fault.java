@@ -29,6 +29,8 @@ public enum Fault {
     OLD_COPY,
     /** An old volume snapshot is restored, so the files keep their identities. */
     OLD_SNAPSHOT,
+    /** Every machine is stopped, and goes on from a copy of its files. */
+    ALL_COPIED,
     JOIN,
     DECOMMISSION,
     /** A machine is gone for good. */

@@ -1,5 +1,6 @@
 package io.idgraph.simulator.faults;
 
+import io.idgraph.replication.Stall;
 import io.idgraph.simulated.Drive;
 import io.idgraph.simulated.World;
 import io.idgraph.simulator.run.Cluster;
@@ -17,12 +18,15 @@ final class Losses {
     /** Peers learn of a restart within this time, so a healthy look before then proves nothing. */
     private static final long NOTICE_MILLIS = 3_000;
 
+    private static final long OPERATOR_MILLIS = 10_000;
+
     private final Outages outages;
     private final World world;
     private final Observer observer;
     private final Cluster cluster;
     private @Nullable SimulatedNode victim;
     private long busyUntilMillis;
+    private boolean mayNeedOperator;
 
     Losses(Outages outages) {
         this.outages = outages;
@@ -71,7 +75,40 @@ final class Losses {
 
     void destroy(SimulatedNode node) {
         observer.trace(() -> node.name() + " is gone for good");
+        mayNeedOperator = true;
         later(0, () -> cluster.destroy(node));
+    }
+
+    /** No write is lost, but no replica can know that, so every group reopens. */
+    void copyAll() {
+        observer.trace(() -> "every disk is replaced by a copy");
+        mayNeedOperator = true;
+        victim = null;
+        for (SimulatedNode node : cluster.nodes()) {
+            outages.kill(node);
+            node.machine().drive().restore(node.machine().drive().copy(), false);
+        }
+        later(0, () -> {});
+    }
+
+    /**
+     * Two things can leave a group waiting though nothing is lost: a crash while it reopens, and a machine lost for good
+     * while another fails. Only runs with those get an operator, and the checker still allows no loss.
+     */
+    void callOperatorIfDue() {
+        if (mayNeedOperator) {
+            world.schedule(OPERATOR_MILLIS, () -> {
+                world.pick(cluster.members())
+                        .call("accept-loss", node -> node.administration().acceptLoss(cluster.destroyed()))
+                        .thenAccept(report -> report.stalls().stream()
+                                .filter(Stall::isReopening)
+                                .forEach(stall -> observer.count(
+                                        "reopened by the operator, "
+                                                + (stall.absent().isEmpty() ? "all present" : "one gone"),
+                                        1)));
+                callOperatorIfDue();
+            });
+        }
     }
 
     boolean isOver() {

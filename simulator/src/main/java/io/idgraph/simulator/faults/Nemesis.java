@@ -55,6 +55,7 @@ public final class Nemesis {
         world.runUntil(losses::isOver, 2 * OUTAGE_MILLIS_MAX);
         observer.trace(() -> "healing");
         outages.endAll();
+        losses.callOperatorIfDue();
     }
 
     private void inject(Fault fault) {
@@ -82,6 +83,11 @@ public final class Nemesis {
                         fault,
                         node -> losses.rollBack(node, false, world.random().nextInt(4_000)));
             case OLD_SNAPSHOT -> restoreSnapshotLater();
+            case ALL_COPIED -> {
+                if (losses.isOver() && cluster.ailment() == null) {
+                    strike(fault, _ -> losses.copyAll());
+                }
+            }
             case JOIN -> {
                 if (cluster.nodesEverAdded() < NODES_MAX) {
                     strike(fault, _ -> cluster.addNode().start());
@@ -135,10 +141,9 @@ public final class Nemesis {
         }
     }
 
-    /** For a moment in each move a group has two voters. It would then need the machine back, if only empty. */
     private void destroyVictim() {
         SimulatedNode victim = losses.nextVictim();
-        if (victim != null && cluster.ailment() == null && canSpare(victim)) {
+        if (victim != null && cluster.canLoseAnyNode() && canSpare(victim)) {
             cluster.markLeaving(victim);
             strike(Fault.DESTRUCTION, _ -> losses.destroy(victim));
         }

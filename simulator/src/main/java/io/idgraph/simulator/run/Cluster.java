@@ -89,6 +89,10 @@ public final class Cluster {
         destroyed.add(node.name());
     }
 
+    public List<String> destroyed() {
+        return List.copyOf(destroyed);
+    }
+
     public void restart(SimulatedNode node) {
         if (!destroyed.contains(node.name())) {
             node.start();
@@ -104,6 +108,15 @@ public final class Cluster {
 
     /** Why some group is short of a settled leader and three answering voters, or null if none is. */
     public @Nullable String ailment() {
+        return ailment(false);
+    }
+
+    /** Whether every group has a leader and at least three voters, all answering. Replicas may be moving. */
+    public boolean canLoseAnyNode() {
+        return ailment(true) == null;
+    }
+
+    private @Nullable String ailment(boolean mayBeMoving) {
         SortedMap<Integer, SortedMap<String, Group>> groups = new TreeMap<>();
         for (SimulatedNode node : nodes()) {
             node.groups()
@@ -125,12 +138,14 @@ public final class Cluster {
                 return "a group has no single leader: " + entry.getKey() + " answers on " + replicas.keySet();
             }
             Group leader = leaders.getFirst();
-            if (!leader.isSettled() || !replicas.keySet().containsAll(leader.voters())) {
+            boolean hasVoters = mayBeMoving ? leader.voters().size() >= FOUNDERS : leader.isSettled();
+            if (!hasVoters || !replicas.keySet().containsAll(leader.voters())) {
                 return "a group is not settled: " + entry.getKey() + " is led by " + leader.leader() + ", has voters "
                         + leader.voters() + " and answers on " + replicas.keySet();
             }
             for (var replica : replicas.entrySet()) {
-                if (replica.getValue().stalenessMillis() > LAG_MILLIS_MAX) {
+                boolean counts = !mayBeMoving || leader.voters().contains(replica.getKey());
+                if (counts && replica.getValue().stalenessMillis() > LAG_MILLIS_MAX) {
                     return "a replica lags or lingers: " + entry.getKey() + " on " + replica.getKey();
                 }
             }

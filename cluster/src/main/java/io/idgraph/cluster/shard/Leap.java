@@ -1,0 +1,44 @@
+package io.idgraph.cluster.shard;
+
+import io.idgraph.graph.rules.Home;
+import io.idgraph.wire.ByteReader;
+import io.idgraph.wire.ByteWriter;
+
+/**
+ * How far a tenant's counters jump once its shard has lost entries, so that nothing which clients or other shards may
+ * have seen is given out again. The jump follows the clock, since one backup may be restored many times.
+ *
+ * @param seconds from the start of 2025 to the loss
+ */
+record Leap(long seconds) {
+    /** The least jump, for a wrong clock. */
+    static final long LEAST = 1L << 32;
+
+    private static final long ORIGIN_SECONDS = 1_735_689_600;
+
+    // At their limits these fill a quarter of the positions below 2^53, and half of the IDs.
+    private static final long SECONDS_MAX = 1L << 30;
+    private static final long POSITIONS_PER_SECOND = 1L << 21;
+    private static final long IDS_PER_SECOND = 1L << 15;
+
+    static Leap at(long wallMillis) {
+        return new Leap(Math.clamp(wallMillis / 1000 - ORIGIN_SECONDS, 0, SECONDS_MAX));
+    }
+
+    static Leap read(ByteReader in) {
+        return new Leap(in.varint());
+    }
+
+    void writeTo(ByteWriter out) {
+        out.varint(seconds);
+    }
+
+    /** For a position or an epoch. */
+    long past(long number) {
+        return Math.max(number + LEAST, seconds * POSITIONS_PER_SECOND);
+    }
+
+    void applyTo(Home rules) {
+        rules.skipTo(past(rules.position()), Math.max(rules.lastId() + LEAST, seconds * IDS_PER_SECOND));
+    }
+}

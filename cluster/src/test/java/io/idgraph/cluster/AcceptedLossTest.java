@@ -1,0 +1,158 @@
+package io.idgraph.cluster;
+
+import static io.idgraph.cluster.TestCluster.CALL_MILLIS;
+import static io.idgraph.cluster.TestCluster.identifiers;
+import static io.idgraph.cluster.TestCluster.link;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.idgraph.cluster.call.Failure;
+import io.idgraph.cluster.control.StallReport;
+import io.idgraph.cluster.control.TenantEntry;
+import io.idgraph.cluster.read.Query;
+import io.idgraph.graph.event.EventBatch;
+import io.idgraph.replication.Stall;
+import io.idgraph.simulated.Drive;
+import io.idgraph.simulated.Machine;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What tenants see once their shards have gone back to an earlier state. */
+class AcceptedLossTest {
+    private final TestCluster cluster = new TestCluster(TestCluster.TINY);
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 4})
+    void whatIsLeftServesAndNothingThatClientsSawIsGivenOutAgain(int partitions) {
+        TenantEntry tenant = tenantWithHistory(partitions);
+        String keptId = idOf(tenant, "cookie:kept");
+        cluster.world.machine("n0").kill();
+        long lostPosition = write(tenant, "cookie:lost");
+        String lostId = idOf(tenant, "cookie:lost");
+
+        loseTwoDisksAndAccept();
+
+        assertThat(idOf(tenant, "cookie:kept")).isEqualTo(keptId);
+        assertThat(idOf(tenant, "cookie:lost")).isNull();
+        assertThat(write(tenant, "cookie:new")).isGreaterThan(lostPosition).isLessThan(1L << 53);
+        assertThat(idOf(tenant, "cookie:new")).isNotIn(null, lostId, keptId);
+        assertThat(cluster.log("n1", tenant, 0, 100).getLast().position()).isGreaterThan(lostPosition);
+    }
+
+    @Test
+    void aLostTenantsRecordsAreNotInheritedByANewOne() {
+        cluster.world.runFor(2000);
+        List<Drive.Image> backups = backUp();
+        TenantEntry lost = cluster.put("lost", 1);
+
+        restore(backups);
+
+        assertThat(cluster.put("new", 1).id()).isNotEqualTo(lost.id());
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 4})
+    void oneBackupRestoredTwiceServesWithoutAWordAndRepeatsNothing(int partitions) {
+        TenantEntry tenant = tenantWithHistory(partitions);
+        List<Drive.Image> backups = backUp();
+        List<Long> positions = new ArrayList<>();
+        List<String> ids = new ArrayList<>();
+
+        for (int life = 0; life < 3; life++) {
+            positions.add(write(tenant, "cookie:" + life));
+            ids.add(idOf(tenant, "cookie:" + life));
+            restore(backups);
+        }
+
+        assertThat(positions).isSorted().doesNotHaveDuplicates();
+        assertThat(ids).doesNotContainNull().doesNotHaveDuplicates();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aSpreadTenantWhoseShardsDisagreeTakesNoWritesAndMixesNoHistories(boolean homeGoesBack) {
+        TenantEntry tenant = tenantWithHistory(4);
+        TenantInfo info = cluster.call("n0", service -> service.describe(tenant));
+        int victim = homeGoesBack
+                ? info.home()
+                : info.shards().stream()
+                        .filter(shard -> shard != info.home())
+                        .findFirst()
+                        .orElseThrow();
+        cluster.starve("n0", shard -> shard == victim);
+        for (int i = 0; i < 40; i++) {
+            cluster.write("n1", tenant, link(1, "cookie:a" + i, "cookie:b" + i));
+        }
+        cluster.world.runFor(1000);
+        cluster.nodeMachines().forEach(Machine::kill);
+        cluster.starve("n0", _ -> false);
+
+        loseTwoDisksAndAccept();
+
+        for (int i = 0; i < 40; i += 5) {
+            String a = "cookie:a" + i;
+            var batch = EventBatch.of(List.of(link(2, a, "cookie:c" + i)));
+            assertThat(cluster.failureOf("n1", service -> service.write(tenant, "", batch)))
+                    .isEqualTo(Failure.UNAVAILABLE);
+            var query = Query.resolve(identifiers(a), true);
+            if (cluster.failureOf("n1", service -> service.read(tenant, query, IdentityService.LATEST)) == null) {
+                assertThat(idOf(tenant, a) == null).isEqualTo(homeGoesBack);
+            }
+        }
+        assertThat(cluster.log("n1", tenant, 0, 100)).hasSizeGreaterThan(homeGoesBack ? 1 : 40);
+        write(cluster.put("neighbour", 1), "cookie:x");
+    }
+
+    private TenantEntry tenantWithHistory(int partitions) {
+        TenantEntry tenant = cluster.put("t", partitions);
+        cluster.world.runFor(10_000);
+        assertThat(cluster.call("n0", service -> service.describe(tenant)).shards())
+                .hasSize(partitions);
+        write(tenant, "cookie:kept");
+        cluster.world.runFor(1000);
+        return tenant;
+    }
+
+    private void loseTwoDisksAndAccept() {
+        for (String node : List.of("n1", "n2")) {
+            cluster.world.machine(node).kill();
+            cluster.world.machine(node).drive().wipe();
+        }
+        cluster.startStoppedWithoutWaiting();
+        cluster.world.runFor(10_000);
+        StallReport waiting = cluster.world.await(cluster.administration("n1").stalls(), CALL_MILLIS);
+        assertThat(waiting.stalls()).hasSize(5).noneMatch(Stall::isReopening);
+
+        StallReport accepted = cluster.world.await(cluster.administration("n1").acceptLoss(List.of()), CALL_MILLIS);
+
+        assertThat(accepted.stalls()).hasSize(5).allMatch(Stall::isReopening);
+        cluster.startStopped();
+    }
+
+    private List<Drive.Image> backUp() {
+        return cluster.nodeMachines().stream()
+                .map(machine -> machine.drive().copy())
+                .toList();
+    }
+
+    private void restore(List<Drive.Image> backups) {
+        for (int i = 0; i < backups.size(); i++) {
+            cluster.nodeMachines().get(i).kill();
+            cluster.nodeMachines().get(i).drive().restore(backups.get(i), false);
+        }
+        cluster.startStopped();
+    }
+
+    private long write(TenantEntry tenant, String identifier) {
+        return cluster.write("n1", tenant, link(1, identifier)).position(0);
+    }
+
+    private String idOf(TenantEntry tenant, String identifier) {
+        var profile = cluster.resolve("n1", tenant, IdentityService.LATEST, identifier)
+                .profiles()
+                .getFirst();
+        return profile == null ? null : profile.id();
+    }
+}
