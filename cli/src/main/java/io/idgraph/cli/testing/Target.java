@@ -29,7 +29,9 @@ final class Target {
             names = "--nodes",
             order = 109,
             paramLabel = "N",
-            description = "Without --url or --dir, the test starts a cluster of this size. Default: ${DEFAULT-VALUE}.")
+            description =
+                    "Without --url or --dir, whatever the environment says, the test starts a cluster of this size."
+                            + " Default: ${DEFAULT-VALUE}.")
     private int nodes = LocalCluster.FOUNDERS;
 
     @Mixin

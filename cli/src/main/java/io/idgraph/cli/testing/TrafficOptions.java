@@ -1,6 +1,7 @@
 package io.idgraph.cli.testing;
 
 import io.idgraph.testkit.bench.Plan;
+import io.idgraph.testkit.traffic.Backfill;
 import io.idgraph.testkit.traffic.Population;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -22,6 +23,9 @@ final class TrafficOptions {
             paramLabel = "KIND",
             description = "backfill: all is new. steady (the default): a backfill, then 90%% repeats.")
     private Kind kind = Kind.STEADY;
+
+    @Option(names = "--by-person", description = "Backfill each person's events together, which loads faster.")
+    private boolean byPerson;
 
     @Option(
             names = "--people",
@@ -134,7 +138,9 @@ final class TrafficOptions {
         Duration time = seconds == null ? null : Duration.ofSeconds(seconds);
         Plan.Live live = kind == Kind.STEADY ? new Plan.Live(events, time, round, hotKeyShare) : null;
         var population = new Population(seed, prefix, tenants, people, largestTenant);
-        return Plan.generated(population, batchSize, new Plan.Share(driver, drivers), rates, round == 0, live);
+        Backfill.Order order = byPerson ? Backfill.Order.BY_PERSON : Backfill.Order.SCATTERED;
+        return Plan.generated(
+                population, batchSize, new Plan.Share(driver, drivers), rates, round == 0 ? order : null, live);
     }
 
     private static void require(boolean condition, String message) {

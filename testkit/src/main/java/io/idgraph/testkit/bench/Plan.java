@@ -52,11 +52,16 @@ public record Plan(List<String> tenants, Policy policy, Map<String, Tenant> trut
 
     /** Generated traffic: a backfill, live traffic, or one after the other. */
     public static Plan generated(
-            Population population, int batchSize, Share share, Rates rates, boolean backfill, @Nullable Live live) {
+            Population population,
+            int batchSize,
+            Share share,
+            Rates rates,
+            Backfill.@Nullable Order backfill,
+            @Nullable Live live) {
         var phases = new ArrayList<Phase>();
-        if (backfill) {
+        if (backfill != null) {
             Rates backfillRates = live == null ? rates : new Rates(0, rates.probesPerSecond());
-            phases.addAll(backfillPhases(new Backfill(population, batchSize), share, backfillRates));
+            phases.addAll(backfillPhases(new Backfill(population, batchSize, backfill), share, backfillRates));
         }
         if (live != null) {
             phases.addAll(livePhases(population, batchSize, share, rates, live));

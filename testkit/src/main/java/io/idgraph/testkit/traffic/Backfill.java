@@ -12,6 +12,14 @@ public final class Backfill implements Traffic {
     static final long FIRST_TS = 1_400_000_000_000L;
     static final long SPAN_MILLIS = 90L * 24 * 3600 * 1000;
 
+    /** The same events either way. */
+    public enum Order {
+        SCATTERED,
+
+        /** Each person's visits come together, as in a sorted export, so no profile is touched by two batches. */
+        BY_PERSON
+    }
+
     /** How many windows are passed before any of them is passed again. */
     private static final int WINDOWS_PER_GROUP = 256;
 
@@ -21,8 +29,14 @@ public final class Backfill implements Traffic {
     private final int windowPeople;
     private final long[] windowsUpTo;
     private final int windows;
+    private final Order order;
 
     public Backfill(Population population, int batchSize) {
+        this(population, batchSize, Order.SCATTERED);
+    }
+
+    public Backfill(Population population, int batchSize, Order order) {
+        this.order = order;
         this.population = population;
         this.tenants = population.tenants();
         this.batchSize = batchSize;
@@ -62,17 +76,27 @@ public final class Backfill implements Traffic {
     private Batch pass(long number, Tenant tenant, int first, int pass) {
         int end = Math.min(tenant.people(), first + windowPeople);
         var writer = new BatchWriter(tenant, batchSize);
-        for (int i = first; i < end; i++) {
-            Person person = tenant.person(i);
-            int visit = (pass + Math.floorMod(person.traits(), Person.VISITS)) % Person.VISITS;
-            int slots = person.slotsOf(visit);
-            if (slots == 0) {
-                continue;
+        if (order == Order.SCATTERED) {
+            for (int i = first; i < end; i++) {
+                visit(writer, tenant.person(i), pass);
             }
-            long id = Scramble.mix(person.traits(), visit);
-            writer.link(id, FIRST_TS + Math.floorMod(id, SPAN_MILLIS), person, slots, BatchWriter.NO_PASSING_COOKIE);
+        } else {
+            for (int i = first + pass; i < end; i += Person.VISITS) {
+                for (int turn = 0; turn < Person.VISITS; turn++) {
+                    visit(writer, tenant.person(i), turn);
+                }
+            }
         }
         var random = new SplittableRandom(Scramble.mix(tenant.key(), number));
         return writer.finish(number, () -> tenant.identifier(random.nextInt(first, end), Person.FIRST_COOKIE));
+    }
+
+    private static void visit(BatchWriter writer, Person person, int turn) {
+        int visit = (turn + Math.floorMod(person.traits(), Person.VISITS)) % Person.VISITS;
+        int slots = person.slotsOf(visit);
+        if (slots != 0) {
+            long id = Scramble.mix(person.traits(), visit);
+            writer.link(id, FIRST_TS + Math.floorMod(id, SPAN_MILLIS), person, slots, BatchWriter.NO_PASSING_COOKIE);
+        }
     }
 }

@@ -7,6 +7,7 @@ import io.idgraph.testkit.http.Api;
 import io.idgraph.testkit.load.Driver;
 import io.idgraph.testkit.model.Event;
 import io.idgraph.testkit.model.Op;
+import io.idgraph.testkit.traffic.Backfill;
 import io.idgraph.testkit.traffic.Population;
 import java.io.IOException;
 import java.util.List;
@@ -23,7 +24,7 @@ class BenchTest {
                 1000,
                 new Plan.Share(0, 1),
                 new Plan.Rates(0, 0),
-                true,
+                Backfill.Order.SCATTERED,
                 new Plan.Live(12_000, null, 0, 0));
         try (var server = new ModelServer(tampering);
                 var api = new Api(List.of(server.url()), "key", null)) {

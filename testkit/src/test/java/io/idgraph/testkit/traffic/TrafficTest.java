@@ -56,6 +56,15 @@ class TrafficTest {
     }
 
     @Test
+    void aBackfillByPersonHasTheSameEvents() {
+        var byPerson = new Backfill(population, 100, Backfill.Order.BY_PERSON);
+        List<Event> sorted = events(byPerson, byPerson.size());
+        List<Event> scattered = backfill();
+        assertThat(sorted).hasSameSizeAs(scattered).isNotEqualTo(scattered);
+        assertThat(new HashSet<>(sorted)).isEqualTo(new HashSet<>(scattered));
+    }
+
+    @Test
     void liveTrafficIsNineTenthsRepeats() {
         backfill();
         int known = model.identifierCount();
