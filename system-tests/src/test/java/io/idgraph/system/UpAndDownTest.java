@@ -58,8 +58,9 @@ class UpAndDownTest {
     @Test
     @Timeout(120)
     void twoLostDisksWaitForAcceptLoss() throws IOException, InterruptedException {
-        LocalCluster cluster = LocalCluster.onFreePorts(directory, 3);
-        up("--port=" + cluster.url(0).getPort()).succeeded();
+        int port = LocalCluster.onFreePorts(directory, 3).url(0).getPort();
+        up("--port=" + port).succeeded();
+        LocalCluster cluster = new LocalCluster(directory, port);
         Tenant tenant = cluster.client().tenant("kept");
         tenant.put(Map.of());
         tenant.send(List.of(Event.link(1, "login:a", "cookie:a")));
