@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +25,10 @@ public final class GroupCalls {
     private final Loop loop;
     private final Calls calls;
     private final Detours detours;
+
+    /** The loop's own generator is a secure one, and too slow to ask for every call. */
+    private final SplittableRandom firstTurns;
+
     private final Replicas replicas;
     private final IntFunction<List<String>> nodesOfGroup;
     private final Map<Integer, String> leaders = new HashMap<>();
@@ -31,6 +36,7 @@ public final class GroupCalls {
 
     public GroupCalls(Loop loop, Calls calls, Replicas replicas, IntFunction<List<String>> nodesOfGroup) {
         this.loop = loop;
+        this.firstTurns = new SplittableRandom(loop.random().nextLong());
         this.calls = calls;
         this.detours = new Detours(loop, calls);
         this.replicas = replicas;
@@ -77,7 +83,7 @@ public final class GroupCalls {
         final ByteWriter request;
         final long deadline;
         int attempts;
-        private int turn = loop.random().nextInt(Short.MAX_VALUE);
+        private int turn = firstTurns.nextInt(Short.MAX_VALUE);
         private boolean mayHaveRun;
 
         GroupCall(int group, Method method, ByteWriter request, long deadline) {

@@ -10,12 +10,15 @@ final class Ascii {
 
     static boolean isAscii(byte[] text, int start, int end) {
         long seen = 0;
-        int i = start;
-        for (; i + Long.BYTES <= end; i += Long.BYTES) {
-            seen |= LittleEndian.getLong(text, i);
-        }
-        for (; i < end; i++) {
-            seen |= text[i];
+        if (end - start < Long.BYTES) {
+            for (int i = start; i < end; i++) {
+                seen |= text[i];
+            }
+        } else {
+            seen = LittleEndian.getLong(text, end - Long.BYTES);
+            for (int i = start; i < end - Long.BYTES; i += Long.BYTES) {
+                seen |= LittleEndian.getLong(text, i);
+            }
         }
         return (seen & HIGH_BITS) == 0;
     }

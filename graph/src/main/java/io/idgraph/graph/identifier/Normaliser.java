@@ -4,7 +4,9 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.idgraph.wire.ByteWriter;
+import io.idgraph.wire.LittleEndian;
 import java.text.Normalizer;
+import java.util.Arrays;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +17,10 @@ import org.jspecify.annotations.Nullable;
 public final class Normaliser {
     private static final Kind[] BUILT_IN = {Kind.COOKIE, Kind.LOGIN, Kind.EMAIL, Kind.DEVICE, Kind.PHONE};
     private static final byte[][] BUILT_IN_NAMES = new byte[BUILT_IN.length][];
+
+    /** By first letter, which no two built-in types share. */
+    private static final @Nullable Prefix[] PREFIXES = new Prefix[256];
+
     private static final int UUID_LENGTH = 36;
     /** NFC makes no text less than a third of its size, so anything longer is refused without being decoded. */
     private static final int LONGEST_INPUT = 8 * PackedText.MAX_BYTES;
@@ -22,6 +28,16 @@ public final class Normaliser {
     static {
         for (int i = 0; i < BUILT_IN.length; i++) {
             BUILT_IN_NAMES[i] = BUILT_IN[i].type().getBytes(US_ASCII);
+            PREFIXES[BUILT_IN_NAMES[i][0]] = Prefix.of(BUILT_IN[i]);
+        }
+    }
+
+    /** A built-in type's name and colon, as the low bytes of a word. */
+    private record Prefix(Kind kind, int length, long word, long mask) {
+        static Prefix of(Kind kind) {
+            byte[] text = (kind.type() + ':').getBytes(US_ASCII);
+            long word = LittleEndian.getLong(Arrays.copyOf(text, Long.BYTES), 0);
+            return new Prefix(kind, text.length, word, -1L >>> (Long.SIZE - Byte.SIZE * text.length));
         }
     }
 
@@ -58,6 +74,15 @@ public final class Normaliser {
 
     /** Normalises UTF-8 {@code type:value}. Null means that the identifier is now in {@link #packed}. */
     public @Nullable Flaw normalise(byte[] text, int start, int end) {
+        if (end - start >= Long.BYTES) {
+            // The usual spelling of a built-in type is told from one word, with no loop to mispredict.
+            long word = LittleEndian.getLong(text, start);
+            Prefix prefix = PREFIXES[text[start] & 0xFF];
+            if (prefix != null && (word & prefix.mask()) == prefix.word()) {
+                kind = prefix.kind();
+                return normaliseValue(text, start + prefix.length(), end);
+            }
+        }
         int colon = start;
         while (colon < end && text[colon] != ':') {
             colon++;
@@ -67,9 +92,10 @@ public final class Normaliser {
 
     /** The same for a type and a value that lie apart. */
     public @Nullable Flaw normalise(byte[] typeText, int typeStart, int typeEnd, byte[] text, int start, int end) {
-        if (!readType(typeText, typeStart, typeEnd)) {
-            return Flaw.INVALID_TYPE;
-        }
+        return readType(typeText, typeStart, typeEnd) ? normaliseValue(text, start, end) : Flaw.INVALID_TYPE;
+    }
+
+    private @Nullable Flaw normaliseValue(byte[] text, int start, int end) {
         int from = start;
         int to = end;
         while (from < to && Ascii.isSpace(text[from])) {

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
+import io.idgraph.wire.LittleEndian;
 import io.idgraph.wire.MalformedException;
 import java.util.Arrays;
 
@@ -164,19 +165,32 @@ public final class PackedText {
         }
         byte[] packed = out.array();
         int at = out.size();
-        int seen = 0;
-        for (int i = 0; i < UUID_BYTES; i++) {
-            int pair = hexPair(text, start + UUID_DIGIT_PLACES[2 * i]);
-            seen |= pair;
-            packed[at + i] = (byte) pair;
-        }
-        return keep(seen, out, at + UUID_BYTES);
+        long first = HexWords.pack(LittleEndian.getLong(text, start));
+        long second = HexWords.pack(digitsAroundDash(text, start + 9));
+        long third = HexWords.pack(digitsAroundDash(text, start + 19));
+        long fourth = HexWords.pack(LittleEndian.getLong(text, start + 28));
+        LittleEndian.putLong(packed, at, first | second << Integer.SIZE);
+        LittleEndian.putLong(packed, at + Long.BYTES, third | fourth << Integer.SIZE);
+        return keep(first | second | third | fourth, out, at + UUID_BYTES);
+    }
+
+    private static long digitsAroundDash(byte[] text, int at) {
+        return Integer.toUnsignedLong(LittleEndian.getInt(text, at))
+                | (long) LittleEndian.getInt(text, at + 5) << Integer.SIZE;
     }
 
     private static boolean writeHex(byte[] text, int start, int length, ByteWriter out) {
         byte[] packed = out.array();
         int at = out.size();
-        for (int i = 0; i + 1 < length; i += 2) {
+        int i = 0;
+        for (; i + Long.BYTES <= length; i += Long.BYTES, at += Integer.BYTES) {
+            long four = HexWords.pack(LittleEndian.getLong(text, start + i));
+            if (four < 0) {
+                return false;
+            }
+            LittleEndian.putInt(packed, at, (int) four);
+        }
+        for (; i + 1 < length; i += 2) {
             int pair = hexPair(text, start + i);
             if (pair < 0) {
                 return false;
@@ -214,7 +228,7 @@ public final class PackedText {
         return keep(seen, out, at);
     }
 
-    private static boolean keep(int digitValues, ByteWriter out, int newSize) {
+    private static boolean keep(long digitValues, ByteWriter out, int newSize) {
         if (digitValues < 0) {
             return false;
         }

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * Sends one leader's appends. MicroRaft decides when a follower is due; what it gets is made up here, from our log. So
  * an append is bounded in bytes, and can reach back past MicroRaft's window, where MicroRaft would send a snapshot.
  *
- * <p>A commit needs only one follower, so only the <em>partner</em> gets entries at once. The other gets them in lumps,
+ * <p>Among three voters a commit needs only one follower, so only the <em>partner</em> gets entries at once. The other gets them in lumps,
  * which saves most of its messages and syncs, and becomes the partner as soon as it is the first to acknowledge one.
  * News of a commit rides on the next append, or goes with the next lump.
  */
@@ -159,7 +159,10 @@ final class AppendSender {
     }
 
     private boolean mayWait(Follower follower) {
-        boolean isSpare = follower.wasSentAll && partner != null && !partner.equals(follower.node);
+        boolean isSpare = follower.wasSentAll
+                && partner != null
+                && !partner.equals(follower.node)
+                && node.state().logReplicationQuorumSize() <= 2;
         return (isSpare || !follower.due) && loop.millis() >= follower.hurriedUntilMillis;
     }
 

@@ -63,6 +63,11 @@ final class JsonScanner {
 
     /** The first byte of the next token, or {@link #END}. */
     int peek() {
+        int next = position < end ? bytes[position] : END;
+        return next > ' ' ? next : peekPastSpace();
+    }
+
+    private int peekPastSpace() {
         for (; position < end; position++) {
             int c = bytes[position] & 0xFF;
             if (c > ' ' || (c != ' ' && c != '\n' && c != '\r' && c != '\t')) {
