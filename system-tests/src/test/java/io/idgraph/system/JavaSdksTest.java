@@ -11,6 +11,7 @@ import com.segment.analytics.messages.Message;
 import io.idgraph.client.Event;
 import io.idgraph.client.Tenant;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.Date;
 import java.util.List;
 import java.util.Map;
@@ -96,7 +97,7 @@ class JavaSdksTest {
 
     /** The time must arrive to the millisecond: the same link stays retracted, and one just after it counts. */
     private void checkDelivery(Tenant tenant, Consumer<Date> identify) throws InterruptedException {
-        identify.accept(new Date(TS));
+        identify.accept(Date.from(Instant.ofEpochMilli(TS)));
         assertThat(reports.take()).isEqualTo(SENT);
         String[] person = {"login:u", "cookie:a", "email:zoë@example.com"};
         assertThat(tenant.resolveAll(List.of("cookie:a"), true)
@@ -106,11 +107,11 @@ class JavaSdksTest {
                 .containsExactlyInAnyOrder(person);
 
         tenant.send(List.of(Event.unlink("u", person).at(TS)));
-        identify.accept(new Date(TS));
+        identify.accept(Date.from(Instant.ofEpochMilli(TS)));
         assertThat(reports.take()).isEqualTo(SENT);
         assertThat(tenant.info().profiles()).isEqualTo(3);
 
-        identify.accept(new Date(TS + 1));
+        identify.accept(Date.from(Instant.ofEpochMilli(TS + 1)));
         assertThat(reports.take()).isEqualTo(SENT);
         assertThat(tenant.info().profiles()).isEqualTo(1);
     }
