@@ -154,6 +154,11 @@ public final class ByteReader {
         return end - position;
     }
 
+    /** Another reader of the remaining bytes. */
+    public ByteReader fork() {
+        return new ByteReader(array(), position(), remaining());
+    }
+
     public boolean hasMore() {
         return position < end;
     }

@@ -84,6 +84,11 @@ public final class ByteWriter {
         return varint(source.length).raw(source);
     }
 
+    /** A {@link #blob} of the reader's remaining bytes. The reader stays where it is. */
+    public ByteWriter nested(ByteReader source) {
+        return varint(source.remaining()).raw(source.array(), source.position(), source.remaining());
+    }
+
     public ByteWriter string(String value) {
         return blob(value.getBytes(UTF_8));
     }
@@ -139,6 +144,13 @@ public final class ByteWriter {
         if (moreBytes > bytes.length - size) {
             bytes = Arrays.copyOf(bytes, Math.max(size + moreBytes, bytes.length * 2));
         }
+    }
+
+    /** What has been written and then the reader's remaining bytes, which are copied only once. */
+    public byte[] followedBy(ByteReader rest) {
+        byte[] joined = Arrays.copyOf(bytes, size + rest.remaining());
+        System.arraycopy(rest.array(), rest.position(), joined, size, rest.remaining());
+        return joined;
     }
 
     public byte[] toBytes() {

@@ -137,14 +137,9 @@ public final class Calls {
     }
 
     private void send(String node, Kind kind, long callId, int code, ByteWriter body) {
-        var message = new ByteWriter(body.size() + HEADER_BYTES_MAX)
-                .constant(kind)
-                .i64(callId)
-                .u8(code);
-        network.send(
-                node,
-                Network.Lane.CALLS,
-                message.raw(body.array(), 0, body.size()).toBytes());
+        var message =
+                new ByteWriter(HEADER_BYTES_MAX).constant(kind).i64(callId).u8(code);
+        network.send(node, Network.Lane.CALLS, message.followedBy(body.reader()));
     }
 
     /** Answers one method. It may throw in place of returning a failed future. */

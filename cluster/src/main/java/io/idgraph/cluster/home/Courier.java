@@ -19,6 +19,7 @@ final class Courier {
     private CompletableFuture<Void> allButLast = CompletableFuture.completedFuture(null);
     private CompletableFuture<Void> all = allButLast;
     private long begunEpoch = NONE;
+    private long deliveredEpoch = NONE;
 
     Courier(HomeContext context, int shard, TenantRef tenant) {
         this.context = context;
@@ -30,9 +31,10 @@ final class Courier {
     CompletableFuture<Void> deliver(HomeReplica home) {
         if (hasFailed()) {
             all = CompletableFuture.completedFuture(null);
-            begunEpoch = NONE;
+            allButLast = all;
+            begunEpoch = deliveredEpoch;
         }
-        for (Outbox outbox : home.outboxes()) {
+        for (Outbox outbox : home.recent().outboxes()) {
             if (outbox.epoch() > begunEpoch) {
                 begunEpoch = outbox.epoch();
                 allButLast = all;
@@ -42,10 +44,14 @@ final class Courier {
         return all;
     }
 
-    /** Completes once another epoch may run, which makes the home forget the older of its two outboxes. */
-    CompletableFuture<Void> makeRoom(HomeReplica home) {
+    CompletableFuture<Void> deliverAllButLast(HomeReplica home) {
         deliver(home);
         return allButLast;
+    }
+
+    /** Every slice has this epoch, and perhaps later ones. */
+    long deliveredEpoch() {
+        return deliveredEpoch;
     }
 
     boolean hasFailed() {
@@ -73,6 +79,9 @@ final class Courier {
     }
 
     private CompletableFuture<Void> send(Outbox outbox) {
-        return new Delivery(context).send(shard, tenant, outbox).thenAccept(fullShards::addAll);
+        return new Delivery(context).send(shard, tenant, outbox).thenAccept(full -> {
+            fullShards.addAll(full);
+            deliveredEpoch = outbox.epoch();
+        });
     }
 }

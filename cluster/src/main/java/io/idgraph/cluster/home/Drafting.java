@@ -27,7 +27,7 @@ public record Drafting(HomeContext context) {
             List<EventBatch> batches = in.list(from -> EventBatch.of(from));
             batches.forEach(EventBatch::check);
             return draftHere(tenant, view, batches)
-                    .thenApply(draft -> new ByteWriter().optional(draft.orElse(null), EpochDraft::writeTo));
+                    .thenApply(draft -> new ByteWriter().optional(draft.orElse(null), EpochDraft::writeFindings));
         });
     }
 
@@ -49,12 +49,12 @@ public record Drafting(HomeContext context) {
                         helpers.get(Math.floorMod(turn, Math.min(HELPERS_MAX, helpers.size()))),
                         Method.DRAFT_EPOCH,
                         request.list(batches, EventBatch::writeTo),
-                        reply -> readDraft(reply, tenant, batches),
+                        reply -> readDraft(reply, batches),
                         () -> draftHere(tenant, view, batches));
     }
 
-    private static Optional<EpochDraft> readDraft(ByteReader reply, TenantRef tenant, List<EventBatch> batches) {
-        return Optional.ofNullable(reply.optional(in -> EpochDraft.read(in, new Keys(tenant.seed()), batches)));
+    private static Optional<EpochDraft> readDraft(ByteReader reply, List<EventBatch> batches) {
+        return Optional.ofNullable(reply.optional(in -> EpochDraft.readFindings(in, batches)));
     }
 
     private CompletableFuture<Optional<EpochDraft>> draftHere(TenantRef tenant, View view, List<EventBatch> batches) {

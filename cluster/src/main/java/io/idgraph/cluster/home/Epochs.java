@@ -1,38 +1,38 @@
 package io.idgraph.cluster.home;
 
 import io.idgraph.cluster.call.Futures;
+import io.idgraph.cluster.call.ServiceException;
 import io.idgraph.cluster.read.InquiryRunner;
-import io.idgraph.cluster.request.RequestPart;
 import io.idgraph.cluster.shard.Command;
 import io.idgraph.cluster.shard.EpochHeader;
 import io.idgraph.cluster.shard.HomeReplica;
+import io.idgraph.cluster.shard.Overlap;
 import io.idgraph.cluster.shard.Shard;
 import io.idgraph.cluster.shard.TenantReplica;
 import io.idgraph.cluster.shard.View;
 import io.idgraph.graph.event.EventBatch;
-import io.idgraph.graph.rules.Outcomes;
 import io.idgraph.graph.spread.EpochDraft;
-import io.idgraph.graph.spread.EpochPlan;
 import io.idgraph.graph.spread.EpochPlanner;
 import io.idgraph.graph.spread.RangeMove;
-import io.idgraph.graph.spread.Written;
 import io.idgraph.wire.ByteWriter;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Takes a spread tenant's writes through epochs: draft, commit and run, deliver. Only the middle stage takes one epoch
- * at a time. Under load the next few are being drafted meanwhile, and each is brought up to date when its turn comes.
+ * Takes a spread tenant's writes through epochs: draft, commit, run, deliver. Under load each stage has its own epochs
+ * in hand, so a draft misses those ahead of it. The home's replicas make up for that when they run it.
  */
 final class Epochs {
     private static final int BYTES_MAX = 4 << 20;
-    private static final int UNDER_WAY_MAX = 4;
+    private static final int DRAFTS_MAX = 3;
+    /** One is committed while another runs. */
+    private static final int PROPOSED_MAX = 2;
 
     private final HomeContext context;
     private final Shard shard;
@@ -40,11 +40,13 @@ final class Epochs {
     private final WriteQueue queue;
     private final Courier courier;
     private final Consumer<@Nullable Throwable> onProgress;
-    /** In the order in which they will be committed. */
-    private final Deque<Epoch> underWay = new ArrayDeque<>();
+    /** In the order in which they will be proposed. */
+    private final Deque<Draft> drafts = new ArrayDeque<>();
+    /** For each epoch that is proposed and has not run, the state that it will leave. */
+    private final Deque<EpochHeader> proposed = new ArrayDeque<>();
 
-    private final Undelivered undelivered = new Undelivered();
-
+    private @Nullable Throwable failure;
+    private boolean awaitsDelivery;
     private long begun;
     private int eventsMax;
 
@@ -67,26 +69,21 @@ final class Epochs {
 
     /** While this holds, nothing else may enter the tenant's log. */
     boolean isBusy() {
-        return !underWay.isEmpty();
-    }
-
-    Undelivered undelivered() {
-        return undelivered;
+        return !drafts.isEmpty() || !proposed.isEmpty();
     }
 
     /** Begins as many epochs as are worth having. Their writes are acknowledged when every slice has its part. */
     void begin(HomeReplica home) {
-        while (!queue.isEmpty() && (underWay.isEmpty() || isWorthOverlapping())) {
+        while (!queue.isEmpty() && (!isBusy() || isWorthOverlapping())) {
             List<Write.Part> parts = queue.take(eventsMax, BYTES_MAX, home.phoneRegion());
             if (parts.isEmpty()) {
                 return;
             }
+            View view = home.view();
             List<EventBatch> batches = parts.stream().map(Write.Part::events).toList();
-            var draft = new Drafting(context).draft(shard.id(), tenant.ref(), home.view(), batches, begun++);
-            underWay.add(new Epoch(parts, draft));
-            if (underWay.size() == 1) {
-                decideFirst(home);
-            }
+            var result = new Drafting(context).draft(shard.id(), tenant.ref(), view, batches, begun++);
+            drafts.add(new Draft(parts, view.epoch(), result));
+            result.whenCompleteAsync((_, _) -> advance(home), context.loop());
         }
     }
 
@@ -96,100 +93,118 @@ final class Epochs {
         var planner = EpochPlanner.move(move, context.settings().chunkBytes() / 2);
         var asker = context.questions().forPlanner(tenant.ref().id(), view, context.deadline());
         return InquiryRunner.run(planner, asker)
-                .thenCompose(plan -> commit(EpochHeader.after(view).moving(move.from(), move.to()), plan, List.of()))
+                .thenCompose(plan -> {
+                    var header = EpochHeader.after(view).moving(move.from(), move.to());
+                    var body = header.writeTo(new ByteWriter()).add(plan::writeTo);
+                    return shard.propose(Command.of(Command.Kind.EPOCH, tenant.ref(), body));
+                })
                 .thenCompose(_ -> courier.deliver(home));
+    }
+
+    /** Puts back the writes of every draft. None can go alone, since the next may hold the rest of a request. */
+    void dropDrafts() {
+        while (!drafts.isEmpty()) {
+            queue.putBack(drafts.removeLast().parts());
+        }
     }
 
     /** Not if a draft is already waiting for its turn: another would only grow stale behind it. */
     private boolean isWorthOverlapping() {
-        return queue.bytes() >= context.settings().busyEpochBytes()
-                && underWay.size() < UNDER_WAY_MAX
-                && underWay.stream().allMatch(epoch -> epoch.proposed || !epoch.draft.isDone());
+        return failure == null
+                && queue.bytes() >= context.settings().busyEpochBytes()
+                && drafts.size() < DRAFTS_MAX
+                && drafts.stream().noneMatch(draft -> draft.result().isDone());
     }
 
-    /** The epoch will be brought up to the present state, and is void if another leader takes the home past that. */
-    private void decideFirst(HomeReplica home) {
-        View before = home.view();
-        Epoch epoch = underWay.getFirst();
-        epoch.draft
-                .thenCombine(courier.makeRoom(home), (draft, _) -> draft)
-                .thenCompose(draft -> decide(home, before, epoch, draft))
-                .whenCompleteAsync(
-                        (decided, thrown) -> {
-                            if (thrown == null && decided) {
-                                finishFirst(home, before);
-                            } else {
-                                giveUp();
-                            }
-                            onProgress.accept(thrown);
-                        },
-                        context.loop());
+    private void advance(HomeReplica home) {
+        while (!drafts.isEmpty()
+                && drafts.getFirst().result().isDone()
+                && proposed.size() < PROPOSED_MAX
+                && slicesKeepUp(home)) {
+            proposeFirst(home);
+        }
+        Throwable ending = isBusy() ? null : failure;
+        if (ending != null) {
+            failure = null;
+        }
+        onProgress.accept(ending);
     }
 
-    /** Gives false if the epoch was too large. */
-    private CompletableFuture<Boolean> decide(HomeReplica home, View before, Epoch epoch, Optional<EpochDraft> draft) {
-        EpochPlan plan = draft.map(found -> found.finish(epoch.missed, EpochPlanner.READ_SET_BYTES))
-                .orElse(null);
-        if (plan == null) {
-            eventsMax = Math.max(1, epoch.events() / 4);
-            return CompletableFuture.completedFuture(false);
+    /** The home must keep every epoch that a slice lacks. */
+    private boolean slicesKeepUp(HomeReplica home) {
+        CompletableFuture<Void> room = courier.deliverAllButLast(home);
+        if (!room.isDone() && !awaitsDelivery) {
+            awaitsDelivery = true;
+            room.whenCompleteAsync(
+                    (_, thrown) -> {
+                        awaitsDelivery = false;
+                        advanceAfter(home, thrown);
+                    },
+                    context.loop());
+        }
+        return room.state() == Future.State.SUCCESS;
+    }
+
+    private void advanceAfter(HomeReplica home, @Nullable Throwable thrown) {
+        if (thrown != null && isBusy()) {
+            fail(thrown);
+        }
+        advance(home);
+    }
+
+    private void fail(Throwable thrown) {
+        failure = ServiceException.of(thrown);
+        dropDrafts();
+    }
+
+    private void proposeFirst(HomeReplica home) {
+        Draft draft = drafts.getFirst();
+        if (draft.result().isCompletedExceptionally()) {
+            fail(draft.result().exceptionNow());
+            return;
+        }
+        int events =
+                draft.parts().stream().mapToInt(part -> part.events().count()).sum();
+        EpochDraft found = draft.result().resultNow().orElse(null);
+        if (found == null) {
+            eventsMax = Math.max(1, events / 4);
+            dropDrafts();
+            return;
         }
         eventsMax = Math.min(context.settings().epochEventsMax(), eventsMax + eventsMax / 4 + 1);
-        epoch.proposed = true;
-        var committed = commit(EpochHeader.after(before), plan, Write.requests(epoch.parts));
-        var delivered = committed.thenCompose(outcomes -> courier.deliver(home).thenApply(_ -> outcomes));
-        undelivered.add(before, home.positionAfter(epoch.events()), draft.orElseThrow(), delivered);
-        Write.answer(epoch.parts, delivered);
-        context.loop().execute(() -> onProgress.accept(null));
-        return committed.thenApply(_ -> true);
+        drafts.removeFirst();
+        EpochHeader header = proposed.isEmpty() ? EpochHeader.after(home.view()) : proposed.getLast();
+        proposed.add(header.next(proposed.isEmpty() ? home.positionAfter(events) : header.afterPosition() + events));
+        Command command = command(header, draft, found);
+        var committed = Futures.attempt(() -> shard.propose(command));
+        Write.answer(
+                draft.parts(),
+                committed.thenCompose(outcomes -> courier.deliver(home).thenApply(_ -> outcomes)));
+        committed.whenCompleteAsync(
+                (_, thrown) -> {
+                    proposed.removeFirst();
+                    if (thrown != null) {
+                        fail(thrown);
+                    }
+                    advance(home);
+                },
+                context.loop());
     }
 
-    private void finishFirst(HomeReplica home, View before) {
-        long position = before.position() + underWay.removeFirst().events();
-        boolean nothingRanSince = home.outboxes().getFirst().epoch() == before.epoch()
-                && home.view().position() == position;
-        if (!nothingRanSince) {
-            giveUp();
-        }
-        if (!underWay.isEmpty()) {
-            var written = new Written(home.outboxes().getLast().mutations());
-            underWay.forEach(later -> later.missed.add(written));
-            decideFirst(home);
-        }
+    private Command command(EpochHeader header, Draft draft, EpochDraft found) {
+        var overlap = new Overlap(
+                Math.clamp(header.afterEpoch() - draft.afterEpoch(), 0, Integer.MAX_VALUE),
+                Math.min(draft.afterEpoch(), courier.deliveredEpoch()),
+                found.footprint());
+        ByteWriter body = header.writeTo(new ByteWriter());
+        body.reserve(found.plan().byteSize() + overlap.byteSize());
+        return Command.of(
+                        Command.Kind.EPOCH,
+                        tenant.ref(),
+                        body.add(found.plan()::writeTo).add(overlap::writeTo))
+                .carrying(Write.requests(draft.parts()));
     }
 
-    /** The later epochs go too, since they may hold the rest of a request. */
-    private void giveUp() {
-        while (!underWay.isEmpty()) {
-            Epoch epoch = underWay.removeLast();
-            if (!epoch.proposed) {
-                queue.putBack(epoch.parts);
-            }
-        }
-    }
-
-    private CompletableFuture<List<Outcomes>> commit(EpochHeader header, EpochPlan plan, List<RequestPart> requests) {
-        var body = header.writeTo(new ByteWriter());
-        plan.writeTo(body);
-        return Futures.attempt(() ->
-                shard.propose(Command.of(Command.Kind.EPOCH, tenant.ref(), body).carrying(requests)));
-    }
-
-    private static final class Epoch {
-        final List<Write.Part> parts;
-        final CompletableFuture<Optional<EpochDraft>> draft;
-        /** What was ahead of it when its draft began, and has run since. */
-        final List<Written> missed = new ArrayList<>();
-
-        boolean proposed;
-
-        Epoch(List<Write.Part> parts, CompletableFuture<Optional<EpochDraft>> draft) {
-            this.parts = parts;
-            this.draft = draft;
-        }
-
-        int events() {
-            return parts.stream().mapToInt(part -> part.events().count()).sum();
-        }
-    }
+    /** The slices answer with at least the epoch named. The result is empty if it would be too large. */
+    private record Draft(List<Write.Part> parts, long afterEpoch, CompletableFuture<Optional<EpochDraft>> result) {}
 }

@@ -11,6 +11,7 @@ import io.idgraph.cluster.read.InquiryRunner;
 import io.idgraph.cluster.read.Query;
 import io.idgraph.cluster.read.Questions;
 import io.idgraph.cluster.shard.HomeReplica;
+import io.idgraph.cluster.shard.RecentEpochs;
 import io.idgraph.cluster.shard.Shard;
 import io.idgraph.cluster.shard.Shards;
 import io.idgraph.cluster.shard.TenantReplica;
@@ -90,30 +91,29 @@ public final class HomeReads {
         long[] keys = in.optional(HomeReads::readKeys);
         var affected = new BitSet();
         Shard shard = shards.leader(address.shard());
-        // After the loop's other tasks, among which is the start of any epoch that has just been committed.
         return shard.group()
                 .readBarrier()
-                .thenComposeAsync(_ -> newestView(shard, address.tenant(), keys, affected), context.loop())
+                .thenCompose(_ -> newestView(shard, shard.knownTenant(address.tenant()), keys, affected))
                 .thenApply(view -> new ByteWriter()
                         .optional(view.orElse(null), (found, out) -> found.writeTo(out, placedEpochKnown))
                         .blob(affected.toByteArray()));
     }
 
+    /** A committed epoch may yet prove void, so even an early view waits until each has begun. */
     private CompletableFuture<Optional<View>> newestView(
-            Shard shard, int tenantId, long @Nullable [] keys, BitSet affected) {
-        TenantReplica tenant = shard.tenant(tenantId);
-        HomeReplica active = tenant == null ? null : tenant.succession().active();
-        if (tenant != null && active != null && keys != null) {
-            View early =
-                    sequencers.of(shard, tenant).undelivered().earlyView(active, !tenant.hasWork(), keys, affected);
-            if (early != null) {
-                return CompletableFuture.completedFuture(Optional.of(early));
-            }
-        }
-        return shard.caughtUp(tenantId)
-                .thenApply(current -> Optional.of(current.succession().require())
-                        .filter(home -> !home.isWhole())
-                        .map(HomeReplica::view));
+            Shard shard, TenantReplica tenant, long @Nullable [] keys, BitSet affected) {
+        return tenant.untilBegun().thenCompose(_ -> {
+            RecentEpochs recent = tenant.succession().require().recent();
+            View early = keys == null
+                    ? null
+                    : recent.earlyView(sequencers.of(shard, tenant).deliveredEpoch(), keys, affected);
+            return early != null
+                    ? CompletableFuture.completedFuture(Optional.of(early))
+                    : tenant.untilCaughtUp()
+                            .thenApply(_ -> Optional.of(tenant.succession().require())
+                                    .filter(home -> !home.isWhole())
+                                    .map(HomeReplica::view));
+        });
     }
 
     private static long[] readKeys(ByteReader in) {
@@ -125,7 +125,7 @@ public final class HomeReads {
         View view = home.view();
         view.writeTo(reply, placedEpochKnown);
         reply.optional(
-                atLeast == IdentityService.LATEST ? null : home.olderView(atLeast, freshnessRequired()),
+                atLeast == IdentityService.LATEST ? null : home.recent().olderView(atLeast, freshnessRequired()),
                 (older, out) -> older.writeTo(out, view.placedEpoch()));
     }
 

@@ -104,8 +104,8 @@ final class Sequencer {
         return InquiryRunner.run(opener.apply(new Inquiries(tenant.keys(), view.placement(), view.position())), asker);
     }
 
-    Undelivered undelivered() {
-        return epochs.undelivered();
+    long deliveredEpoch() {
+        return courier.deliveredEpoch();
     }
 
     /** Looks for work that no request announces. */
@@ -125,6 +125,7 @@ final class Sequencer {
 
     void close() {
         closed = true;
+        epochs.dropDrafts();
         turnAway();
     }
 

@@ -9,7 +9,6 @@ import io.idgraph.graph.rules.Home;
 import io.idgraph.graph.rules.Outcomes;
 import io.idgraph.graph.rules.PolicyChange;
 import io.idgraph.graph.rules.RepairProgress;
-import io.idgraph.graph.spread.EpochPlan;
 import io.idgraph.graph.spread.EpochRun;
 import io.idgraph.graph.table.Memory;
 import io.idgraph.wire.ByteReader;
@@ -173,13 +172,12 @@ final class CommandRunner {
         HomeReplica home = succession.require();
         EpochRun run = epochRun;
         if (run == null) {
-            home.beginEpoch(header);
             work += plan.remaining() / PLAN_BYTES_PER_WORK_UNIT;
-            run = new EpochRun(home.rules(), home.view().placement(), memory, EpochPlan.read(plan));
+            run = new EpochRun(home.rules(), home.view().placement(), memory, home.beginEpoch(header, plan, freshAt));
             epochRun = run;
         }
         if (run.step(budget, (_, batch, firstEvent, piece) -> record(batch, firstEvent, piece))) {
-            home.finishEpoch(header, run.placement(), run.writeSets(), slice, freshAt);
+            home.finishEpoch(header, run.placement(), run.writeSets(), slice);
             run.close();
             epochRun = null;
         }
@@ -205,6 +203,7 @@ final class CommandRunner {
         }
         home.takePendingLeap();
         rules.changePolicy(change);
+        home.recent().interrupt();
         home.receipts().policyChangedAt(rules.position());
         histories.policyChanged(tenant, rules.position(), rules.policy());
     }

@@ -18,6 +18,11 @@ public record EpochHeader(long afterEpoch, long afterPosition, int losing, int g
         return new EpochHeader(view.epoch(), view.position(), NO_SHARD, NO_SHARD);
     }
 
+    /** For the epoch after this one, which will end at this position. */
+    public EpochHeader next(long endPosition) {
+        return new EpochHeader(afterEpoch + 1, endPosition, NO_SHARD, NO_SHARD);
+    }
+
     public EpochHeader moving(int from, int to) {
         return new EpochHeader(afterEpoch, afterPosition, from, to);
     }

@@ -4,13 +4,13 @@ import io.idgraph.cluster.call.Failure;
 import io.idgraph.cluster.call.ServiceException;
 import io.idgraph.cluster.request.Receipts;
 import io.idgraph.graph.rules.Home;
+import io.idgraph.graph.spread.EpochDraft;
+import io.idgraph.graph.spread.EpochPlan;
 import io.idgraph.graph.spread.Placement;
 import io.idgraph.replication.StateMachine.Snapshot;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -19,13 +19,11 @@ import org.jspecify.annotations.Nullable;
 
 /** What only a tenant's home knows: the rules' own state, where the slices are, and what they are still owed. */
 public final class HomeReplica {
-    private static final int OUTBOXES = 2;
-
     private final int shard;
     private final Home rules;
     private final Receipts receipts;
     private final List<FormerHome> formerHomes = new ArrayList<>();
-    private final List<Outbox> outboxes = new ArrayList<>(List.of(Outbox.empty(0), Outbox.empty(0)));
+    private final RecentEpochs recent = new RecentEpochs();
     private View view;
 
     /** Waits for the next entry, so that the tenant's position is always that of an entry. */
@@ -33,10 +31,6 @@ public final class HomeReplica {
 
     private boolean ledgerRestored;
     private int users = 1;
-
-    // Not stored: a restored replica can do without them.
-    private final Deque<OlderView> olderViews = new ArrayDeque<>();
-    private long begunAfterEpoch = -1;
 
     /** A home that is made after a loss may be that of a lost tenant, so it too begins with the leap. */
     HomeReplica(int shard, Home rules, Receipts receipts, @Nullable Leap leap) {
@@ -65,27 +59,14 @@ public final class HomeReplica {
         return view.at(rules.position());
     }
 
-    /**
-     * The oldest of the last views that has this position and was still the newest at the given time. If a write at that
-     * position was acknowledged, every slice can serve it.
-     */
-    public @Nullable View olderView(long atLeast, long freshAtLeast) {
-        return olderViews.stream()
-                .filter(older -> older.view().position() >= atLeast && older.freshAt() >= freshAtLeast)
-                .map(OlderView::view)
-                .findFirst()
-                .orElse(null);
-    }
-
     /** Whether the only slice is on this shard, so that batches need no epochs. */
     public boolean isWhole() {
         List<Integer> shards = view.placement().shards();
         return shards.size() == 1 && shards.getFirst() == shard;
     }
 
-    /** Those of the last two epochs, or more just after a loss, oldest first. Every slice has the epochs before them. */
-    public List<Outbox> outboxes() {
-        return List.copyOf(outboxes);
+    public RecentEpochs recent() {
+        return recent;
     }
 
     public List<FormerHome> formerHomes() {
@@ -96,26 +77,35 @@ public final class HomeReplica {
         return formerHomes.size();
     }
 
-    /** Whether the epoch that follows this one has proved valid, and has run or is running. */
-    public boolean hasBegunEpochAfter(long epoch) {
-        return begunAfterEpoch >= epoch;
+    void requireAt(EpochHeader header) {
+        if (header.afterEpoch() != view.epoch() || header.afterPosition() != rules.position()) {
+            throw outdated();
+        }
     }
 
-    void beginEpoch(EpochHeader header) {
-        if (header.afterEpoch() != view.epoch() || header.afterPosition() != rules.position()) {
-            throw new ServiceException(Failure.OVERTAKEN, "the epoch was planned against an older state");
+    /** Reads the rest of an epoch's entry, and gives its plan for the present state. */
+    EpochPlan beginEpoch(EpochHeader header, ByteReader entry, long freshAt) {
+        requireAt(header);
+        EpochPlan plan = EpochPlan.read(entry);
+        if (entry.hasMore()) {
+            Overlap overlap = Overlap.read(entry);
+            if (overlap.missed() > recent.size() || view.epoch() - overlap.missed() < view.placedEpoch()) {
+                throw outdated();
+            }
+            plan = new EpochDraft(plan, overlap.footprint()).finish(rules.keys(), recent.last(overlap.missed()));
+            recent.forgetThrough(overlap.neededAfter());
+            recent.began(view(), positionAfter(plan.events()), overlap.footprint(), freshAt);
+        } else {
+            recent.forgetThrough(view.epoch());
         }
-        begunAfterEpoch = view.epoch();
-        if (header.losing() == EpochHeader.NO_SHARD && header.gaining() == EpochHeader.NO_SHARD) {
+        if (header.losing() == EpochHeader.NO_SHARD) {
             takePendingLeap();
         }
+        return plan;
     }
 
-    /** This shard's own part is applied at once, and the others wait in the outbox. */
-    void finishEpoch(
-            EpochHeader header, Placement placement, Map<Integer, byte[]> mutations, SliceReplica own, long freshAt) {
-        outboxes.subList(0, outboxes.size() - (OUTBOXES - 1)).clear();
-        addEpoch(view.epoch() + 1, header, placement, mutations, own, freshAt);
+    void finishEpoch(EpochHeader header, Placement placement, Map<Integer, ByteReader> mutations, SliceReplica own) {
+        addEpoch(view.epoch() + 1, header, placement, mutations, own);
     }
 
     /**
@@ -124,9 +114,10 @@ public final class HomeReplica {
      */
     void resumeAfterLoss(Leap leap, SliceReplica own) {
         pendingLeap = leap;
-        Map<Integer, byte[]> nothing = new TreeMap<>();
-        view.placement().shards().forEach(slice -> nothing.put(slice, new byte[0]));
-        addEpoch(leap.past(view.epoch()), EpochHeader.after(view()), view.placement(), nothing, own, Long.MIN_VALUE);
+        recent.interrupt();
+        Map<Integer, ByteReader> nothing = new TreeMap<>();
+        view.placement().shards().forEach(slice -> nothing.put(slice, noMutations()));
+        addEpoch(leap.past(view.epoch()), EpochHeader.after(view()), view.placement(), nothing, own);
     }
 
     /** Where the tenant will be after its next entries. */
@@ -142,22 +133,18 @@ public final class HomeReplica {
         }
     }
 
+    /** This shard's own part is applied at once, and the others wait in the outbox. */
     private void addEpoch(
-            long epoch,
-            EpochHeader header,
-            Placement placement,
-            Map<Integer, byte[]> mutations,
-            SliceReplica own,
-            long freshAt) {
+            long epoch, EpochHeader header, Placement placement, Map<Integer, ByteReader> mutations, SliceReplica own) {
         boolean movesRange = header.losing() != EpochHeader.NO_SHARD;
         var written = new TreeMap<>(mutations);
         if (movesRange) {
-            written.putIfAbsent(header.losing(), new byte[0]);
-            written.putIfAbsent(header.gaining(), new byte[0]);
+            written.putIfAbsent(header.losing(), noMutations());
+            written.putIfAbsent(header.gaining(), noMutations());
         }
         var sliceEpochs = new TreeMap<>(view.sliceEpochs());
         Outbox outbox = Outbox.empty(epoch);
-        outboxes.add(outbox);
+        recent.ended(outbox);
         written.forEach((target, bytes) -> {
             sliceEpochs.put(target, epoch);
             outbox.writeSets()
@@ -169,17 +156,13 @@ public final class HomeReplica {
         if (ownPart != null) {
             own.take(epoch, WriteSet.read(new ByteReader(ownPart)));
         }
-        olderViews.add(new OlderView(view.at(header.afterPosition()), freshAt));
-        while (olderViews.size() > (movesRange ? 0 : OUTBOXES)) {
-            olderViews.removeFirst();
-        }
         view = new View(rules.position(), epoch, movesRange ? epoch : view.placedEpoch(), placement, sliceEpochs);
     }
 
     /** Ends with an empty epoch on the own slice, by which the successor can tell a replica that has everything. */
     void handOver(SliceReplica own) {
-        finishEpoch(EpochHeader.after(view()), view.placement(), Map.of(shard, new byte[0]), own, Long.MIN_VALUE);
-        outboxes().forEach(delivered -> delivered.writeSets().clear());
+        finishEpoch(EpochHeader.after(view()), view.placement(), Map.of(shard, noMutations()), own);
+        recent.forgetThrough(view.epoch());
         formerHomes.add(new FormerHome(shard, rules.position()));
     }
 
@@ -187,11 +170,9 @@ public final class HomeReplica {
     public Snapshot snapshot() {
         var ledger = new ByteWriter();
         view.writeTo(ledger, View.NO_PLACEMENT_KNOWN);
-        ledger.list(formerHomes, FormerHome::writeTo).add(outboxes.getLast()::writeTo);
+        ledger.list(formerHomes, FormerHome::writeTo).add(Outbox.empty(view.epoch())::writeTo);
         receipts.writeTo(ledger);
-        ledger.list(
-                outboxes.subList(0, outboxes.size() - 1),
-                (earlier, out) -> earlier.writeTo(out.varint(earlier.epoch())));
+        recent.writeTo(ledger);
         ledger.optional(pendingLeap, Leap::writeTo);
         users++;
         return Snapshots.concat(
@@ -214,14 +195,21 @@ public final class HomeReplica {
         var in = new ByteReader(chunk);
         view = View.read(in, null);
         formerHomes.addAll(in.list(FormerHome::read));
-        outboxes.set(OUTBOXES - 1, Outbox.read(view.epoch(), in));
-        if (in.hasMore()) { // Version 1 ends here.
+        Outbox only = Outbox.read(view.epoch(), in);
+        if (in.hasMore()) {
             receipts.restore(in);
-            outboxes.removeFirst();
-            outboxes.addAll(0, in.list(item -> Outbox.read(item.varint(), item)));
+            recent.restore(in);
             pendingLeap = in.optional(Leap::read);
+        } else { // Version 1 ends here, and kept one outbox.
+            recent.ended(only);
         }
     }
 
-    private record OlderView(View view, long freshAt) {}
+    private static ByteReader noMutations() {
+        return new ByteReader(new byte[0]);
+    }
+
+    private static ServiceException outdated() {
+        return new ServiceException(Failure.OVERTAKEN, "the epoch was planned against an older state");
+    }
 }

@@ -79,16 +79,19 @@ public final class Shard implements StateMachine {
 
     /** Completes once this leader has run all that was committed for the tenant before the call. */
     public CompletableFuture<TenantReplica> latest(int tenantId) {
-        return GroupCalls.requireLeader(group).readBarrier().thenCompose(_ -> caughtUp(tenantId));
+        return GroupCalls.requireLeader(group).readBarrier().thenCompose(_ -> {
+            TenantReplica tenant = knownTenant(tenantId);
+            return tenant.untilCaughtUp().thenApply(_ -> tenant);
+        });
     }
 
-    /** The same, for a caller who has passed a read barrier already. */
-    public CompletableFuture<TenantReplica> caughtUp(int tenantId) {
+    /** For a caller who has passed a read barrier, so that a tenant that is not here does not exist. */
+    public TenantReplica knownTenant(int tenantId) {
         TenantReplica tenant = tenants.get(tenantId);
         if (tenant == null) {
             throw Succession.unknownTenant();
         }
-        return tenant.untilCaughtUp().thenApply(_ -> tenant);
+        return tenant;
     }
 
     /** A time, on the loop's clock, at which this replica's log lacked nothing committed. */

@@ -81,7 +81,7 @@ public final class Succession {
 
     void handOver(EpochHeader header, SliceReplica own) {
         HomeReplica here = require();
-        here.beginEpoch(header);
+        here.requireAt(header);
         here.handOver(own);
         phase = Phase.LEAVING;
         successor = header.gaining();

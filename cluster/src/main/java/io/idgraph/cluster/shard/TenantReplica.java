@@ -96,9 +96,15 @@ public final class TenantReplica implements WorkScheduler.Worker {
     }
 
     /** Completes, between epochs, once every command accepted so far has run. */
-    CompletableFuture<Void> untilCaughtUp() {
+    public CompletableFuture<Void> untilCaughtUp() {
         long accepted = jobsDone + jobs.size();
         return orTryElsewhere(until(() -> jobsDone >= accepted, WAIT_MILLIS_MAX));
+    }
+
+    /** Completes once every command accepted so far has at least begun, which may be in the middle of an epoch. */
+    public CompletableFuture<Void> untilBegun() {
+        long accepted = jobsDone + jobs.size();
+        return orTryElsewhere(hurryUntil(() -> jobsDone + (runner.isMidChange() ? 1 : 0) >= accepted, WAIT_MILLIS_MAX));
     }
 
     /** A time at which nothing was committed that has not run, given such a time for the shard's log as a whole. */
@@ -135,6 +141,7 @@ public final class TenantReplica implements WorkScheduler.Worker {
         while (done < budget && isReady()) {
             done += step(budget - done);
         }
+        waiters.recheck();
         return Math.max(1, done);
     }
 

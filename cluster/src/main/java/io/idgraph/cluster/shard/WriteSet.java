@@ -21,12 +21,11 @@ record WriteSet(long position, boolean losesRange, long afterEpoch, ByteReader m
                 position, (flags & LOSES_RANGE) != 0, (flags & STATES_EPOCH) != 0 ? in.varint() : UNSTATED, in);
     }
 
-    static byte[] encode(long position, boolean losesRange, long afterEpoch, byte[] mutations) {
-        return new ByteWriter(mutations.length + 24)
+    static byte[] encode(long position, boolean losesRange, long afterEpoch, ByteReader mutations) {
+        return new ByteWriter()
                 .varint(position)
                 .u8(STATES_EPOCH | (losesRange ? LOSES_RANGE : 0))
                 .varint(afterEpoch)
-                .raw(mutations)
-                .toBytes();
+                .followedBy(mutations);
     }
 }

@@ -14,10 +14,24 @@ public final class Marks {
     private Marks() {}
 
     public static void write(long ts, int[] members, int count, ByteWriter out) {
-        out.zigzag(ts).u8(count);
+        writeMembers(members, count, out.zigzag(ts));
+    }
+
+    /** All of {@link #write} but the time. */
+    public static void writeMembers(int[] members, int count, ByteWriter out) {
+        out.u8(count);
         for (int i = 0; i < count; i++) {
             out.varint(members[i]);
         }
+    }
+
+    /** Passes over what {@link #writeMembers} wrote, and returns the count. */
+    public static int skipMembers(ByteReader in) {
+        int count = in.u8();
+        for (int i = 0; i < count; i++) {
+            in.varint();
+        }
+        return count;
     }
 
     /** Applies what {@link #write} wrote to a packed record. */

@@ -23,12 +23,12 @@ public final class Repeats {
     /**
      * Whether the link is a repeat within this profile. Changes nothing.
      *
-     * @param marks gets what {@link Marks#raise} needs if this is a repeat and some mark rises; else nothing
+     * @param marks if it is, gets the members whose marks rise, which may be none, from {@link Marks#writeMembers}
      */
     public boolean check(Slice slice, long handle, EventCursor link, ByteWriter marks) {
         boolean repeat = isRepeat(slice, handle, link);
-        if (repeat && marksRise) {
-            Marks.write(link.ts(), members, link.identifierCount(), marks);
+        if (repeat) {
+            Marks.writeMembers(members, marksRise ? link.identifierCount() : 0, marks);
         }
         return repeat;
     }

@@ -141,7 +141,7 @@ public final class Mutations {
 
     /** Visits the mutations that have an {@link Effect}, and leaves the reader where it is. */
     public static void forEach(ByteReader mutations, Visitor visitor) {
-        ByteReader in = new ByteReader(mutations.array(), mutations.position(), mutations.remaining());
+        ByteReader in = mutations.fork();
         while (in.hasMore()) {
             int start = in.position();
             int head = in.u8();

@@ -21,6 +21,8 @@ import org.jspecify.annotations.Nullable;
 public final class ScratchSlice extends Slice {
     public static final int MUTATIONS_PER_STEP = 512;
 
+    private static final int BYTES_PER_INDEX_CHANGE = 12;
+
     private final ScratchProfiles profiles;
     private final IndexChanges indexChanges = new IndexChanges();
     // Apart, since a slice applies a run of mutations to one table faster.
@@ -116,6 +118,16 @@ public final class ScratchSlice extends Slice {
         super.setEntry(table, key, name, value);
         Mutations.setEntry(mutation, table, key, name, value);
         entryChanges.take(key, mutation);
+    }
+
+    /** About as much as the {@link #effects} come to. */
+    public long effectBytes() {
+        return (long) indexChanges.size() * BYTES_PER_INDEX_CHANGE
+                + profiles.changed().stream()
+                        .mapToLong(ScratchProfiles.Slot::mutationBytes)
+                        .sum()
+                + idChanges.bytes.size()
+                + entryChanges.bytes.size();
     }
 
     /** Steps that, run in order, write the effect of all writes, each mutation to the stream that its key belongs in. */

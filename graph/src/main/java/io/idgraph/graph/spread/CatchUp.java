@@ -3,9 +3,7 @@ package io.idgraph.graph.spread;
 import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.event.EventCursor;
 import io.idgraph.graph.slice.Mutations;
-import io.idgraph.graph.slice.Slice;
 import io.idgraph.graph.slice.Table;
-import io.idgraph.graph.spread.EpochPlan.ShardMarks;
 import io.idgraph.graph.table.Keys;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
@@ -31,56 +29,56 @@ final class CatchUp {
     private final ByteWriter news = new ByteWriter();
     private final Footprint footprint;
     private final LongOpenHashSet profilesRead;
-    private final LongOpenHashSet profilesUnsettled = new LongOpenHashSet();
 
     /** The epochs come oldest first. */
-    CatchUp(EpochDraft draft, List<Written> since) {
-        this.keys = draft.keys;
+    CatchUp(Keys keys, EpochDraft draft, List<Written> since) {
+        this.keys = keys;
         this.draft = draft;
         this.since = since;
-        settled = (BitSet) draft.plan.settled.clone();
+        settled = (BitSet) draft.plan().settled.clone();
         footprint = draft.footprint();
-        profilesRead = new LongOpenHashSet(draft.plan.unsettledEvents(), 0.5f);
+        profilesRead = new LongOpenHashSet(draft.plan().unsettledEvents(), 0.5f);
     }
 
     EpochPlan run() {
-        EpochPlan plan = draft.plan;
-        plan.readSet.forEach(part -> Mutations.forEach(new ByteReader(part), (effect, key, _) -> {
+        EpochPlan plan = draft.plan();
+        plan.readSet.forEach(part -> Mutations.forEach(part, (effect, key, _) -> {
             if (effect == Mutations.Effect.RESHAPES_PROFILE) {
                 profilesRead.add(key);
             }
         }));
-        unsettleRepeats();
+        ByteReader repeats = repeatsStillSettled();
         since.forEach(this::addIndexAndPairs);
         addProfiles();
-        List<byte[]> readSet = new ArrayList<>(plan.readSet);
-        readSet.add(news.toBytes());
-        footprint.addMembers(keys, readSet.getLast());
-        List<ShardMarks> marks = profilesUnsettled.isEmpty()
-                ? plan.marks
-                : plan.marks.stream().map(this::stillSettled).toList();
-        return new EpochPlan(plan.batches(), settled, readSet, marks, null);
+        footprint.addMembers(keys, news.reader());
+        List<ByteReader> readSet = new ArrayList<>(plan.readSet);
+        readSet.add(news.reader());
+        return EpochPlan.ofEvents(plan.batches(), settled, repeats, readSet);
     }
 
-    /** Few are, so it walks a batch only as far as it must. */
-    private void unsettleRepeats() {
-        ByteReader handles = new ByteReader(draft.settledHandles);
+    /** Nearly all are, so it walks a batch only as far as it must. */
+    private ByteReader repeatsStillSettled() {
+        SettledRepeats repeats = new SettledRepeats(draft.plan().repeats);
+        ByteWriter kept = new ByteWriter(draft.plan().repeats.remaining());
         int first = 0;
-        for (EventBatch batch : draft.plan.batches()) {
+        for (EventBatch batch : draft.plan().batches()) {
             EventCursor link = batch.cursor();
             int end = first + batch.count();
-            for (int number = first; number < end; number++) {
-                long handle = settled.get(number) ? handles.varint() : Slice.NO_HANDLE;
-                if (handle != Slice.NO_HANDLE && isReshaped(keys.profile(handle))) {
-                    while (link.index() < number - first) {
-                        link.next();
-                    }
-                    settled.clear(number);
-                    unsettle(link, handle);
+            for (int i = settled.nextSetBit(first); i >= 0 && i < end; i = settled.nextSetBit(i + 1)) {
+                long handle = repeats.next();
+                if (!isReshaped(keys.profile(handle))) {
+                    repeats.copyTo(kept);
+                    continue;
                 }
+                while (link.index() < i - first) {
+                    link.next();
+                }
+                settled.clear(i);
+                unsettle(link, handle);
             }
             first = end;
         }
+        return kept.reader();
     }
 
     private boolean isReshaped(long profileKey) {
@@ -92,7 +90,6 @@ final class CatchUp {
     }
 
     private void unsettle(EventCursor link, long handle) {
-        profilesUnsettled.add(keys.profile(handle));
         new EventKeys(keys).forEach(link, (table, key) -> {
             footprint.add(key);
             if (table == Table.INDEX) {
@@ -143,15 +140,5 @@ final class CatchUp {
             }
         }
         return raised;
-    }
-
-    private ShardMarks stillSettled(ShardMarks marks) {
-        ByteWriter kept = new ByteWriter(marks.mutations().length);
-        Mutations.forEach(new ByteReader(marks.mutations()), (_, key, start) -> {
-            if (!profilesUnsettled.contains(key)) {
-                Mutations.copy(marks.mutations(), (int) start, kept);
-            }
-        });
-        return new ShardMarks(marks.shard(), kept.toBytes());
     }
 }

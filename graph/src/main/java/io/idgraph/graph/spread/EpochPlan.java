@@ -7,37 +7,66 @@ import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** All that a replica of the home needs to run an epoch without asking anyone. It is one entry in the home's log. */
+/**
+ * All that a replica of the home needs to run an epoch without asking anyone. It is one entry in the home's log, whose
+ * array it shares. Whoever reads one of its readers forks it first.
+ */
 public final class EpochPlan {
-    /** Mutations that raise the marks of settled repeats on one shard. */
+    /** Version 1's form of the settled repeats: mutations that raise their marks on one shard. */
     record ShardMarks(int shard, byte[] mutations) {}
 
+    /** What follows the marks. The ordinal is stored. */
+    private enum Ending {
+        NOTHING,
+        MOVE,
+        REPEATS
+    }
+
+    private static final Ending[] ENDINGS = Ending.values();
     private static final int BYTES_PER_PART = 10;
 
     private final List<EventBatch> batches;
+
     /** A bit for each event, counting through all batches. */
     final BitSet settled;
+    /** For {@link SettledRepeats}. */
+    final ByteReader repeats;
 
-    final List<byte[]> readSet;
+    final List<ByteReader> readSet;
     final List<ShardMarks> marks;
+
     /** If set, there are no events and the read set is the content of the range. */
     final @Nullable RangeMove move;
 
-    EpochPlan(
+    private EpochPlan(
             List<EventBatch> batches,
             BitSet settled,
-            List<byte[]> readSet,
+            ByteReader repeats,
+            List<ByteReader> readSet,
             List<ShardMarks> marks,
             @Nullable RangeMove move) {
         this.batches = batches;
         this.settled = settled;
+        this.repeats = repeats;
         this.readSet = readSet;
         this.marks = marks;
         this.move = move;
     }
 
+    static EpochPlan ofEvents(List<EventBatch> batches, BitSet settled, ByteReader repeats, List<ByteReader> readSet) {
+        return new EpochPlan(batches, settled, repeats, readSet, List.of(), null);
+    }
+
+    static EpochPlan ofMove(RangeMove move, ByteReader content) {
+        return new EpochPlan(List.of(), new BitSet(), new ByteReader(new byte[0]), List.of(content), List.of(), move);
+    }
+
     public List<EventBatch> batches() {
         return batches;
+    }
+
+    public int events() {
+        return batches.stream().mapToInt(EventBatch::count).sum();
     }
 
     /** How many links will not go through the rules. */
@@ -64,38 +93,31 @@ public final class EpochPlan {
 
     /** The findings are all but the batches. */
     int findingsByteSize() {
-        return 8 * BYTES_PER_PART
+        return (8 + readSet.size() + marks.size()) * BYTES_PER_PART
                 + settled.length() / Byte.SIZE
-                + readSet.stream()
-                        .mapToInt(part -> part.length + BYTES_PER_PART)
-                        .sum()
-                + marks.stream()
-                        .mapToInt(part -> part.mutations().length + BYTES_PER_PART)
-                        .sum();
+                + repeats.remaining()
+                + readSet.stream().mapToInt(ByteReader::remaining).sum()
+                + marks.stream().mapToInt(part -> part.mutations().length).sum();
     }
 
     void writeFindings(ByteWriter out) {
-        out.blob(settled.toByteArray()).list(readSet, (part, to) -> to.blob(part));
+        out.blob(settled.toByteArray()).list(readSet, (part, to) -> to.nested(part));
         out.list(marks, (part, to) -> to.varint(part.shard()).blob(part.mutations()));
-        out.optional(move, RangeMove::writeTo);
+        if (move != null) {
+            move.writeTo(out.constant(Ending.MOVE));
+        } else {
+            out.constant(Ending.REPEATS).nested(repeats);
+        }
     }
 
     static EpochPlan readFindings(ByteReader in, List<EventBatch> batches) {
+        BitSet settled = BitSet.valueOf(in.blob());
+        List<ByteReader> readSet = in.list(ByteReader::nested);
+        List<ShardMarks> marks = in.list(from -> new ShardMarks(from.smallVarint(), from.blob()));
+        Ending ending = in.constant(ENDINGS);
+        ByteReader repeats = ending == Ending.REPEATS ? in.nested() : new ByteReader(new byte[0]);
         return new EpochPlan(
-                batches,
-                BitSet.valueOf(in.blob()),
-                in.list(ByteReader::blob),
-                in.list(from -> new ShardMarks(from.smallVarint(), from.blob())),
-                in.optional(RangeMove::read));
-    }
-
-    /** A single event always fits. */
-    boolean fits(int mostReadSetBytes) {
-        return events() <= 1 || readSet.stream().mapToLong(part -> part.length).sum() <= mostReadSetBytes;
-    }
-
-    int events() {
-        return batches.stream().mapToInt(EventBatch::count).sum();
+                batches, settled, repeats, readSet, marks, ending == Ending.MOVE ? RangeMove.read(in) : null);
     }
 
     int unsettledEvents() {

@@ -6,7 +6,6 @@ import io.idgraph.graph.event.Op;
 import io.idgraph.graph.slice.Mutations;
 import io.idgraph.graph.slice.Slice;
 import io.idgraph.graph.slice.Table;
-import io.idgraph.graph.spread.EpochPlan.ShardMarks;
 import io.idgraph.graph.table.Keys;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
@@ -34,7 +33,7 @@ import java.util.function.ObjLongConsumer;
  * any order.
  */
 public final class EpochPlanner implements Inquiry<Optional<EpochDraft>> {
-    public static final int READ_SET_BYTES = 16 << 20;
+    static final int READ_SET_BYTES = 16 << 20;
 
     /** One slice may send this many times its even share of the read set. */
     private static final int UNEVENNESS = 4;
@@ -62,9 +61,8 @@ public final class EpochPlanner implements Inquiry<Optional<EpochDraft>> {
 
     private int[] firstHandles = {};
     private final BitSet settled = new BitSet();
-    private final SortedMap<Integer, byte[]> pairsAndOps = new TreeMap<>();
-    private final SortedMap<Integer, byte[]> profiles = new TreeMap<>();
-    private final SortedMap<Integer, ShardMarks> marks = new TreeMap<>();
+    private final SortedMap<Integer, ByteReader> pairsAndOps = new TreeMap<>();
+    private final SortedMap<Integer, ByteReader> profiles = new TreeMap<>();
     private boolean tooLarge;
     private Stage stage = Stage.NEW;
 
@@ -120,12 +118,8 @@ public final class EpochPlanner implements Inquiry<Optional<EpochDraft>> {
             tooLarge = true;
             return;
         }
-        profiles.put(shard, in.blob());
-        fetches[slice].unsettle(in.nested(), settled);
-        byte[] mutations = in.blob();
-        if (mutations.length > 0) {
-            marks.put(shard, new ShardMarks(shard, mutations));
-        }
+        profiles.put(shard, in.nested());
+        fetches[slice].receive(in, settled);
     }
 
     @Override
@@ -133,14 +127,15 @@ public final class EpochPlanner implements Inquiry<Optional<EpochDraft>> {
         if (stage != Stage.DONE) {
             throw new IllegalStateException("the planner still has questions");
         }
-        List<byte[]> readSet = new ArrayList<>(pairsAndOps.values());
+        List<ByteReader> readSet = new ArrayList<>(pairsAndOps.values());
         readSet.addAll(profiles.values());
         readSet.add(indexEntriesOfUnsettledEvents());
-        readSet.removeIf(part -> part.length == 0);
-        EpochPlan plan = new EpochPlan(batches, settled, readSet, List.copyOf(marks.values()), null);
-        return tooLarge || !plan.fits(mostReadSetBytes)
-                ? Optional.empty()
-                : Optional.of(new EpochDraft(keys, plan, settledHandles()));
+        readSet.removeIf(part -> !part.hasMore());
+        if (tooLarge || readSet.stream().mapToLong(ByteReader::remaining).sum() > mostReadSetBytes) {
+            return Optional.empty();
+        }
+        EpochPlan plan = EpochPlan.ofEvents(batches, settled, settledRepeats(), readSet);
+        return Optional.of(new EpochDraft(plan, Footprint.of(keys, plan)));
     }
 
     private void askProbes(SortedMap<Integer, byte[]> questions) {
@@ -218,7 +213,7 @@ public final class EpochPlanner implements Inquiry<Optional<EpochDraft>> {
         return !Slice.isGiant(handles.getLong(at));
     }
 
-    private byte[] indexEntriesOfUnsettledEvents() {
+    private ByteReader indexEntriesOfUnsettledEvents() {
         ByteWriter entries = new ByteWriter();
         int events = firstIdentifiers.size() - 1;
         LongOpenHashSet copied = new LongOpenHashSet(2 * (events - settled.cardinality()));
@@ -232,13 +227,16 @@ public final class EpochPlanner implements Inquiry<Optional<EpochDraft>> {
                 }
             }
         }
-        return entries.toBytes();
+        return entries.reader();
     }
 
-    private byte[] settledHandles() {
-        ByteWriter out = new ByteWriter(settled.cardinality() * 5);
-        settled.stream().forEach(event -> out.varint(handles.getLong(firstHandles[firstIdentifiers.getInt(event)])));
-        return out.toBytes();
+    private ByteReader settledRepeats() {
+        ByteWriter out = new ByteWriter(settled.cardinality() * 10);
+        for (int event = settled.nextSetBit(0); event >= 0; event = settled.nextSetBit(event + 1)) {
+            long handle = handles.getLong(firstHandles[firstIdentifiers.getInt(event)]);
+            fetchOf(handle).writeNextSettled(handle, out);
+        }
+        return out.reader();
     }
 
     private Probe probeOf(long key) {

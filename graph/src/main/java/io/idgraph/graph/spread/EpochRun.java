@@ -1,6 +1,7 @@
 package io.idgraph.graph.spread;
 
 import io.idgraph.graph.event.EventBatch;
+import io.idgraph.graph.event.EventCursor;
 import io.idgraph.graph.rules.Decided;
 import io.idgraph.graph.rules.Home;
 import io.idgraph.graph.rules.Rules;
@@ -10,10 +11,12 @@ import io.idgraph.graph.table.Keys;
 import io.idgraph.graph.table.Memory;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.Iterator;
+import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +30,7 @@ public final class EpochRun implements AutoCloseable {
     private static final int BYTES_PER_WORK = 64;
 
     private static final int MUTATIONS_PER_WORK = 4;
+    private static final int BYTES_PER_RAISE = 18;
 
     /** Hears the result of each run of events, in order. A run is empty if its last event has paused. */
     public interface Listener {
@@ -76,7 +80,7 @@ public final class EpochRun implements AutoCloseable {
     }
 
     /** The mutations for each shard that has any. Every replica gets ones with the same effect. */
-    public SortedMap<Integer, byte[]> writeSets() {
+    public SortedMap<Integer, ByteReader> writeSets() {
         if (!isDone()) {
             throw new IllegalStateException("the epoch is still running");
         }
@@ -120,9 +124,9 @@ public final class EpochRun implements AutoCloseable {
     }
 
     private long loadPart() {
-        byte[] part = plan.readSet.get(loadedParts++);
-        scratch.load(new ByteReader(part));
-        return part.length / BYTES_PER_WORK;
+        ByteReader part = plan.readSet.get(loadedParts++);
+        scratch.load(part.fork());
+        return part.remaining() / BYTES_PER_WORK;
     }
 
     private long decide(long workBudget, Listener listener) {
@@ -144,30 +148,56 @@ public final class EpochRun implements AutoCloseable {
     }
 
     private Iterator<Runnable> beginEffects() {
-        Arrays.setAll(streams, _ -> new ByteWriter());
+        long bytes = scratch.effectBytes() + (long) plan.settledRepeats() * BYTES_PER_RAISE;
+        // A little over an even share, so that few have to grow.
+        Arrays.setAll(streams, _ -> new ByteWriter((int) (bytes * 9 / 8 / streams.length)));
         for (EpochPlan.ShardMarks marks : plan.marks) {
             streams[Collections.binarySearch(before.shards(), marks.shard())].raw(marks.mutations());
         }
-        return scratch.effects(key -> streams[before.shardIndexOfKey(key)]).iterator();
+        List<Runnable> steps = new ArrayList<>();
+        if (plan.repeats.hasMore()) {
+            SettledRepeats repeats = new SettledRepeats(plan.repeats);
+            int events = 0;
+            for (EventBatch batch : plan.batches()) {
+                int first = events;
+                steps.add(() -> raiseMarks(batch, first, repeats));
+                events += batch.count();
+            }
+        }
+        steps.addAll(scratch.effects(this::streamOf));
+        return steps.iterator();
     }
 
-    private SortedMap<Integer, byte[]> writesOfEvents() {
-        SortedMap<Integer, byte[]> writeSets = new TreeMap<>();
+    private void raiseMarks(EventBatch batch, int eventsBefore, SettledRepeats repeats) {
+        for (EventCursor event = batch.cursor(); event.next(); ) {
+            if (plan.settled.get(eventsBefore + event.index())) {
+                long key = home.keys().profile(repeats.next());
+                repeats.writeMutation(key, event.ts(), streamOf(key));
+            }
+        }
+    }
+
+    private ByteWriter streamOf(long key) {
+        return streams[before.shardIndexOfKey(key)];
+    }
+
+    private SortedMap<Integer, ByteReader> writesOfEvents() {
+        SortedMap<Integer, ByteReader> writeSets = new TreeMap<>();
         for (int i = 0; i < streams.length; i++) {
             if (streams[i].size() > 0) {
-                writeSets.put(before.shards().get(i), streams[i].toBytes());
+                writeSets.put(before.shards().get(i), streams[i].reader());
             }
         }
         return writeSets;
     }
 
     /** The receiver gets a write set even if the range is empty, so that it learns of its slice. */
-    private SortedMap<Integer, byte[]> writesOf(RangeMove move) {
+    private SortedMap<Integer, ByteReader> writesOf(RangeMove move) {
         ByteWriter drop = new ByteWriter();
         Mutations.dropRange(drop, Keys.firstKeyOf(move.firstPoint()), Keys.firstKeyOf(move.endPoint()));
-        SortedMap<Integer, byte[]> writeSets = new TreeMap<>();
-        writeSets.put(move.from(), drop.toBytes());
-        writeSets.put(move.to(), plan.readSet.getFirst());
+        SortedMap<Integer, ByteReader> writeSets = new TreeMap<>();
+        writeSets.put(move.from(), drop.reader());
+        writeSets.put(move.to(), plan.readSet.getFirst().fork());
         return writeSets;
     }
 }

@@ -17,6 +17,8 @@ final class Fetch {
     private final ByteWriter linkHandles = new ByteWriter();
     private final IntArrayList linkNumbers = new IntArrayList();
 
+    private ByteReader settledMembers = new ByteReader(new byte[0]);
+
     void askProfile(long handle) {
         wanted.varint(handle);
     }
@@ -40,10 +42,17 @@ final class Fetch {
     }
 
     /** Reads which of the links were not settled, and clears their events' bits. */
-    void unsettle(ByteReader gaps, BitSet settled) {
+    void receive(ByteReader reply, BitSet settled) {
+        ByteReader gaps = reply.nested();
+        settledMembers = reply.nested();
         for (int link = 0; gaps.hasMore(); ) {
             link += gaps.smallVarint();
             settled.clear(linkNumbers.getInt(link));
         }
+    }
+
+    /** Writes what was said of the next of the settled links, which is in this profile. */
+    void writeNextSettled(long handle, ByteWriter out) {
+        SettledRepeats.write(handle, settledMembers, out);
     }
 }

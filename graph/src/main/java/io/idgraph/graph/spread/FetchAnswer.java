@@ -3,7 +3,6 @@ package io.idgraph.graph.spread;
 import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.event.EventCursor;
 import io.idgraph.graph.rules.Repeats;
-import io.idgraph.graph.slice.Mutations;
 import io.idgraph.graph.slice.Slice;
 import io.idgraph.graph.slice.Table;
 import io.idgraph.wire.ByteReader;
@@ -19,7 +18,7 @@ final class FetchAnswer {
     private final EventBatch links;
     /** For each link, the key of the profile that its identifiers lead to. */
     private final long[] profileKeys;
-    /** For each link, where its mutation starts in {@link #marks}; then the end of the last. */
+    /** For each link, where its members start in {@link #marks}; then the end of the last. */
     private final int[] marksStarts;
 
     private final ByteWriter marks = new ByteWriter();
@@ -50,14 +49,11 @@ final class FetchAnswer {
             profileKeys[i] = slice.keys().profile(handles[i]);
         }
         Repeats repeats = new Repeats();
-        ByteWriter raised = new ByteWriter();
-        for (EventCursor link = links.cursor(); link.next(); raised.resize(0)) {
+        for (EventCursor link = links.cursor(); link.next(); ) {
             int i = link.index();
             touchNext(profileKeys, i);
-            if (!repeats.check(slice, handles[i], link, raised)) {
+            if (!repeats.check(slice, handles[i], link, marks)) {
                 keysToSend.add(profileKeys[i]);
-            } else if (raised.size() > 0) {
-                Mutations.raiseMarks(marks, profileKeys[i], raised);
             }
             marksStarts[i + 1] = marks.size();
         }
@@ -85,9 +81,9 @@ final class FetchAnswer {
         }
         return new ByteWriter(profiles.size() + unsettledGaps.size() + settledMarks.size() + 32)
                 .bool(true)
-                .blob(profiles.toBytes())
-                .blob(unsettledGaps.toBytes())
-                .blob(settledMarks.toBytes())
+                .nested(profiles.reader())
+                .nested(unsettledGaps.reader())
+                .nested(settledMarks.reader())
                 .toBytes();
     }
 

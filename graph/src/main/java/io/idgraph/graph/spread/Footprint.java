@@ -43,7 +43,7 @@ public final class Footprint {
             }
         }
         boolean hasGiants = false;
-        for (byte[] part : plan.readSet) {
+        for (ByteReader part : plan.readSet) {
             hasGiants |= forEachMember(keys, part, found::add);
         }
         Footprint footprint =
@@ -52,7 +52,7 @@ public final class Footprint {
         return footprint;
     }
 
-    static Footprint read(ByteReader in) {
+    public static Footprint read(ByteReader in) {
         Footprint footprint = new Footprint(in.blob(), in.bool());
         if (footprint.bits.length == 0) {
             throw new MalformedException("a filter has no bits");
@@ -85,15 +85,15 @@ public final class Footprint {
         }
     }
 
-    void addMembers(Keys keys, byte[] readSetPart) {
+    void addMembers(Keys keys, ByteReader readSetPart) {
         hasGiants |= forEachMember(keys, readSetPart, this::add);
     }
 
-    int byteSize() {
+    public int byteSize() {
         return bits.length + Long.BYTES;
     }
 
-    void writeTo(ByteWriter out) {
+    public void writeTo(ByteWriter out) {
         out.blob(bits).bool(hasGiants);
     }
 
@@ -104,14 +104,14 @@ public final class Footprint {
     }
 
     /** Returns whether an index entry leads to a giant. */
-    private static boolean forEachMember(Keys keys, byte[] readSetPart, LongConsumer action) {
+    private static boolean forEachMember(Keys keys, ByteReader readSetPart, LongConsumer action) {
         Profile profile = new Profile(keys);
         boolean[] giants = {false};
-        Mutations.forEach(new ByteReader(readSetPart), (effect, _, value) -> {
+        Mutations.forEach(readSetPart, (effect, _, value) -> {
             if (effect == Mutations.Effect.POINTS_AT_HANDLE) {
                 giants[0] |= Slice.isGiant(value);
             } else if (effect == Mutations.Effect.RESHAPES_PROFILE || effect == Mutations.Effect.REPLACES_MARKS) {
-                ByteReader record = Mutations.recordAt(readSetPart, (int) value);
+                ByteReader record = Mutations.recordAt(readSetPart.array(), (int) value);
                 if (record.hasMore()) {
                     ProfileRecord.read(record, profile);
                     for (int member = 0; member < profile.size(); member++) {

@@ -4,8 +4,6 @@ import io.idgraph.graph.slice.Slice;
 import io.idgraph.graph.table.Keys;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
-import java.util.BitSet;
-import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -42,7 +40,7 @@ final class MovePlanner implements Inquiry<EpochPlan> {
     public void answer(int shard, long slicePosition, byte[] reply) {
         ByteReader in = new ByteReader(reply);
         RangeMove part = new RangeMove(wanted.firstPoint(), in.varint(), wanted.from(), wanted.to());
-        plan = new EpochPlan(List.of(), new BitSet(), List.of(in.blob()), List.of(), part);
+        plan = EpochPlan.ofMove(part, in.nested());
     }
 
     @Override
@@ -71,7 +69,7 @@ final class MovePlanner implements Inquiry<EpochPlan> {
         } while (point < move.endPoint() && content.size() < mostBytes);
         return new ByteWriter(content.size() + 32)
                 .varint(point)
-                .blob(content.toBytes())
+                .nested(content.reader())
                 .toBytes();
     }
 }

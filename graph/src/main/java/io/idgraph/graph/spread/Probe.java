@@ -39,9 +39,9 @@ final class Probe {
     }
 
     /** Takes the reply, and returns its part of the read set. */
-    byte[] receive(byte[] bytes) {
+    ByteReader receive(byte[] bytes) {
         reply = new ByteReader(bytes);
-        return reply.blob();
+        return reply.nested();
     }
 
     /** Appends the handles of the next identifier key, in the order in which keys were asked. */

@@ -18,7 +18,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Random;
 import java.util.SortedMap;
@@ -63,9 +62,9 @@ final class SpreadTenant {
                     .forEach(draft -> draft.answerSome(
                             random.nextInt(2 * placement.shards().size() + 1)));
             EpochDraft draft = drafts.get(i).finish().map(found -> sent(found)).orElse(null);
-            EpochPlan plan = draft == null ? null : draft.finish(written, mostReadSetBytes);
+            EpochPlan plan = draft == null ? null : draft.finish(keys, written);
             if (plan != null) {
-                repeatsUnsettled += draft.plan.settledRepeats() - plan.settledRepeats();
+                repeatsUnsettled += draft.plan().settledRepeats() - plan.settledRepeats();
             }
             Map<Long, String> before = profilesByMember();
             runOrSplit(plan, epochs.get(i));
@@ -83,7 +82,7 @@ final class SpreadTenant {
         runOrSplit(
                 new Asking<>(new EpochPlanner(keys, placement, batches, mostReadSetBytes))
                         .finish()
-                        .map(draft -> draft.plan)
+                        .map(EpochDraft::plan)
                         .orElse(null),
                 batches);
     }
@@ -94,13 +93,15 @@ final class SpreadTenant {
 
     /** For a draft that has missed only the last epoch. */
     EpochPlan runAfterLastEpoch(EpochDraft draft) {
-        EpochPlan plan = Objects.requireNonNull(draft.finish(List.of(written.getLast()), mostReadSetBytes));
+        EpochPlan plan = draft.finish(keys, List.of(written.getLast()));
         run(plan);
         return plan;
     }
 
     private EpochDraft sent(EpochDraft draft) {
-        return EpochDraft.read(new ByteWriter().add(draft::writeTo).reader(), keys, draft.plan.batches());
+        return EpochDraft.readFindings(
+                new ByteWriter().add(draft::writeFindings).reader(),
+                draft.plan().batches());
     }
 
     /** For each identifier key, the IDs and versions of the profiles that it leads to. */
@@ -192,8 +193,7 @@ final class SpreadTenant {
             }
         }
         run.writeSets().forEach((shard, mutations) -> slice(shard).apply(mutations));
-        written.add(new Written(
-                run.writeSets().values().stream().map(ByteReader::new).toList()));
+        written.add(new Written(List.copyOf(run.writeSets().values())));
         placement = run.placement();
         run.close();
     }

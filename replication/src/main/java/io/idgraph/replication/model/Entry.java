@@ -3,6 +3,7 @@ package io.idgraph.replication.model;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import io.idgraph.wire.MalformedException;
+import java.util.List;
 
 /** The content of one log entry. */
 public record Entry(int term, Kind kind, byte[] payload) {
@@ -25,7 +26,21 @@ public record Entry(int term, Kind kind, byte[] payload) {
 
     /** The payload comes last, so that the log can find it again. */
     public void write(ByteWriter out) {
-        out.varint(term).constant(kind).blob(payload);
+        writeHead(out).raw(payload);
+    }
+
+    /** Ends a message with a list of entries. The last, which is often the only one, is copied just once. */
+    static byte[] endWith(List<Entry> entries, ByteWriter out) {
+        out.varint(entries.size());
+        if (entries.isEmpty()) {
+            return out.toBytes();
+        }
+        entries.subList(0, entries.size() - 1).forEach(entry -> entry.write(out));
+        return entries.getLast().writeHead(out).followedBy(new ByteReader(entries.getLast().payload));
+    }
+
+    private ByteWriter writeHead(ByteWriter out) {
+        return out.varint(term).constant(kind).varint(payload.length);
     }
 
     public static Entry read(ByteReader in) {

@@ -50,12 +50,9 @@ public record Envelope(int group, Message message) {
         ByteWriter out = new ByteWriter().u8(VERSION).i32(group);
         switch (message) {
             case Append m -> {
-                out.reserve(m.entries().stream()
-                                .mapToInt(entry -> entry.payload().length + 16)
-                                .sum()
-                        + 64);
                 m.previous().write(out.constant(Kind.APPEND).varint(m.term()));
-                out.varint(m.commitIndex()).varint(m.flow()).bool(m.isOldest()).list(m.entries(), Entry::write);
+                out.varint(m.commitIndex()).varint(m.flow()).bool(m.isOldest());
+                return Entry.endWith(m.entries(), out);
             }
             case Appended m ->
                 out.constant(Kind.APPENDED).varint(m.term()).varint(m.flow()).varint(m.lastIndex());

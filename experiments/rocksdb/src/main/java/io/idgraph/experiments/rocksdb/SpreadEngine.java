@@ -85,7 +85,7 @@ final class SpreadEngine implements Engine {
             });
         }
         return timed(planning, () -> {
-            EpochPlan plan = planner.result().orElseThrow().finish(List.of(), Integer.MAX_VALUE);
+            EpochPlan plan = planner.result().orElseThrow().plan();
             count("settled", plan.settledRepeats());
             ByteWriter entry = new ByteWriter();
             plan.writeTo(entry);
