@@ -48,13 +48,13 @@ final class SpreadEngine implements Engine {
     public void apply(List<EventBatch> batches) {
         byte[] entry = plan(batches);
         count("bytes of log entry", entry.length);
-        Map<Integer, byte[]> writeSets = timed("ns running at each home replica", () -> {
+        Map<Integer, ByteReader> writeSets = timed("ns running at each home replica", () -> {
             try (EpochRun run = new EpochRun(home, placement, memory, EpochPlan.read(new ByteReader(entry)))) {
                 run.step(Long.MAX_VALUE, (index, batch, first, decided) -> {});
                 return run.writeSets();
             }
         });
-        writeSets.values().forEach(mutations -> count("bytes of write sets", mutations.length));
+        writeSets.values().forEach(mutations -> count("bytes of write sets", mutations.remaining()));
         timed("ns applying at each slice replica", () -> {
             writeSets.forEach((shard, mutations) -> slices.get(shard).apply(mutations));
             return writeSets;
