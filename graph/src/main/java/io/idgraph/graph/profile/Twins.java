@@ -54,7 +54,7 @@ final class Twins {
     /** Writes one twin's identifiers end to end. */
     void writeMembers(Profile twin, ByteWriter out) {
         IdentifierList members = twin.members();
-        out.reserve(members.byteSize() / members.slots() * size(twin));
+        out.reserve(members.byteSize() / members.slots() * size(twin) * 9 / 8);
         for (int member = 0; member < members.slots(); member++) {
             if (twin.has(member)) {
                 out.raw(members.array(), members.offset(member), members.length(member));

@@ -89,6 +89,9 @@ public final class Changes {
 
     /** Collects the changes of a row of events. */
     static final class Writer {
+        /** Without room for what follows a long list, a buffer that had just grown to fit the list would double. */
+        private static final int TAIL_BYTES = 64;
+
         private final ByteWriter out = new ByteWriter(1024);
 
         void created(long position, Profile profile) {
@@ -102,7 +105,7 @@ public final class Changes {
             for (int i = 0; i < lineage.formerIds.size(); i++) {
                 out.varint(lineage.formerIds.getLong(i));
             }
-            out.varint(lineage.id).varint(lineage.gainedCount).reserve(lineage.gained.size() + 1);
+            out.varint(lineage.id).varint(lineage.gainedCount).reserve(lineage.gained.size() + TAIL_BYTES);
             out.raw(lineage.gained.array(), 0, lineage.gained.size()).varint(ProfileIds.NONE);
         }
 
