@@ -52,7 +52,7 @@ Every run also falsifies its own record in seven ways, and expects each to be no
 | Three nodes were given new addresses one by one. The last never rejoined: its stale seeds replaced the right addresses in its saved directory | Fixed. A failed dial falls back on the replaced address (`TcpNetworkTest`) |
 | On a wiped node, log, changes, profile and tenant reads took up to 10.4 seconds. Finding the tenant and making the call each had a time limit, and the whole had none. It first looked like a busy machine | Fixed (`StrainedClusterTest`) |
 | In that run 26 answers took 8.0 to 8.5 seconds, at a load near 90. All began within a quarter of a second of their node's start | Open. The likely cause is a cold JVM before the time limit starts. The `timing` verdict failed, and stays as strict. It passed in the repeat, on a quieter machine |
-| A disk rolled back in place loses acknowledged writes if its only witness left before the snapshot and the third node is away. Tried once, outside the check: the event was gone, and its position and profile ID were given out again | Fixed for a copy written over the files (`OverwriteGuard`), unless that is [within a second](#the-rollback-again) of the copy. Open for a volume snapshot, where refusing would also stop an honest restart with one node away |
+| A disk rolled back in place loses acknowledged writes if its only witness left before the snapshot and the third node is away. Tried once, outside the check: the event was gone, and its position and profile ID were given out again | Fixed for a copy written over the files (`OverwriteGuard`), unless that is [within a second](#the-rollback-again) of the copy. That and volume snapshots were [dealt with later](forgetful-disks.md#snapshots) |
 | A node that retries inside a request can save it twice: 139 entries in that run, none with any effect | [Fixed](requests-once.md). The check now fails on one |
 | Changes were said to be kept as long as their events. They get 64 bytes an event, and expired first | The docs were corrected, and the check follows them |
 | One page gave the largest page of held pairs as 10,000. It is 1,000 | Corrected |
@@ -104,7 +104,7 @@ paused, B is killed and restored, and B and C are started.
 
 The first guard looked only at `identity`, and allowed it to be a second later than the log's last mark. So a copy from
 B's last second passed, however late it was restored. The guard now looks at the newest segment too. A restore within a
-second of the copy still passes, and is [listed](../docs/storage.md#what-cannot-be-detected).
+second of the copy still passed, until [the note](forgetful-disks.md#snapshots) closed it.
 
 With its files left alone, B served with C at both commits: after SIGKILL, SIGTERM, and SIGKILL during a pause. At
 `dcc004a` it also did after SIGKILL just as a pause ended, and at three moments of its start.

@@ -14,7 +14,8 @@ counts. Each figure is one short run on a shared machine.
 
 MicroRaft won, although its figure came from a minimal log with no recovery. The price is that the log, the transport and
 checkpoints are ours. The same trials showed that it can lose writes with four voters, and can elect two leaders when a
-leader removes itself. We run it unmodified and keep clear of both: see `Reconciler`.
+leader removes itself. We run it unmodified. A leader never removes itself, and four voters are shown to it as five
+([forgetful disks](forgetful-disks.md#a-machine-lost-during-a-move)).
 
 ## What it does for us
 

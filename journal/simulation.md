@@ -12,7 +12,7 @@ side; switches in the product were ruled out, and lying disks alone cannot expre
 | finding | how often | outcome |
 |---|---|---|
 | An old snapshot of an idle disk went unnoticed, because its mark rose only with writes. Acknowledged events were lost | 1 of 2,000 seeds | The mark now rises every heartbeat |
-| A replica move left two voters for 500 ms. If one died for good then, the group was stuck | at least 3 of 2,000 | Promotion follows removal at once. The window is about two commits, not zero, and the simulator now stays out of it |
+| A replica move left two voters for 500 ms. If one died for good then, the group was stuck | at least 3 of 2,000 | Promotion follows removal at once. That left a window of about two commits, [closed later](forgetful-disks.md#a-machine-lost-during-a-move) |
 | Lost replies left export pins behind, and the tenant got 429 for exports for two minutes | 4 of 2,000 failed to export; two traced to this | At the limit, a pin idle for 10 seconds makes room |
 | A refused export kept the pins that it had already taken, so retrying kept the lock-out going | 1 of 20,000 | A failed export closes them |
 | The network repeated a write. One copy was answered 429, "nothing was saved", and the other was saved | 2 of 3,000 | A node drops a request that it has just seen |

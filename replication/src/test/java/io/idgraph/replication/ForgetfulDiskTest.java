@@ -70,10 +70,12 @@ class ForgetfulDiskTest {
     @ParameterizedTest
     @ValueSource(strings = {"", "identity", "log-"})
     void soIsOneWrittenOverTheFiles(String changedFiles) {
-        cluster.machine("c").kill();
         writeAndRest();
+        cluster.machine("c").kill();
         Drive.Image old = cluster.drive("b").copy();
+        writeAndRest();
         writeWhileOnlyAAndBHoldIt();
+        cluster.machine("b").losePower(); // With no note, and c as a witness, only the files' times can tell.
 
         cluster.drive("b").overwrite(old, changedFiles, cluster.machine("b").wallMillis());
         cluster.start("b");
