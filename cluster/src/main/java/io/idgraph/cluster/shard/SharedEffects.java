@@ -18,10 +18,6 @@ import java.util.function.Supplier;
  * right. A follower that has none runs the rules itself.
  */
 final class SharedEffects {
-    /** If an operator accepts the loss of a shard's newest entries, their positions are given out again. */
-    private static final long KEPT_MILLIS = 2_000;
-
-    private final Loop loop;
     private final int tenant;
     private final Supplier<Group> group;
     private final EffectsPost post;
@@ -29,18 +25,13 @@ final class SharedEffects {
     /** In order of position. There may be gaps. */
     private final Deque<Effects> received = new ArrayDeque<>(0);
 
-    private long receivedAt;
-
-    SharedEffects(Loop loop, int tenant, Supplier<Group> group, EffectsPost post) {
-        this.loop = loop;
+    SharedEffects(int tenant, Supplier<Group> group, EffectsPost post) {
         this.tenant = tenant;
         this.group = group;
         this.post = post;
     }
 
     void receive(Effects effects, Home home) {
-        dropIfOld();
-        receivedAt = loop.millis();
         Effects last = received.peekLast();
         long known = last == null ? home.position() : last.lastPosition();
         if (effects.lastPosition() > known && post.hold(effects)) {
@@ -55,7 +46,6 @@ final class SharedEffects {
 
     /** Like {@link Rules#decide}. */
     Decided decide(Home home, Slice slice, EventBatch batch, int firstEvent, long budget) {
-        dropIfOld();
         Effects next = received.peekFirst();
         Group replicas = group.get();
         Decided decided;
@@ -74,12 +64,6 @@ final class SharedEffects {
 
     void close() {
         dropThrough(Long.MAX_VALUE);
-    }
-
-    private void dropIfOld() {
-        if (!received.isEmpty() && loop.millis() - receivedAt > KEPT_MILLIS) {
-            dropThrough(Long.MAX_VALUE);
-        }
     }
 
     private void dropThrough(long position) {

@@ -1,5 +1,6 @@
 package io.idgraph.graph.profile;
 
+import io.idgraph.graph.table.InPlace;
 import io.idgraph.graph.identifier.PackedIdentifier;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
@@ -81,12 +82,29 @@ public final class PackedProfile {
         long risen = 0;
         for (int i = 0, count = edgeCount(record, offset); i < count; i++) {
             long edge = edge(record, offset, i);
-            long lag = ts - (edge >> MARK_SHIFT);
-            long rise = lag & ~(lag >> (Long.SIZE - 1)) & -joins(edge, members);
-            LittleEndian.putLong(record, offset + EDGES_START + Long.BYTES * i, edge + (rise << MARK_SHIFT));
+            long rise = rise(edge, members, ts);
+            LittleEndian.putLong(record, offset + EDGES_START + Long.BYTES * i, edge + rise);
             risen |= rise;
         }
         return risen != 0;
+    }
+
+    /** The same in a table. Returns false, and does nothing, unless the record {@link #isPacked}. */
+    public static boolean raiseMarksIfPacked(InPlace record, long members, long ts) {
+        if (record.getUnsignedByte(0) == ProfileRecord.LONG_FORM) {
+            return false;
+        }
+        int end = EDGES_START + Long.BYTES * record.getUnsignedByte(1);
+        for (int at = EDGES_START; at < end; at += Long.BYTES) {
+            long edge = record.getLong(at);
+            record.putLong(at, edge + rise(edge, members, ts));
+        }
+        return true;
+    }
+
+    private static long rise(long edge, long members, long ts) {
+        long lag = ts - (edge >> MARK_SHIFT);
+        return (lag & ~(lag >> (Long.SIZE - 1)) & -joins(edge, members)) << MARK_SHIFT;
     }
 
     static void readEdges(ByteReader in, Edges edges) {

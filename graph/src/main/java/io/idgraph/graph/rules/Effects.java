@@ -39,7 +39,7 @@ public record Effects(long firstPosition, long lastPosition, byte[] content) {
         home.counters.read(in);
         home.largestProfiles().edit(in.nested());
         home.busiestHubs().edit(in.nested());
-        slice.apply(in);
+        Recording.apply(in, slice);
         return new Decided(firstPosition, outcomes.count(), work, outcomes, changes);
     }
 
@@ -85,8 +85,7 @@ public record Effects(long firstPosition, long lastPosition, byte[] content) {
         private boolean mutationsSuffice(Decided decided) {
             return mutations.isComplete()
                     && mutations.byteSize() <= (long) BYTES_PER_EVENT_MAX * decided.eventCount()
-                    && ofGiants.isComplete()
-                    && ofGiants.byteSize() == 0;
+                    && ofGiants.isEmpty();
         }
     }
 }

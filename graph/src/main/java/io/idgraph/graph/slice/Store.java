@@ -95,7 +95,7 @@ final class Store {
         beforeWrite(Table.INDEX, key);
         index.add(key, handle);
         if (recording != null) {
-            Mutations.addToIndex(recording.of(Table.INDEX), key, handle);
+            Mutations.addToIndex(recording.of(Table.INDEX, key), key, handle);
         }
     }
 
@@ -103,7 +103,7 @@ final class Store {
         beforeWrite(Table.INDEX, key);
         index.remove(key, handle);
         if (recording != null) {
-            Mutations.removeFromIndex(recording.of(Table.INDEX), key, handle);
+            Mutations.removeFromIndex(recording.of(Table.INDEX, key), key, handle);
         }
     }
 
@@ -113,7 +113,7 @@ final class Store {
             index.add(key, toHandle);
         }
         if (recording != null) {
-            Mutations.moveInIndex(recording.of(Table.INDEX), key, fromHandle, toHandle);
+            Mutations.moveInIndex(recording.of(Table.INDEX, key), key, fromHandle, toHandle);
         }
     }
 
@@ -121,7 +121,7 @@ final class Store {
         beforeWrite(table, key);
         records(table).put(key, source, offset, length);
         if (recording != null) {
-            Mutations.put(recording.of(table), table, key, source, offset, length);
+            Mutations.put(recording.of(table, key), table, key, source, offset, length);
         }
     }
 
@@ -129,7 +129,7 @@ final class Store {
         beforeWrite(table, key);
         records(table).delete(key);
         if (recording != null) {
-            Mutations.delete(recording.of(table), table, key);
+            Mutations.delete(recording.of(table, key), table, key);
         }
     }
 

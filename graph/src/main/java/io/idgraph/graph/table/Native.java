@@ -62,6 +62,10 @@ final class Native {
         return ALL.get(JAVA_INT_UNALIGNED, address);
     }
 
+    static byte getByte(long address) {
+        return ALL.get(JAVA_BYTE, address);
+    }
+
     static void putShort(long address, short value) {
         ALL.set(JAVA_SHORT_UNALIGNED, address, value);
     }

@@ -16,8 +16,8 @@ public final class Prefetch {
     @SuppressWarnings("UnusedVariable") // Keeps the compiler from dropping the loads.
     private int sum;
 
-    /** Two cache lines from each address: a group, and the next one, where its overflow goes. */
-    void loadGroups(int count) {
+    /** Two cache lines from each address: a record's start, or a group and the next, where its overflow goes. */
+    void loadTwoLines(int count) {
         int loaded = 0;
         for (int i = 0; i < count; i++) {
             loaded += twoLines(addresses[i]);

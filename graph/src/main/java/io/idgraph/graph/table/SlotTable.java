@@ -162,7 +162,7 @@ public final class SlotTable {
         for (int i = 0; i < count; i++) {
             homes[i] = segmentOf(keys[i]).homeAddress(keys[i]);
         }
-        memory.prefetch.loadGroups(count);
+        memory.prefetch.loadTwoLines(count);
         return homes;
     }
 
