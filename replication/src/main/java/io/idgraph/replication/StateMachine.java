@@ -22,8 +22,10 @@ public interface StateMachine {
     /**
      * Later entries may have been acknowledged and then lost, and the group goes on from here without them. The machine
      * should never again give out what they may have. It runs on one replica, perhaps twice, and a snapshot follows.
+     *
+     * @param seconds since the start of 2025, and at most 2^30
      */
-    default void resumeAfterLoss(long wallMillis) {}
+    default void resumeAfterLoss(int seconds) {}
 
     /** Takes the next chunk of a snapshot. Called only on a new machine, before {@link #start}. */
     void restore(byte[] chunk);

@@ -64,6 +64,27 @@ class AcceptLossTest {
     }
 
     @Test
+    void soDoesOneThatTookPartInAnEarlierReopeningOfTheSameBackups() {
+        List<Drive.Image> backups =
+                cluster.nodes.stream().map(node -> cluster.drive(node).copy()).toList();
+        restoreFirst(3, backups);
+        cluster.write(3);
+        cluster.awaitAgreement();
+        restoreFirst(2, backups);
+
+        assertStalls(List.of("c"), List.of("a", "b"));
+        cluster.history(0).keepOnly(5);
+        cluster.acceptLoss(List.of("c"));
+        cluster.write(6);
+        cluster.start("c");
+        cluster.world.runFor(5000);
+
+        assertThat(cluster.ledger("c", 0).values())
+                .hasSize(11)
+                .isEqualTo(cluster.ledger("a", 0).values());
+    }
+
+    @Test
     void aLoneSurvivorWaitsForASecondNode() {
         cluster.machine("a").kill();
         cluster.machine("b").kill();
@@ -152,6 +173,15 @@ class AcceptLossTest {
 
         cluster.write(1);
         cluster.awaitAgreement();
+    }
+
+    /** Stops every node, and starts only the restored ones. */
+    private void restoreFirst(int count, List<Drive.Image> backups) {
+        cluster.nodes.forEach(node -> cluster.machine(node).kill());
+        for (int i = 0; i < count; i++) {
+            cluster.drive(cluster.nodes.get(i)).restore(backups.get(i), false);
+            cluster.start(cluster.nodes.get(i));
+        }
     }
 
     private void forget(String node, String how, Drive.Image old) {

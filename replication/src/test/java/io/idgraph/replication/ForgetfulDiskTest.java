@@ -155,6 +155,23 @@ class ForgetfulDiskTest {
     @Test
     void aMereRestartServesWithTheLaggard() {
         writeWhileOnlyAAndBHoldIt();
+        cluster.machine("b").losePower();
+
+        cluster.start("b");
+        cluster.start("c");
+        cluster.write(1);
+
+        assertThat(cluster.ledger(cluster.awaitLeader(0), 0).size())
+                .isEqualTo(cluster.history(0).size());
+    }
+
+    @Test
+    void aKilledProcessServesWithALaggardThatLeftLongBefore() {
+        cluster.machine("c").kill();
+        cluster.world.runFor(3000);
+        cluster.write(10);
+        cluster.machine("a").kill();
+        cluster.machine("b").kill();
 
         cluster.start("b");
         cluster.start("c");

@@ -40,7 +40,7 @@ final class Ledger implements StateMachine {
     }
 
     @Override
-    public void resumeAfterLoss(long wallMillis) {
+    public void resumeAfterLoss(int seconds) {
         require(started && !closed && !leading);
         history.hasResumedAfterLoss = true;
     }

@@ -57,6 +57,26 @@ class SubtleLossTest {
         assertWaitsForAAndLosesNothing();
     }
 
+    /** The directory was in use meanwhile under another path or user, or on another machine. */
+    @Test
+    void aNoteFromAnEarlierRunVouchesForNothing() {
+        cluster.machine("b").kill();
+        byte[] outdated = cluster.machine("b").start().disk().lastNote();
+        cluster.machine("b").kill();
+        cluster.start("b");
+        cluster.awaitAgreement();
+        cluster.machine("c").kill();
+        cluster.world.runFor(2000);
+        Drive.Image old = cluster.drive("b").copy();
+        writeAndStop(false);
+
+        cluster.drive("b").restore(old, true);
+        cluster.machine("b").start().disk().note(outdated);
+        cluster.machine("b").kill();
+
+        assertWaitsForAAndLosesNothing();
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void damageToTheLastFrameIsNoTornWrite(boolean rebooted) {

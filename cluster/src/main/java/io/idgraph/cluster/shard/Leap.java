@@ -14,16 +14,9 @@ record Leap(long seconds) {
     /** The least jump, for a wrong clock. */
     static final long LEAST = 1L << 32;
 
-    private static final long ORIGIN_SECONDS = 1_735_689_600;
-
-    // At their limits these fill a quarter of the positions below 2^53, and half of the IDs.
-    private static final long SECONDS_MAX = 1L << 30;
+    // After 2^30 seconds these fill a quarter of the positions below 2^53, and half of the IDs.
     private static final long POSITIONS_PER_SECOND = 1L << 21;
     private static final long IDS_PER_SECOND = 1L << 15;
-
-    static Leap at(long wallMillis) {
-        return new Leap(Math.clamp(wallMillis / 1000 - ORIGIN_SECONDS, 0, SECONDS_MAX));
-    }
 
     static Leap read(ByteReader in) {
         return new Leap(in.varint());

@@ -136,9 +136,9 @@ public final class Shard implements StateMachine {
 
     /** The waiting commands may have been answered already, so they run first and keep their positions. */
     @Override
-    public void resumeAfterLoss(long wallMillis) {
+    public void resumeAfterLoss(int seconds) {
         tenants.values().forEach(TenantReplica::finishWork);
-        leap = Leap.at(wallMillis);
+        leap = new Leap(seconds);
         for (TenantReplica tenant : tenants.values()) {
             tenant.resumeAfterLoss(leap);
         }

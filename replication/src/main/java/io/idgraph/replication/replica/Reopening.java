@@ -14,10 +14,16 @@ final class Reopening {
     private static final int TERM_LEAP = 1 << 16;
     private static final long INDEX_LEAP = 1L << 40;
 
+    // One backup may be reopened many times, so the leaps also follow the clock.
+    private static final long START_OF_2025_SECONDS = 1_735_689_600;
+    private static final int SECONDS_MAX = 1 << 30;
+    private static final long INDEXES_PER_SECOND = 1L << 24;
+
     private final NodeContext context;
     private final GroupStore store;
     private final Applier applier;
     private final Checkpoints checkpoints;
+    private final int seconds;
     private final CommitPoint position;
 
     Reopening(NodeContext context, GroupStore store, Applier applier, Checkpoints checkpoints, Survivors survivors) {
@@ -25,9 +31,10 @@ final class Reopening {
         this.store = store;
         this.applier = applier;
         this.checkpoints = checkpoints;
-        long lastIndex = store.log().lastIndex();
-        position = new CommitPoint(
-                new EntryId(survivors.highestTerm() + TERM_LEAP, lastIndex + INDEX_LEAP), survivors.reopenedMembers());
+        seconds = Math.clamp(context.loop().wallMillis() / 1000 - START_OF_2025_SECONDS, 0, SECONDS_MAX);
+        int term = Math.max(survivors.highestTerm() + TERM_LEAP, seconds);
+        long index = Math.max(store.log().lastIndex() + INDEX_LEAP, seconds * INDEXES_PER_SECOND);
+        position = new CommitPoint(new EntryId(term, index), survivors.reopenedMembers());
         checkpoints.cancelWriting();
         checkpoints.cancelFetching();
         applier.applyUncommitted();
@@ -41,7 +48,7 @@ final class Reopening {
     void carryOn() {
         StateMachine machine = applier.machine();
         if (machine != null && applier.appliedIndex() == store.log().lastIndex() && !checkpoints.isWriting()) {
-            machine.resumeAfterLoss(context.loop().wallMillis());
+            machine.resumeAfterLoss(seconds);
             checkpoints.writeAs(machine, position);
         }
     }

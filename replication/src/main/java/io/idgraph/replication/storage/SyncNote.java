@@ -13,7 +13,7 @@ final class SyncNote {
     enum Verdict {
         WHOLE,
         CUT_SHORT,
-        /** There is no note of this directory. */
+        /** There is no note of this directory, or it has been written to since by a node that kept its note elsewhere. */
         UNKNOWN
     }
 
@@ -37,8 +37,19 @@ final class SyncNote {
         if (length == 0 || identity != chain.getLast().link.identity() || number < chain.getFirst().number) {
             return Verdict.UNKNOWN;
         }
-        return chain.stream().anyMatch(segment -> segment.file.salt() == salt && segment.length >= length)
-                ? Verdict.WHOLE
-                : Verdict.CUT_SHORT;
+        if (chain.stream().noneMatch(segment -> segment.file.salt() == salt && segment.length >= length)) {
+            return Verdict.CUT_SHORT;
+        }
+        return hasAtMostOneFrameAfter(chain.getLast(), number, length) ? Verdict.WHOLE : Verdict.UNKNOWN;
+    }
+
+    /** A node can be killed between writing a frame and noting it. */
+    private static boolean hasAtMostOneFrameAfter(Segment newest, long number, long length) {
+        if (newest.number == number) {
+            return newest.lastFrameOffset <= length;
+        }
+        return newest.lastFrameOffset == Segment.RECORDS_OFFSET
+                && newest.link.previousNumber() == number
+                && newest.link.previousLength() == length;
     }
 }

@@ -63,7 +63,7 @@ public final class ControlMachine implements StateMachine {
     }
 
     @Override
-    public void resumeAfterLoss(long wallMillis) {
+    public void resumeAfterLoss(int seconds) {
         catalog.resumeAfterLoss();
     }
 
