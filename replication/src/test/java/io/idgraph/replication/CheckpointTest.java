@@ -23,6 +23,19 @@ class CheckpointTest {
     }
 
     @Test
+    void busyGroupsAreNotCheckpointedForOneAnothersLog() {
+        TestCluster three = new TestCluster(1, 3, 3, SETTINGS);
+        for (int i = 0; i < 3 * 5; i++) {
+            three.write(i % 3, 1, (int) SETTINGS.checkpointLogBytes() / 8);
+        }
+
+        three.world.runFor(2000);
+
+        assertThat(three.drive("b").usedBytes()).isGreaterThan(SETTINGS.checkpointLogBytes());
+        assertThat(three.drive("b").fileNames()).noneMatch(name -> name.startsWith("checkpoint"));
+    }
+
+    @Test
     void aShortLogThatIsSlowToReplayIsCheckpointed() {
         cluster.write(3);
         cluster.ledger("b", 0).setReplayBytes(2 * SETTINGS.checkpointLogBytes());

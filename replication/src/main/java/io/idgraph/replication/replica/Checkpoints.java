@@ -57,7 +57,10 @@ public final class Checkpoints {
         }
         ReplicationSettings settings = context.settings();
         long pinned = context.store().bytesPinnedBy(store, last);
-        long pinnedMax = Math.max(settings.checkpointLogBytes(), PINNED_LOG_FACTOR * store.checkpointBytes());
+        // The next checkpoint may have grown by as much as the group has logged, and the first has nothing else to go
+        // by.
+        long likelyBytes = store.checkpointBytes() + store.log().appendedWeight() - weightAtLastJob;
+        long pinnedMax = Math.max(settings.checkpointLogBytes(), PINNED_LOG_FACTOR * likelyBytes);
         long ownMax = Math.max(settings.checkpointLogBytes(), OWN_LOG_FACTOR * store.checkpointBytes());
         boolean isDue = pinned > Math.min(pinnedMax, context.store().logBytesMax()) || ownLogWeight() > ownMax;
         return isDue ? pinned + 1 : 0;
