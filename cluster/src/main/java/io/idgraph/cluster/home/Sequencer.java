@@ -35,6 +35,8 @@ final class Sequencer {
     private static final Logger LOG = LoggerFactory.getLogger(Sequencer.class);
     private static final int BYTES_IN_FLIGHT_MAX = 512 << 10;
     private static final long RETRY_MILLIS = 50;
+    private static final long REST_PER_PAUSE = 2;
+    private static final long REST_MILLIS_MAX = 1_000;
 
     private final HomeContext context;
     private final Shard shard;
@@ -52,6 +54,8 @@ final class Sequencer {
     private boolean closed;
     private boolean writesTurn;
     private boolean relocationDue;
+    private long lastWritesAt;
+    private long movesRestUntil;
     private int bytesInFlight;
 
     Sequencer(HomeContext context, Shard shard, TenantReplica tenant, WriteQueue.NodeBudget budget) {
@@ -144,8 +148,9 @@ final class Sequencer {
             }
             return;
         }
-        boolean choresDue = !stillTasks.isEmpty() || repairer.isDue() || relocationDue;
+        boolean choresDue = !stillTasks.isEmpty() || repairer.isDue() || mayRelocate();
         if (writesTurn || !choresDue) {
+            lastWritesAt = context.loop().millis();
             writesTurn = false;
             if (home.isWhole()) {
                 proposeBatches(home);
@@ -216,7 +221,7 @@ final class Sequencer {
     private CompletableFuture<?> doChores(HomeReplica home) {
         return courier.deliver(home)
                 .thenCompose(_ -> stillTasks.runAll(home))
-                .thenCompose(_ -> relocationDue ? relocate(home) : CompletableFuture.completedFuture(null))
+                .thenCompose(_ -> mayRelocate() ? relocate(home) : CompletableFuture.completedFuture(null))
                 .thenCompose(_ -> repairer.isDue() && tenant.succession().active() != null
                         ? repairer.start(home)
                         : CompletableFuture.completedFuture(null));
@@ -226,12 +231,24 @@ final class Sequencer {
         TenantEntry wish = wish();
         RangeMove move = wish == null ? null : nextMove(home, wish);
         if (move != null) {
-            return epochs.move(home, move);
+            return epochs.move(home, move).thenRun(this::restIfWritesWait);
         }
         relocationDue = false;
         return wish != null && wish.wantedHome() != shard.id()
                 ? handover.stop(home, wish.wantedHome())
                 : CompletableFuture.completedFuture(null);
+    }
+
+    private boolean mayRelocate() {
+        return relocationDue && context.loop().millis() >= movesRestUntil;
+    }
+
+    /** A move empties every stage of the epochs. If that has left many writes waiting, they get most of the time. */
+    private void restIfWritesWait() {
+        long now = context.loop().millis();
+        if (queue.bytes() > context.settings().busyEpochBytes()) {
+            movesRestUntil = now + Math.min(REST_MILLIS_MAX, REST_PER_PAUSE * (now - lastWritesAt));
+        }
     }
 
     private @Nullable TenantEntry wish() {

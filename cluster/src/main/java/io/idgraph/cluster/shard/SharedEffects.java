@@ -6,7 +6,6 @@ import io.idgraph.graph.rules.Effects;
 import io.idgraph.graph.rules.Home;
 import io.idgraph.graph.rules.Rules;
 import io.idgraph.graph.slice.Slice;
-import io.idgraph.platform.Loop;
 import io.idgraph.replication.Group;
 import java.util.ArrayDeque;
 import java.util.Deque;
