@@ -106,8 +106,10 @@ To measure what is left, B's snapshot was moved in steps of 125 ms around C's po
 On real processes, a copy put back with `cp -a` 40 ms after it was made now waited for A and lost nothing. With the files
 left alone, B and C served.
 
-Two wrong guesses:
+Three wrong guesses:
 
+- **A log that reaches the note is whole.** Not if the note is outdated, because the directory has since run under another
+  path or on another machine. A note now vouches only for a log that ends at most one frame after it.
 - **A witness's word is not enough.** It has heard nothing of the disk's last half second. A snapshot from then passed with
   all three nodes present, and could elect the laggard. So every starting replica first catches up with the best answer,
   and gives that up only if nothing comes for two seconds.
@@ -129,6 +131,9 @@ disk, and is the one place where the state machine can move its counters on.
 - They leap at the next entry and not at once, so a cluster that was only moved gives the same answers as before.
 - A spread tenant cannot be rebuilt from slices of different ages, so it is fenced. Without that, a slice would have taken a
   write set on top of missing ones, or ignored it as a repeat.
+- The fence has a price: backups taken while a spread tenant was being written to left it refusing writes in 4 of 20 runs.
+- The term and index at first leapt by fixed steps. Two reopenings of one backup then had the same position, and a node
+  that returned from the first kept its own history. They follow the clock now.
 - In 11 of 3,000 seeds a second `accept-loss` came just after the first had worked. It acted on old answers and reopened the
   group again, while the other two elected a leader of their own. A group now counts as stalled only two seconds after it last released a
   replica.
