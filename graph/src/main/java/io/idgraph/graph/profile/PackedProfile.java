@@ -1,7 +1,7 @@
 package io.idgraph.graph.profile;
 
-import io.idgraph.graph.table.InPlace;
 import io.idgraph.graph.identifier.PackedIdentifier;
+import io.idgraph.graph.table.InPlace;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import io.idgraph.wire.LittleEndian;

@@ -119,7 +119,6 @@ public final class Rules {
         return new Decided(firstPosition, built.count(), work.units(), built, changes.toBytes());
     }
 
-    /** A wrong guess at the profile is harmless: the full rules give a repeat the same result. */
     private boolean applyRepeat(EventCursor event, long handle) {
         return event.op() == Op.LINK
                 && handle != Slice.NO_HANDLE
@@ -140,6 +139,11 @@ public final class Rules {
 
     private void loadAndApply(Decision decision, EventCursor event, long[] identifierKeys) {
         decision.workspace().load(event, identifierKeys);
+        // The look-ahead's guess depends on where a replica paused. What a repeat writes must not.
+        if (applyRepeat(event, decision.workspace().handleOfAllEnds())) {
+            outcomes.add(Status.APPLIED);
+            return;
+        }
         Draft twin = decision.workspace().twinInTheWay(event.op() == Op.UNLINK || event.op() == Op.BLOCK);
         if (twin != null) {
             cutter(decision).separate(twin);

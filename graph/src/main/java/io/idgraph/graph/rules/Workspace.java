@@ -43,6 +43,15 @@ final class Workspace {
         }
     }
 
+    /** {@link Slice#NO_HANDLE} unless all the identifiers are in one profile. */
+    long handleOfAllEnds() {
+        boolean together = draftCount == 1;
+        for (int i = 0; together && i < endCount; i++) {
+            together = ends[i].exists();
+        }
+        return together ? drafts.getFirst().handle : Slice.NO_HANDLE;
+    }
+
     /** A twin that must be separated before the event, which could cut it or pour it into a larger profile. */
     @Nullable
     Draft twinInTheWay(boolean eventCuts) {

@@ -1,13 +1,12 @@
 package io.idgraph.graph.slice;
 
 import io.idgraph.graph.profile.Marks;
-import java.util.BitSet;
 import io.idgraph.graph.profile.PackedProfile;
-import io.idgraph.graph.table.RecordTable;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import io.idgraph.wire.LittleEndian;
 import java.util.Arrays;
+import java.util.BitSet;
 
 /**
  * The marks of a {@link Recording} that were raised in profiles before any other write to them. They are most of

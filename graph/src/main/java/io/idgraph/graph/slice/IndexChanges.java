@@ -17,7 +17,6 @@ final class IndexChanges {
     private Entries changes = new Entries();
 
     private int recentRemovals;
-    // Not saved: they decide only when to cancel, which has no effect on the result.
     private long lastRemovedFrom;
     private int recentRuns;
 
@@ -63,6 +62,15 @@ final class IndexChanges {
         for (int left = in.count(); left > 0; left--) {
             changes.add(in.i64(), in.varint());
         }
+    }
+
+    void writeRuns(ByteWriter out) {
+        out.varint(lastRemovedFrom).varint(recentRuns);
+    }
+
+    void readRuns(ByteReader in) {
+        lastRemovedFrom = in.varint();
+        recentRuns = in.smallVarint();
     }
 
     /** Sorting brings the changes to one entry together. */

@@ -269,7 +269,7 @@ public final class Mutations {
         return constant(KINDS, head >>> TABLE_BITS);
     }
 
-    private static Table tableOf(int head) {
+    static Table tableOf(int head) {
         return constant(TABLES, head & ((1 << TABLE_BITS) - 1));
     }
 

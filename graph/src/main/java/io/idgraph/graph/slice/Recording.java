@@ -1,7 +1,7 @@
 package io.idgraph.graph.slice;
 
-import io.idgraph.wire.ByteReader;
 import io.idgraph.graph.profile.Marks;
+import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import java.util.Arrays;
 

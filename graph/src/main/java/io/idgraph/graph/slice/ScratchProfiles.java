@@ -101,12 +101,12 @@ final class ScratchProfiles {
 
     static final class Slot {
         final long key;
+        boolean isReshaped;
         private byte[] array = NOTHING;
         private int offset;
         private int length;
         private @Nullable LargeRecord live;
         private boolean isChanged;
-        private boolean isReshaped;
 
         private Slot(long key) {
             this.key = key;

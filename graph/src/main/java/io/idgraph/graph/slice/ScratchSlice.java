@@ -177,11 +177,24 @@ public final class ScratchSlice extends Slice {
             slice.idChanges.take(key, slice.mutation);
         }
         slice.indexChanges.read(in);
-        // Later writes of an ID must follow the restored ones, so all of these go first.
         for (ByteReader changes = in.nested(); changes.hasMore(); ) {
-            slice.idChanges.take(changes.i64(), slice.mutation.raw(changes.blob()));
+            long key = changes.i64();
+            byte[] change = changes.blob();
+            Pending pending = Mutations.tableOf(change[0]) == Table.IDS ? slice.idChanges : slice.entryChanges;
+            pending.take(key, slice.mutation.raw(change));
         }
         return slice;
+    }
+
+    /** What decides the form of the effects, and not their meaning. Version 1 did not save it. */
+    public void writeForm(ByteWriter out) {
+        profiles.changed().forEach(slot -> out.bool(slot.isReshaped));
+        indexChanges.writeRuns(out);
+    }
+
+    public void readForm(ByteReader in) {
+        profiles.changed().forEach(slot -> slot.isReshaped = in.bool());
+        indexChanges.readRuns(in);
     }
 
     private static void addSteps(List<Runnable> steps, int mutations, IntConsumer write) {

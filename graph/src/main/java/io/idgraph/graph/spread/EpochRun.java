@@ -79,7 +79,10 @@ public final class EpochRun implements AutoCloseable {
         return isDone();
     }
 
-    /** The mutations for each shard that has any. Every replica gets ones with the same effect. */
+    /**
+     * The mutations for each shard that has any. Every replica must get the same bytes: later epochs are caught up from
+     * them, and the replicas must agree on which slices an epoch wrote to.
+     */
     public SortedMap<Integer, ByteReader> writeSets() {
         if (!isDone()) {
             throw new IllegalStateException("the epoch is still running");
@@ -98,6 +101,7 @@ public final class EpochRun implements AutoCloseable {
         plan.writeTo(out);
         scratch.writeTo(out);
         out.varint(loadedParts).varint(batchIndex).varint(eventsBeforeBatch).varint(nextEvent);
+        scratch.writeForm(out);
     }
 
     public static EpochRun read(ByteReader in, Home home, Memory memory) {
@@ -107,6 +111,9 @@ public final class EpochRun implements AutoCloseable {
         run.batchIndex = in.smallVarint();
         run.eventsBeforeBatch = in.smallVarint();
         run.nextEvent = in.smallVarint();
+        if (in.hasMore()) { // Version 1 ends here.
+            run.scratch.readForm(in);
+        }
         return run;
     }
 

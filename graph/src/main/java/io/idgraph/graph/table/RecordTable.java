@@ -1,6 +1,5 @@
 package io.idgraph.graph.table;
 
-import java.util.function.ObjIntConsumer;
 import io.idgraph.wire.ByteWriter;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.Arrays;

@@ -106,7 +106,7 @@ final class ModelComparison {
     }
 
     void compareState() {
-        assertThat(follower.state()).isEqualTo(tenant.state());
+        assertThat(tenant.state()).isEqualTo(follower.state()).isEqualTo(unbroken.state());
         assertThat(tenant.home.counts())
                 .isEqualTo(new Counts(
                         model.identifierCount(),

@@ -16,6 +16,7 @@ import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -185,17 +186,36 @@ final class SpreadTenant {
         ByteWriter entry = new ByteWriter();
         plan.writeTo(entry);
         assertThat(entry.size()).isLessThanOrEqualTo(plan.byteSize());
-        EpochRun run = new EpochRun(home, placement, memory, EpochPlan.read(new ByteReader(entry.toBytes())));
+        Map<Integer, String> ofAnotherReplica = writeSetsOfUnbrokenRun(entry);
+        EpochRun run = new EpochRun(home, placement, memory, EpochPlan.read(entry.reader()));
         int restartsLeft = 3;
         while (!run.step(1L << random.nextInt(12), (index, batch, first, decided) -> transcript.add(decided))) {
             if (!home.isMidEvent() && random.nextInt(8) == 0 && restartsLeft-- > 0) {
                 run = restartHome(run);
             }
         }
+        assertThat(inHex(run.writeSets())).isEqualTo(ofAnotherReplica);
         run.writeSets().forEach((shard, mutations) -> slice(shard).apply(mutations));
         written.add(new Written(List.copyOf(run.writeSets().values())));
         placement = run.placement();
         run.close();
+    }
+
+    private Map<Integer, String> writeSetsOfUnbrokenRun(ByteWriter entry) {
+        try (Home other = new Home(keys, memory)) {
+            copy(home.scan(), other::restore);
+            try (EpochRun run = new EpochRun(other, placement, memory, EpochPlan.read(entry.reader()))) {
+                run.step(Long.MAX_VALUE, (_, _, _, _) -> {});
+                return inHex(run.writeSets());
+            }
+        }
+    }
+
+    private static Map<Integer, String> inHex(Map<Integer, ByteReader> writeSets) {
+        Map<Integer, String> hex = new TreeMap<>();
+        writeSets.forEach((shard, in) ->
+                hex.put(shard, HexFormat.of().formatHex(in.fork().raw(in.remaining()))));
+        return hex;
     }
 
     private EpochRun restartHome(EpochRun run) {
