@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.idgraph.cluster.call.Method;
 import io.idgraph.cluster.control.TenantEntry;
 import io.idgraph.platform.Network;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -16,13 +17,18 @@ import org.junit.jupiter.api.Test;
 class SharedEffectsTest {
     private static final int METHOD_AT = 9;
 
-    private final TestCluster cluster = new TestCluster(NodeSettings.defaults());
+    private TestCluster cluster;
     private TenantEntry tenant;
     private String leader;
     private List<String> followers;
 
     @BeforeEach
-    void createTenant() {
+    void startWithDefaults() {
+        start(NodeSettings.defaults());
+    }
+
+    private void start(NodeSettings settings) {
+        cluster = new TestCluster(settings);
         tenant = cluster.put("shop", 1);
         cluster.world.runFor(5_000);
         leader = cluster.leaderOfHome(tenant);
@@ -72,6 +78,18 @@ class SharedEffectsTest {
 
         assertAllShowTheLink(position);
         assertThat(cluster.world.millis() - began).isLessThan(30);
+    }
+
+    @Test
+    void noEffectsAreSentOrAwaitedWhenSharingIsOff() {
+        start(NodeSettings.defaults().withoutSharedEffects());
+        List<byte[]> sent = new ArrayList<>();
+        filterEffects(sent::add);
+        long position = write();
+        cluster.world.runFor(120);
+
+        assertThat(sent).isEmpty();
+        assertThat(followers).allMatch(node -> positionOf(node) == position);
     }
 
     private long write() {

@@ -20,14 +20,16 @@ final class SharedEffects {
     private final int tenant;
     private final Supplier<Group> group;
     private final EffectsPost post;
+    private final boolean isOn;
 
     /** In order of position. There may be gaps. */
     private final Deque<Effects> received = new ArrayDeque<>(0);
 
-    SharedEffects(int tenant, Supplier<Group> group, EffectsPost post) {
+    SharedEffects(int tenant, Supplier<Group> group, ShardContext context) {
         this.tenant = tenant;
         this.group = group;
-        this.post = post;
+        post = context.effectsPost();
+        isOn = context.settings().sharesEffects();
     }
 
     void receive(Effects effects, Home home) {
@@ -40,7 +42,7 @@ final class SharedEffects {
 
     /** Whether waiting could spare this replica the rules for its next event. */
     boolean mayYetCome(Home home) {
-        return received.isEmpty() && !home.isMidEvent() && !group.get().isLeader();
+        return isOn && received.isEmpty() && !home.isMidEvent() && !group.get().isLeader();
     }
 
     /** Like {@link Rules#decide}. */
@@ -50,7 +52,7 @@ final class SharedEffects {
         Decided decided;
         if (next != null && next.follow(home)) {
             decided = next.copyTo(home, slice);
-        } else if (replicas.isLeader()) {
+        } else if (isOn && replicas.isLeader()) {
             Effects.Recorded recorded = post.recorder().decide(home, slice, batch, firstEvent, budget);
             post.send(replicas.voters(), replicas.id(), tenant, recorded.effects());
             decided = recorded.decided();

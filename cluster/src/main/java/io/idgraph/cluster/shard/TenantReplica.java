@@ -50,7 +50,7 @@ public final class TenantReplica implements WorkScheduler.Worker {
         slice = new SliceReplica(new Slice(keys, context.memory()));
         succession = new Succession(() -> new HomeReplica(
                 shard.id(), new Home(keys, context.memory()), new Receipts(context.recentOutcomes()), shard.leap()));
-        effects = new SharedEffects(ref.id(), shard::group, context.effectsPost());
+        effects = new SharedEffects(ref.id(), shard::group, context);
         patience = new Patience(loop, scheduler, this::wakeIfReady);
         runner = new CommandRunner(ref.id(), slice, succession, shard.histories(), context.memory(), effects);
         waiters = new Waiters(loop);
