@@ -19,7 +19,6 @@ final class Reopening {
     private static final int SECONDS_MAX = 1 << 30;
     private static final long INDEXES_PER_SECOND = 1L << 24;
 
-    private final NodeContext context;
     private final GroupStore store;
     private final Applier applier;
     private final Checkpoints checkpoints;
@@ -27,7 +26,6 @@ final class Reopening {
     private final CommitPoint position;
 
     Reopening(NodeContext context, GroupStore store, Applier applier, Checkpoints checkpoints, Survivors survivors) {
-        this.context = context;
         this.store = store;
         this.applier = applier;
         this.checkpoints = checkpoints;

@@ -75,7 +75,7 @@ final class Losses {
 
     void destroy(SimulatedNode node) {
         observer.trace(() -> node.name() + " is gone for good");
-        mayNeedOperator = true;
+        mayNeedOperator |= cluster.ailment() != null;
         later(0, () -> cluster.destroy(node));
     }
 
@@ -93,7 +93,7 @@ final class Losses {
 
     /**
      * Two things can leave a group waiting though nothing is lost: a crash while it reopens, and a machine lost for good
-     * while another fails. Only runs with those get an operator, and the checker still allows no loss.
+     * during a move while another fails. Only runs with those get an operator, and the checker still allows no loss.
      */
     void callOperatorIfDue() {
         if (mayNeedOperator) {
