@@ -29,6 +29,9 @@ public final class Home implements AutoCloseable {
     @Nullable
     Rules paused;
 
+    /** Never stored: about how many records of pairs the last events used, as a hint to the {@link LookAhead}. */
+    int pairsUsed;
+
     private final Slice giants;
     private final Blocklist blocklist;
     private final GiantLine giantLine = new GiantLine();

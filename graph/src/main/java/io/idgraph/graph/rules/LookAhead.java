@@ -14,12 +14,14 @@ import org.jspecify.annotations.Nullable;
  * misses are waited for at once. It never changes a result.
  *
  * <p>It starts from each event's weakest identifier. If that is known, the event is most likely a repeat, which needs
- * nothing but the profile. If it is new, the rest of what the event needs is fetched too.
+ * nothing but the profile. If it is new, the rest of what the event needs is fetched too. While many
+ * links are being held, so are the records of its pairs.
  */
 final class LookAhead {
     private static final int MOST_EVENTS = Slice.TOUCH_KEYS;
 
     private final Counters counters;
+    private final Home home;
     private final Slice slice;
     private final Keys keys;
     private final @Nullable BitSet settled;
@@ -36,8 +38,9 @@ final class LookAhead {
     private int unsettled;
     private int fullEvents;
 
-    LookAhead(Counters counters, Slice slice, EventBatch batch, int firstEvent, @Nullable BitSet settled) {
-        this.counters = counters;
+    LookAhead(Home home, Slice slice, EventBatch batch, int firstEvent, @Nullable BitSet settled) {
+        this.home = home;
+        counters = home.counters;
         this.slice = slice;
         this.keys = slice.keys();
         this.settled = settled;
@@ -61,7 +64,9 @@ final class LookAhead {
     }
 
     private void scoutMore() {
-        boolean everything = fullEvents * 2 > unsettled;
+        boolean holding = home.pairsUsed * 4 > MOST_EVENTS;
+        home.pairsUsed /= 2;
+        boolean everything = holding || fullEvents * 2 > unsettled;
         next = 0;
         fullEvents = 0;
         for (scouted = 0; scouted < window.length && window[scouted].event.next(); scouted++) {
@@ -79,6 +84,9 @@ final class LookAhead {
                 window[wantedBy[i]].likelyProfile = handles[i];
             }
             fetchTheRest(everything);
+            if (holding) {
+                fetchPairs();
+            }
         }
     }
 
@@ -118,6 +126,24 @@ final class LookAhead {
             one.likelyProfile = handles[i] == one.likelyProfile ? handles[i] : Slice.NO_HANDLE;
         }
         wantedCount = 0;
+    }
+
+    private void fetchPairs() {
+        int count = 0;
+        for (int place = 0; place < scouted; place++) {
+            Scouted one = window[place];
+            int identifiers = one.settled || one.likelyProfile != Slice.NO_HANDLE ? 0 : one.event.identifierCount();
+            for (int i = 1; i < identifiers; i++) {
+                for (int j = 0; j < i; j++) {
+                    if (count == wanted.length) {
+                        slice.touch(Table.PAIRS, wanted, count);
+                        count = 0;
+                    }
+                    wanted[count++] = keys.pair(one.keys(keys)[i], one.keys(keys)[j]);
+                }
+            }
+        }
+        slice.touch(Table.PAIRS, wanted, count);
     }
 
     private void touchPlacesOfNewProfiles(int count) {

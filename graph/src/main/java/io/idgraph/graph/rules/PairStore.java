@@ -25,6 +25,7 @@ final class PairStore {
         EarlyRetractions early = home.earlyRetractions;
         boolean mayExist =
                 (hasUnlinkedPairs(a) && hasUnlinkedPairs(b)) || (!early.isEmpty() && early.mayContain(keyOf(a, b)));
+        home.pairsUsed += mayExist ? 1 : 0;
         byte[] value = mayExist ? slice.pair(keyOf(a, b), PairRecord.name(a, b)) : null;
         return value == null ? PairRecord.NEVER_SEEN : PairRecord.of(value);
     }
@@ -33,6 +34,7 @@ final class PairStore {
     void write(End a, End b, Standing before, PairRecord record) {
         slice.putPair(keyOf(a, b), PairRecord.name(a, b), record.toBytes());
         work.addRecordWritten();
+        home.pairsUsed++;
         if (record.standing() == Standing.NONE) {
             home.earlyRetractions.add(keyOf(a, b));
         }

@@ -74,7 +74,7 @@ public final class Rules {
 
     private Decided run(EventBatch batch, int firstEvent, @Nullable BitSet settledRepeats, long workBudget) {
         outcomes.start(firstPosition);
-        LookAhead lookAhead = new LookAhead(home.counters, slice, batch, firstEvent, settledRepeats);
+        LookAhead lookAhead = new LookAhead(home, slice, batch, firstEvent, settledRepeats);
         for (Scouted next = lookAhead.nextEvent(); next != null; next = lookAhead.nextEvent()) {
             home.counters.position++;
             if (next.settled || applyRepeat(next.event, next.likelyProfile)) {
