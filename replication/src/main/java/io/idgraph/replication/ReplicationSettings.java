@@ -52,6 +52,11 @@ public record ReplicationSettings(
                 millis);
     }
 
+    /** From this size on, a leader has one follower pass an append on to the other. */
+    public long forwardBytes() {
+        return segmentBytes / 128;
+    }
+
     /** How long a peer may be silent before it counts as gone. */
     public long silenceMillis() {
         return 4 * heartbeatMillis;

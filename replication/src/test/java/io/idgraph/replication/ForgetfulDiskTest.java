@@ -245,7 +245,7 @@ class ForgetfulDiskTest {
     void aWipedVoterAlsoWaitsForALearnerThatItMayHavePromoted() {
         TestCluster four = new TestCluster(1, 4, 1, ReplicationSettings.defaults());
         four.replaceFailedVoterUntilTwoAreLeftOn("b");
-        four.drop((to, message) -> to.equals("b") && message instanceof Message.Append);
+        four.drop((to, message) -> to.equals("b") && TestCluster.isAppend(message));
         four.await("the promotion", () -> four.group("a", 0).isSettled());
         four.write(5);
         four.machine("a").kill();

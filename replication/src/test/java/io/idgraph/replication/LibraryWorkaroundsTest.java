@@ -82,7 +82,7 @@ class LibraryWorkaroundsTest {
 
     @Test
     void aVoterWithTheLongerLogLearnsTheHigherTermOfOneWithTheShorter() {
-        cluster.drop((to, message) -> to.equals("c") && message instanceof Message.Append);
+        cluster.drop((to, message) -> to.equals("c") && TestCluster.isAppend(message));
         cluster.write(1);
 
         cluster.machine("a").kill();

@@ -12,6 +12,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** A leader sends entries at once to one follower, and in lumps to the other. Times are simulated. */
 class LumpsTest {
     private static final int WRITES = 200;
+    private static final int LARGE = 300_000;
 
     private final TestCluster cluster = TestCluster.ofThree(ReplicationSettings.defaults());
 
@@ -25,6 +26,43 @@ class LumpsTest {
         cluster.awaitAgreement();
 
         assertThat(appends).hasSizeBetween(WRITES, WRITES * 3 / 2);
+    }
+
+    @Test
+    void aLeaderSendsLargeEntriesOnlyOnce() {
+        cluster.write(5);
+        List<Message> appends = new ArrayList<>();
+        cluster.drop((_, message) ->
+                message instanceof Message.Append append && !append.entries().isEmpty() && !appends.add(message));
+
+        cluster.write(0, 20, LARGE);
+        cluster.awaitAgreement();
+
+        assertThat(appends).hasSizeBetween(20, 22);
+    }
+
+    @Test
+    void largeEntriesReachBothFollowersThoughTheyCannotReachEachOther() {
+        cluster.drop((_, message) -> message instanceof Message.Forwarded);
+
+        cluster.write(0, 20, LARGE);
+        cluster.world.runFor(1_000);
+
+        assertThat(List.of("b", "c"))
+                .allMatch(node ->
+                        cluster.ledger(node, 0).size() == cluster.history(0).size());
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"b", "c"})
+    void largeEntriesDoNotWaitLongForAPausedFollower(String paused) {
+        cluster.write(0, 5, LARGE);
+        cluster.machine(paused).pause();
+
+        long began = cluster.world.millis();
+        cluster.write(0, 5, LARGE);
+
+        assertThat(cluster.world.millis() - began).isLessThan(600);
     }
 
     @ParameterizedTest

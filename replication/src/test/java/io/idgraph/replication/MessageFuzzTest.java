@@ -26,6 +26,8 @@ class MessageFuzzTest {
     @ValueSource(
             strings = {
                 "Append",
+                "Forward",
+                "Forwarded",
                 "Appended",
                 "Refused",
                 "VoteRequest",
@@ -82,6 +84,8 @@ class MessageFuzzTest {
         cluster.move(0, List.of("b", "c", "d"));
         cluster.write(0, 5, 10);
         cluster.catchUpWithoutLeader("d");
+        cluster.awaitAgreement();
+        cluster.write(0, 5, 200);
         cluster.awaitAgreement();
     }
 

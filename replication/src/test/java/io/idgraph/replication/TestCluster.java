@@ -219,8 +219,13 @@ final class TestCluster {
         write(1);
     }
 
+    /** Straight from the leader, or through the other follower. */
+    static boolean isAppend(Message message) {
+        return message instanceof Message.Append || message instanceof Message.Forwarded;
+    }
+
     static boolean carriesEntries(Message message) {
-        return message instanceof Message.Append || message instanceof Message.Pulled;
+        return isAppend(message) || message instanceof Message.Pulled;
     }
 
     /** Has a lead group 0 and replace c, which fails first, with d. Returns once the node knows of only two voters. */

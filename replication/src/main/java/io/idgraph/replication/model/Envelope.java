@@ -7,6 +7,8 @@ import io.idgraph.replication.model.Message.Ballot;
 import io.idgraph.replication.model.Message.Call;
 import io.idgraph.replication.model.Message.Chunk;
 import io.idgraph.replication.model.Message.Fetch;
+import io.idgraph.replication.model.Message.Forward;
+import io.idgraph.replication.model.Message.Forwarded;
 import io.idgraph.replication.model.Message.Hurry;
 import io.idgraph.replication.model.Message.Marks;
 import io.idgraph.replication.model.Message.Probe;
@@ -43,16 +45,23 @@ public record Envelope(int group, Message message) {
         FETCH,
         CHUNK,
         MARKS,
-        HURRY
+        HURRY,
+        FORWARD,
+        FORWARDED
     }
 
     public byte[] encode() {
         ByteWriter out = new ByteWriter().u8(VERSION).i32(group);
         switch (message) {
             case Append m -> {
-                m.previous().write(out.constant(Kind.APPEND).varint(m.term()));
-                out.varint(m.commitIndex()).varint(m.flow()).bool(m.isOldest());
-                return Entry.endWith(m.entries(), out);
+                return endWith(m, out.constant(Kind.APPEND));
+            }
+            case Forward m -> {
+                return endWith(
+                        m.append(), m.last().write(out.constant(Kind.FORWARD).string(m.to())));
+            }
+            case Forwarded m -> {
+                return endWith(m.append(), out.constant(Kind.FORWARDED).string(m.leader()));
             }
             case Appended m ->
                 out.constant(Kind.APPENDED).varint(m.term()).varint(m.flow()).varint(m.lastIndex());
@@ -115,8 +124,9 @@ public record Envelope(int group, Message message) {
 
     private static Message readMessage(ByteReader in) {
         return switch (in.constant(KINDS)) {
-            case APPEND ->
-                new Append(in.smallVarint(), EntryId.read(in), index(in), in.varint(), in.bool(), in.list(Entry::read));
+            case APPEND -> readAppend(in);
+            case FORWARD -> new Forward(in.string(), EntryId.read(in), readAppend(in));
+            case FORWARDED -> new Forwarded(in.string(), readAppend(in));
             case APPENDED -> new Appended(in.smallVarint(), in.varint(), index(in));
             case REFUSED -> new Refused(in.smallVarint(), index(in), index(in));
             case VOTE_REQUEST -> new VoteRequest(in.smallVarint(), in.constant(Ballot.values()), EntryId.read(in));
@@ -134,6 +144,16 @@ public record Envelope(int group, Message message) {
             case CHUNK -> new Chunk(in.i64(), index(in), index(in), in.blob());
             case MARKS -> new Marks(DiskMark.read(in), DiskMark.read(in), DiskMark.read(in));
         };
+    }
+
+    private static byte[] endWith(Append append, ByteWriter out) {
+        append.previous().write(out.varint(append.term()));
+        out.varint(append.commitIndex()).varint(append.flow()).bool(append.isOldest());
+        return Entry.endWith(append.entries(), out);
+    }
+
+    private static Append readAppend(ByteReader in) {
+        return new Append(in.smallVarint(), EntryId.read(in), index(in), in.varint(), in.bool(), in.list(Entry::read));
     }
 
     private static long index(ByteReader in) {

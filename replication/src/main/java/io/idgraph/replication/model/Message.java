@@ -14,7 +14,17 @@ public sealed interface Message {
      * @param isOldest the leader has nothing before {@code previous}, so a follower without it needs a checkpoint
      */
     record Append(int term, EntryId previous, long commitIndex, long flow, boolean isOldest, List<Entry> entries)
-            implements Raft {}
+            implements Raft {
+
+        public Append with(List<Entry> others) {
+            return new Append(term, previous, commitIndex, flow, isOldest, others);
+        }
+    }
+
+    /** Asks a follower to fill an empty append from its own log, up to {@code last}, and send it to another. */
+    record Forward(String to, EntryId last, Append append) implements Message {}
+
+    record Forwarded(String leader, Append append) implements Message {}
 
     record Appended(int term, long flow, long lastIndex) implements Raft {}
 

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +23,9 @@ import org.jspecify.annotations.Nullable;
  * <p>Among three voters a commit needs only one follower, so only the <em>partner</em> gets entries at once. The other gets them in lumps,
  * which saves most of its messages and syncs, and becomes the partner as soon as it is the first to acknowledge one.
  * News of a commit rides on the next append, or goes with the next lump.
+ *
+ * <p>Bytes sent are what limit a busy leader, so the partner passes large lumps on. If that brings no answer, the leader
+ * sends them itself for a while.
  */
 final class AppendSender {
     static final int LUMP_MILLIS = 25;
@@ -31,12 +35,20 @@ final class AppendSender {
 
     private static final int APPEND_BYTES = 1 << 20;
     private static final int APPEND_ENTRIES = 512;
+    /** More, so that a follower two hops away keeps up. */
+    private static final int FORWARDED_BYTES = 4 * APPEND_BYTES;
+
+    private static final int FORWARD_PATIENCE_MILLIS = 250;
+    private static final int DIRECT_MILLIS = 3_000;
 
     private static final class Follower {
         final String node;
         boolean due;
         long flow;
         long toldCommitIndex;
+        long sentIndex;
+        long directUntilMillis = Long.MIN_VALUE;
+        Loop.@Nullable Timer patience;
         boolean wasSentAll;
         long hurriedUntilMillis = Long.MIN_VALUE;
 
@@ -50,13 +62,15 @@ final class AppendSender {
     private final LeaderState leader;
     private final GroupStore store;
     private final RaftOwner owner;
+    private final long forwardBytes;
     private final Map<String, Follower> followers = new TreeMap<>();
     private @Nullable String partner;
     private long partnerIndex;
     private boolean lumpScheduled;
     private boolean stopped;
 
-    AppendSender(Loop loop, RaftNodeImpl node, GroupStore store, RaftOwner owner) {
+    AppendSender(Loop loop, RaftNodeImpl node, GroupStore store, RaftOwner owner, long forwardBytes) {
+        this.forwardBytes = forwardBytes;
         this.loop = loop;
         this.node = node;
         this.leader = node.state().leaderState();
@@ -110,6 +124,7 @@ final class AppendSender {
     }
 
     void acknowledged(String follower) {
+        stopWaiting(follower(follower));
         FollowerState progress = progress(follower);
         if (progress != null
                 && progress.matchIndex() > partnerIndex
@@ -194,23 +209,95 @@ final class AppendSender {
         long oldest = log.oldestKnownIndex();
         long previous = Math.max(progress.nextIndex() - 1, oldest);
         boolean wantsEntries = flow != 0 && previous == progress.nextIndex() - 1;
-        List<Entry> entries = new ArrayList<>();
-        long last = previous;
-        try {
-            long bytes = 0;
-            while (wantsEntries && last < log.lastIndex() && bytes < APPEND_BYTES && entries.size() < APPEND_ENTRIES) {
-                entries.add(log.get(last + 1).read());
-                bytes += log.get(++last).length();
-            }
-        } catch (IOException e) {
-            owner.entryUnreadable(last + 1, e);
+        long last = wantsEntries ? endOfAppend(previous, log.lastIndex(), APPEND_BYTES) : previous;
+        var empty = new Message.Append(
+                store.term(), log.idAt(previous), store.commitIndex(), flow, previous == oldest, List.of());
+        Follower through = isWorthForwarding(previous, last) ? wayTo(follower) : null;
+        if (through != null) {
+            forward(empty, through, follower);
             return;
         }
+        List<Entry> entries = read(log, previous, last, owner);
+        if (entries != null) {
+            noteSent(follower, flow, last);
+            owner.send(follower.node, empty.with(entries));
+        }
+    }
+
+    /** The entries after one index and up to another. Null if one cannot be read, which the owner is told. */
+    static @Nullable List<Entry> read(GroupLog log, long previous, long last, RaftOwner owner) {
+        List<Entry> entries = new ArrayList<>();
+        for (long index = previous + 1; index <= last; index++) {
+            try {
+                entries.add(log.get(index).read());
+            } catch (IOException e) {
+                owner.entryUnreadable(index, e);
+                return null;
+            }
+        }
+        return entries;
+    }
+
+    private @Nullable Follower wayTo(Follower follower) {
+        return partner == null
+                        || partner.equals(follower.node)
+                        || !owner.isAnswering(partner)
+                        || loop.millis() < follower.directUntilMillis
+                ? null
+                : follower(partner);
+    }
+
+    /** The request travels behind the entries, so it need not wait for the partner to acknowledge them. */
+    private void forward(Message.Append empty, Follower through, Follower follower) {
+        if (follower.patience == null) {
+            follower.patience = loop.schedule(FORWARD_PATIENCE_MILLIS, () -> goDirect(follower));
+        }
+        long previous = empty.previous().index();
+        long last = endOfAppend(previous, through.sentIndex, FORWARDED_BYTES);
+        if (last == previous) {
+            follower.due = true;
+            scheduleLump();
+            return;
+        }
+        noteSent(follower, empty.flow(), last);
+        owner.send(through.node, new Message.Forward(follower.node, store.log().idAt(last), empty));
+    }
+
+    private void goDirect(Follower follower) {
+        follower.patience = null;
+        follower.directUntilMillis = loop.millis() + DIRECT_MILLIS;
+        follower.due = true;
+        send(follower);
+    }
+
+    private static void stopWaiting(Follower follower) {
+        if (follower.patience != null) {
+            follower.patience.cancel();
+            follower.patience = null;
+        }
+    }
+
+    private void noteSent(Follower follower, long flow, long last) {
         follower.toldCommitIndex = flow == 0 ? store.commitIndex() : Math.min(store.commitIndex(), last);
-        follower.wasSentAll = last == log.lastIndex();
-        owner.send(
-                follower.node,
-                new Message.Append(
-                        store.term(), log.idAt(previous), store.commitIndex(), flow, previous == oldest, entries));
+        follower.wasSentAll = last == store.log().lastIndex();
+        follower.sentIndex = last;
+    }
+
+    private long endOfAppend(long previous, long lastAllowed, int aboutBytes) {
+        long last = previous;
+        for (long bytes = 0; last < lastAllowed && bytes < aboutBytes && last - previous < APPEND_ENTRIES; ) {
+            bytes += store.log().get(++last).length();
+        }
+        return last;
+    }
+
+    /** Not for a follower that is far behind, since the partner would have to read its disk. */
+    private boolean isWorthForwarding(long previous, long last) {
+        long bytes = LongStream.rangeClosed(previous + 1, last)
+                .map(index -> store.log().get(index).length())
+                .sum();
+        return last > previous
+                && bytes >= forwardBytes
+                && store.log().get(previous + 1).isCached();
     }
 }

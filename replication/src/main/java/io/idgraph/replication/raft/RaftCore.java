@@ -45,6 +45,7 @@ public final class RaftCore {
     private final RaftOwner owner;
     private final int window;
     private final long heartbeatMillis;
+    private final long forwardBytes;
     private final LibraryClock clock;
     private final LibraryExecutor executor;
     private final RaftNodeImpl node;
@@ -67,6 +68,7 @@ public final class RaftCore {
         this.owner = owner;
         this.window = settings.windowEntries();
         this.heartbeatMillis = settings.heartbeatMillis();
+        this.forwardBytes = settings.forwardBytes();
         // The first voter has a head start, which spares a new group a split vote.
         this.standFromMillis =
                 loop.millis() + (store.members().voters().getFirst().equals(self) ? 0 : heartbeatMillis);
@@ -108,6 +110,18 @@ public final class RaftCore {
     public void receive(String from, Message.Raft message) {
         if (!disk.log().isFailing()) {
             executor.execute(() -> handle(from, message));
+        }
+    }
+
+    /** Logs that share an entry share all before it, so these are the leader's entries whatever has happened since. */
+    public void forward(String leader, Message.Forward request) {
+        Message.Append append = request.append();
+        if (store.log().holds(append.previous()) && store.log().holds(request.last())) {
+            List<Entry> entries = AppendSender.read(
+                    store.log(), append.previous().index(), request.last().index(), owner);
+            if (entries != null) {
+                owner.send(request.to(), new Message.Forwarded(leader, append.with(entries)));
+            }
         }
     }
 
@@ -262,7 +276,7 @@ public final class RaftCore {
 
     private AppendSender currentSender() {
         if (sender == null || !sender.isCurrent()) {
-            sender = new AppendSender(loop, node, store, owner);
+            sender = new AppendSender(loop, node, store, owner, forwardBytes);
             syncRequestedIndex = 0;
         }
         return sender;

@@ -119,6 +119,12 @@ public final class Replica implements RaftOwner {
                     raft.receive(from, m);
                 }
             }
+            case Message.Forward m -> {
+                if (raft != null) {
+                    raft.forward(from, m);
+                }
+            }
+            case Message.Forwarded m -> receive(m.leader(), m.append());
             case Message.Probe m -> probed(from, m);
             case Message.ProbeAck m -> {
                 if (leadership != null) {

@@ -70,7 +70,7 @@ public final class StoredEntry {
         return new Entry(term, kind, Objects.requireNonNull(payload));
     }
 
-    boolean isCached() {
+    public boolean isCached() {
         return payload != null;
     }
 
