@@ -77,6 +77,8 @@ class MessageFuzzTest {
 
     private static void sendEveryKind(TestCluster cluster) {
         cluster.lead("a");
+        cluster.write(0, 5, 200);
+        cluster.awaitAgreement();
         cluster.machine("c").kill();
         cluster.write(0, 5, 10);
         cluster.lead("b");
@@ -84,8 +86,6 @@ class MessageFuzzTest {
         cluster.move(0, List.of("b", "c", "d"));
         cluster.write(0, 5, 10);
         cluster.catchUpWithoutLeader("d");
-        cluster.awaitAgreement();
-        cluster.write(0, 5, 200);
         cluster.awaitAgreement();
     }
 

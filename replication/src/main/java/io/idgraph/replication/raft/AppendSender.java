@@ -38,7 +38,7 @@ final class AppendSender {
     /** More, so that a follower two hops away keeps up. */
     private static final int FORWARDED_BYTES = 4 * APPEND_BYTES;
 
-    private static final int FORWARD_PATIENCE_MILLIS = 250;
+    static final int FORWARD_PATIENCE_MILLIS = 250;
     private static final int DIRECT_MILLIS = 3_000;
 
     private static final class Follower {

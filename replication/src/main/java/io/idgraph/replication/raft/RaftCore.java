@@ -53,6 +53,8 @@ public final class RaftCore {
 
     private @Nullable AppendSender sender;
     private Message.@Nullable Append handling;
+    private long forwardedIndex;
+    private long forwardingUntilMillis = Long.MIN_VALUE;
     private long syncRequestedIndex;
     private int syncedTerm;
     private int unsentBallots;
@@ -117,12 +119,19 @@ public final class RaftCore {
     public void forward(String leader, Message.Forward request) {
         Message.Append append = request.append();
         if (store.log().holds(append.previous()) && store.log().holds(request.last())) {
+            forwardedIndex = request.last().index();
+            forwardingUntilMillis = loop.millis() + AppendSender.FORWARD_PATIENCE_MILLIS;
             List<Entry> entries = AppendSender.read(
                     store.log(), append.previous().index(), request.last().index(), owner);
             if (entries != null) {
                 owner.send(request.to(), new Message.Forwarded(leader, append.with(entries)));
             }
         }
+    }
+
+    /** The entries after this may soon have to be forwarded. */
+    public long forwardedIndex() {
+        return loop.millis() < forwardingUntilMillis ? forwardedIndex : Long.MAX_VALUE;
     }
 
     /** Takes a probe as a heartbeat. Unlike an append it is never held up by a disk. */

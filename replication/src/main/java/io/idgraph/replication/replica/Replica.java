@@ -283,7 +283,8 @@ public final class Replica implements RaftOwner {
 
     void afterApplying() {
         freshness.applied(applier.appliedIndex());
-        store.evictThrough(Math.min(Math.min(applier.appliedIndex(), store.commitIndex()), slowestMatchIndex()));
+        long sentIndex = Math.min(slowestMatchIndex(), raft == null ? Long.MAX_VALUE : raft.forwardedIndex());
+        store.evictThrough(Math.min(Math.min(applier.appliedIndex(), store.commitIndex()), sentIndex));
         StateMachine machine = applier.machine();
         if (leadership == null || machine == null) {
             return;
