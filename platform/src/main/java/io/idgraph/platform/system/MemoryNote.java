@@ -11,6 +11,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
+import java.nio.file.InvalidPathException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -90,6 +91,8 @@ final class MemoryNote implements AutoCloseable {
                     }
                 } catch (NoSuchFileException e) {
                     LOG.debug("Another node deleted {} first", other, e);
+                } catch (InvalidPathException e) {
+                    LOG.debug("{} names a directory that this locale cannot spell", other, e);
                 }
             }
         }

@@ -44,6 +44,16 @@ class MemoryNoteTest {
     }
 
     @Test
+    void aNoteWhosePathCannotBeReadHereStopsNoStart() throws IOException {
+        replaceNote(memory, data, 1);
+        try (Stream<Path> directories = Files.list(memory)) {
+            Files.write(directories.findFirst().orElseThrow().resolve("other"), new byte[Disk.NOTE_BYTES + 1]);
+        }
+
+        assertThat(replaceNote(memory, data, 2)).containsOnly(1);
+    }
+
+    @Test
     void withoutSharedMemoryNothingIsRemembered() throws IOException {
         replaceNote(memory.resolve("none"), data, 1);
 
