@@ -18,6 +18,9 @@ import java.util.Objects;
 final class NodeJvm {
     private static final Path SETSID = Path.of("/usr/bin/setsid");
 
+    /** These nodes share a machine, and wait too little for one another to need a large young generation. */
+    private static final List<String> SMALL_HEAP = List.of("-Xms96m", "-Xmn64m");
+
     private NodeJvm() {}
 
     /** A detached node gets its own session, where the system offers that, so the terminal's signals miss it. */
@@ -29,6 +32,7 @@ final class NodeJvm {
         }
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
         command.addAll(standardOptions());
+        command.addAll(SMALL_HEAP);
         command.addAll(words(System.getenv().getOrDefault("IDGRAPH_JAVA_OPTIONS", "")));
         command.addAll(jvmOptions);
         command.addAll(List.of(Main.class.getName(), "node"));

@@ -3,48 +3,69 @@ package io.idgraph.cluster.request;
 import io.idgraph.graph.rules.Outcomes;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The newest outcomes of all tenants on a node, for answering a request that is sent again. They lie in two buffers
- * that take turns, so an idle tenant pins no memory and the garbage collector has nothing to trace.
+ * The newest outcomes of all tenants on a node, for answering a request that is sent again. They lie in small pages
+ * that are used again, so an idle tenant pins no memory and the garbage collector has little to trace or copy.
  */
 public final class RecentOutcomes {
     static final long NONE = -1;
 
     /** Most outcomes take one byte, so this outlasts an election at the highest rate that a node reaches. */
-    private static final int BUFFER_BYTES = 6 << 20;
+    private static final int KEPT_BYTES = 8 << 20;
 
-    private ByteWriter older = new ByteWriter();
-    private ByteWriter newer = new ByteWriter();
-    private long newerStart;
+    private static final int PAGE_BYTES = 128 << 10;
+
+    /** Room for the outcomes that fill a page. Larger ones make it grow. */
+    private static final int PAGE_CAPACITY = PAGE_BYTES + (16 << 10);
+
+    /** By the key of their first byte. */
+    private final NavigableMap<Long, ByteWriter> pages = new TreeMap<>();
+
+    private ByteWriter newest = new ByteWriter();
+    private long newestStart;
+
+    public RecentOutcomes() {
+        pages.put(newestStart, newest);
+    }
 
     /** Returns the key to find them by. */
     long keep(@Nullable Outcomes outcomes) {
         if (outcomes == null) {
             return NONE;
         }
-        if (newer.size() >= BUFFER_BYTES) {
-            newerStart += newer.size();
-            ByteWriter reused = older;
-            older = newer;
-            newer = reused;
-            newer.resize(0);
+        if (newest.size() >= PAGE_BYTES) {
+            turnPage();
         }
-        long key = newerStart + newer.size();
-        outcomes.writeTo(newer);
+        long key = newestStart + newest.size();
+        outcomes.writeTo(newest);
         return key;
     }
 
     /** Null once newer ones have taken their room. */
     @Nullable
     Outcomes find(long key) {
-        long olderStart = newerStart - older.size();
-        if (key < olderStart) {
+        Map.Entry<Long, ByteWriter> page = pages.floorEntry(key);
+        if (page == null) {
             return null;
         }
-        ByteReader in = (key < newerStart ? older : newer).reader();
-        in.skip((int) (key - (key < newerStart ? olderStart : newerStart)));
+        ByteReader in = page.getValue().reader();
+        in.skip((int) (key - page.getKey()));
         return Outcomes.read(in);
+    }
+
+    private void turnPage() {
+        newestStart += newest.size();
+        ByteWriter freed = null;
+        while (pages.size() > 1 && newestStart - pages.firstKey() > KEPT_BYTES) {
+            freed = pages.remove(pages.firstKey());
+        }
+        newest = freed != null && freed.array().length == PAGE_CAPACITY ? freed : new ByteWriter(PAGE_CAPACITY);
+        newest.resize(0);
+        pages.put(newestStart, newest);
     }
 }
