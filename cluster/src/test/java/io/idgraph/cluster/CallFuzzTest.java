@@ -162,7 +162,9 @@ class CallFuzzTest {
         add(Method.ASK_HOME, home.request().varint(1).blob(new byte[] {3, 0, 1, 2}));
         add(Method.ASK_SLICE, home.request().varint(0).varint(99).blob(new byte[] {0, 1, 0, 1, 'A'}));
         add(Method.CLOSE_EXPORT, new ByteWriter().i64(1));
-        add(Method.SHARD_FULL, new ByteWriter().varint(tenant.home()).bool(false));
+        add(
+                Method.SHARD_FULL,
+                new ByteWriter().varint(tenant.home()).bool(false).bool(false));
         add(Method.PING, new ByteWriter().u8(0));
         add(
                 Method.RELAY,

@@ -200,6 +200,35 @@ class NodeTest {
 
     @ParameterizedTest
     @ValueSource(ints = {1, 4})
+    void refusesLinksButNotRetractionsWhenTwoDisksAreShort(int partitions) {
+        var cluster = new TestCluster(NodeSettings.defaults());
+        TenantEntry tenant = cluster.put("shop", partitions);
+        var newLink = EventBatch.of(List.of(link(1, "cookie:new")));
+        Event unlink = operator(Op.UNLINK, "u", 2, "login:1", "cookie:1");
+        List<Machine> machines = cluster.nodeMachines();
+
+        machines.get(0).drive().fill(200 << 20);
+        cluster.world.runFor(1_000);
+        cluster.write("n0", tenant, people(0, 100));
+
+        machines.get(1).drive().fill(200 << 20);
+        cluster.world.runFor(1_000);
+        assertThat(cluster.failureOf("n2", service -> service.write(tenant, "", newLink)))
+                .isEqualTo(Failure.OVERLOADED);
+        assertThat(cluster.write("n2", tenant, unlink).status(0)).isEqualTo(Status.APPLIED);
+
+        machines.forEach(machine -> machine.drive().fill(1 << 20));
+        cluster.world.runFor(1_000);
+        assertThat(cluster.failureOf("n2", service -> service.write(tenant, "", EventBatch.of(List.of(unlink)))))
+                .isEqualTo(Failure.OVERLOADED);
+
+        machines.forEach(machine -> machine.drive().makeRoom());
+        cluster.world.runFor(3_000);
+        assertThat(cluster.write("n2", tenant, link(1, "cookie:new")).status(0)).isEqualTo(Status.APPLIED);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 4})
     void aTenantThatFillsTheNodesLeavesRoomForItsNeighbour(int partitions) {
         var cluster = new TestCluster(NodeSettings.defaults(), 4_000_000);
         TenantEntry greedy = cluster.put("greedy", partitions);

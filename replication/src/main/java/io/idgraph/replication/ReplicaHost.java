@@ -94,6 +94,11 @@ public final class ReplicaHost implements Replicas {
     }
 
     @Override
+    public boolean isShortOfSpace() {
+        return self != null && store.isShortOfSpace();
+    }
+
+    @Override
     public boolean canWrite() {
         return self != null && store.canWrite();
     }

@@ -35,6 +35,9 @@ public interface Replicas {
     /** False while the disk is too full or failing to take writes. */
     boolean canWrite();
 
+    /** True from some time before the disk is too full. */
+    boolean isShortOfSpace();
+
     /** Makes an empty state machine for a group. */
     interface StateMachineFactory {
         StateMachine create(int groupId);

@@ -23,12 +23,13 @@ final class NodeGauges {
                 "idgraph.replicas.leaderless",
                 "Replicas here that know no leader",
                 () -> count(replicas, group -> group.leader() == null));
-        metrics.gauge(
-                "idgraph.graph.bytes",
-                "Memory held by tenants' graphs",
-                () -> node.loads().stream().mapToLong(ShardLoad::bytes).sum());
+        metrics.gauge("idgraph.graph.bytes", "Memory held by tenants' graphs", () -> graphBytes(node));
         metrics.gauge("idgraph.http.connections", "Open client connections", listener::connectionCount);
         metrics.gauge("idgraph.http.in.flight.bytes", "Memory held by requests and answers", listener::inFlightBytes);
+    }
+
+    static long graphBytes(Node node) {
+        return node.loads().stream().mapToLong(ShardLoad::bytes).sum();
     }
 
     private static long count(Replicas replicas, Predicate<Group> test) {

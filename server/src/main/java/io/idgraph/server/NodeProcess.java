@@ -28,6 +28,9 @@ import org.slf4j.LoggerFactory;
 public final class NodeProcess implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(NodeProcess.class);
 
+    private static final long JVM_BYTES = 320 << 20;
+    private static final long HEAP_WATCH_MILLIS = 500;
+
     private final NodeOptions options;
     private final SystemLoop loop = new SystemLoop();
     private final HttpListener listener;
@@ -110,6 +113,12 @@ public final class NodeProcess implements AutoCloseable {
         Metrics metrics = new Metrics();
         Node node = join(starting);
         NodeGauges.register(metrics, node, listener);
+        var heap = new HeapWatch(
+                options.memoryBytes(),
+                () -> NodeGauges.graphBytes(node),
+                Runtime.getRuntime()::totalMemory,
+                System::gc);
+        loop.execute(() -> loop.every(HEAP_WATCH_MILLIS, heap));
         var backend = new Api.Backend(
                 node.service(), node.administration(), node::isReady, credentials.adminKey(), options.openMetrics());
         listener.bind(options.http(), tls, new Api(backend, metrics));
@@ -122,12 +131,17 @@ public final class NodeProcess implements AutoCloseable {
                 options.advertisedUrl(),
                 options.zone(),
                 Runtime.getRuntime().availableProcessors(),
-                options.memoryBytes());
+                usableBytes(options.memoryBytes()));
         try {
             return new Node(platform, self, options.seeds(), options.settings());
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    /** Tables may fill four fifths of this. On a small node the last fifth would not hold the JVM. */
+    private static long usableBytes(long memoryBytes) {
+        return Math.clamp((memoryBytes - JVM_BYTES) / 4 * 5, memoryBytes / 2, memoryBytes);
     }
 
     private static Node join(CompletableFuture<Node> starting) throws IOException {

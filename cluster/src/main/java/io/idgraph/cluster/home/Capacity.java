@@ -19,12 +19,15 @@ import java.util.concurrent.CompletableFuture;
  * Knows when a shard must take no more links. Every replica has to hold whatever is committed, so a node that runs
  * short of memory tells the leaders of all its shards, while there is still room for what is on its way. A tenant that
  * takes most of a node is refused a little sooner, so that it cannot use up its neighbours' last room.
+ *
+ * <p>A node that is short of disk says so too. The shard can do without one disk, so it takes two to stop its links.
  */
 public final class Capacity {
     private static final long CHECK_MILLIS = 250;
     private static final long REPORT_LASTS_MILLIS = 2_000;
     private static final int MARGINS_PER_LIMIT = 16;
     private static final long MARGIN_BYTES_OF_CURES_MIN = 16 << 20;
+    private static final int DISKS_TO_STOP = 2;
     private static final int NO_TENANT = -1;
 
     private final Loop loop;
@@ -34,6 +37,7 @@ public final class Capacity {
     private final Replicas replicas;
     private final long tableBytesMax;
     private final Map<Integer, Long> fullUntil = new HashMap<>();
+    private final Map<Integer, Map<String, Long>> shortOfDiskUntil = new HashMap<>();
     private boolean nodeIsFull;
     private boolean reserveIsSpent;
     private double heapShare;
@@ -48,10 +52,15 @@ public final class Capacity {
         this.groups = groups;
         this.replicas = replicas;
         this.tableBytesMax = memoryBytes / 5 * 4;
-        calls.serve(Method.SHARD_FULL, (_, in) -> {
+        calls.serve(Method.SHARD_FULL, (from, in) -> {
             int shard = shards.leader(in.smallVarint()).id();
             if (in.bool()) {
                 fullUntil.put(shard, loop.millis() + REPORT_LASTS_MILLIS);
+            }
+            if (in.bool()) {
+                shortOfDiskUntil
+                        .computeIfAbsent(shard, _ -> new HashMap<>())
+                        .put(from, loop.millis() + REPORT_LASTS_MILLIS);
             }
             return CompletableFuture.completedFuture(new ByteWriter().bool(isFull(shard)));
         });
@@ -60,12 +69,21 @@ public final class Capacity {
 
     /** For a shard that this node leads. */
     boolean isFull(int shard) {
-        return nodeIsFull || loop.millis() < fullUntil.getOrDefault(shard, Long.MIN_VALUE);
+        return nodeIsFull || loop.millis() < fullUntil.getOrDefault(shard, Long.MIN_VALUE) || isShortOfDisk(shard);
     }
 
-    /** Retractions and blocks are taken a little past the limit, but they need memory too. */
+    boolean isShortOfDisk(int shard) {
+        Map<String, Long> reports = shortOfDiskUntil.get(shard);
+        if (reports == null) {
+            return false;
+        }
+        reports.values().removeIf(until -> until <= loop.millis());
+        return reports.size() >= DISKS_TO_STOP;
+    }
+
+    /** Retractions and blocks are taken a little past the limit, but they need room too. */
     boolean hasRoom(int shard, int tenant, boolean forLinks) {
-        return forLinks ? !isFull(shard) && tenant != crowdingTenant : !reserveIsSpent;
+        return forLinks ? !isFull(shard) && tenant != crowdingTenant : !reserveIsSpent && diskTakesWrites();
     }
 
     /** How much of the heap that large profiles may take is taken, from 0 to about 1. */
@@ -77,9 +95,13 @@ public final class Capacity {
         return replicas.canWrite();
     }
 
-    /** Tells a shard's leader whether this node is full, and learns whether the shard is. */
-    CompletableFuture<Boolean> exchange(int shard, boolean full) {
-        var request = new ByteWriter().varint(shard).bool(full);
+    /** Asks a shard's leader whether the shard is full. */
+    CompletableFuture<Boolean> ask(int shard) {
+        return exchange(shard, false, false);
+    }
+
+    private CompletableFuture<Boolean> exchange(int shard, boolean outOfMemory, boolean shortOfDisk) {
+        var request = new ByteWriter().varint(shard).bool(outOfMemory).bool(shortOfDisk);
         return groups.toLeader(shard, Method.SHARD_FULL, request, loop.millis() + CHECK_MILLIS)
                 .thenApply(ByteReader::bool);
     }
@@ -106,8 +128,9 @@ public final class Capacity {
                 .mapToInt(Map.Entry::getKey)
                 .findFirst()
                 .orElse(NO_TENANT);
-        if (nodeIsFull) {
-            shards.all().stream().map(Shard::id).toList().forEach(shard -> exchange(shard, true));
+        boolean shortOfDisk = replicas.isShortOfSpace();
+        if (nodeIsFull || shortOfDisk) {
+            shards.all().stream().map(Shard::id).toList().forEach(shard -> exchange(shard, nodeIsFull, shortOfDisk));
         }
     }
 }

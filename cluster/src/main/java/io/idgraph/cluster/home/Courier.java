@@ -70,7 +70,7 @@ final class Courier {
     /** Nothing is delivered to a full shard, so it has to be asked whether it still is. */
     void recheckFullShards() {
         for (int target : List.copyOf(fullShards)) {
-            context.capacity().exchange(target, false).thenAccept(full -> {
+            context.capacity().ask(target).thenAccept(full -> {
                 if (!full) {
                     fullShards.remove(target);
                 }

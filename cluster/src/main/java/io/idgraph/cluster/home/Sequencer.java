@@ -71,13 +71,14 @@ final class Sequencer {
     }
 
     CompletableFuture<Outcomes> write(EventBatch batch, RequestPart request, String phoneRegion) {
-        if (!context.capacity().diskTakesWrites()) {
+        if (!context.capacity().diskTakesWrites() && !context.capacity().isShortOfDisk(shard.id())) {
             throw ServiceException.tryOtherNode();
         }
         HomeReplica home = tenant.succession().require();
         if (!context.capacity().hasRoom(shard.id(), tenant.ref().id(), batch.hasLinks())
                 || (batch.hasLinks() && courier.anySliceIsFull(home))) {
-            throw new ServiceException(Failure.OVERLOADED, "a shard of this tenant is out of memory; add nodes");
+            throw new ServiceException(
+                    Failure.OVERLOADED, "a shard of this tenant is out of memory or disk; add nodes");
         }
         var write = new Write(batch, request, phoneRegion, context.loop().millis());
         queue.admit(write);

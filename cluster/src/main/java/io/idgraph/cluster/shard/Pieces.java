@@ -2,6 +2,8 @@ package io.idgraph.cluster.shard;
 
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Carries byte arrays of any size, such as a giant profile, through messages and log entries of bounded size. */
@@ -47,32 +49,39 @@ public final class Pieces {
 
     /** Puts the arrays together again. */
     static final class Joiner {
-        private ByteWriter begun = new ByteWriter(0);
+        private final List<byte[]> begun = new ArrayList<>(0);
 
         /** The whole array if this piece ends it, and else null. */
         byte @Nullable [] add(byte[] piece, boolean endsArray) {
-            if (endsArray && begun.size() == 0) {
-                return piece;
-            }
-            begun.raw(piece);
+            begun.add(piece);
             if (!endsArray) {
                 return null;
             }
-            byte[] whole = begun.toBytes();
+            byte[] whole = joined();
             discard();
             return whole;
         }
 
         void discard() {
-            begun = new ByteWriter(0);
+            begun.clear();
         }
 
         ByteWriter writeTo(ByteWriter out) {
-            return out.blob(begun.toBytes());
+            return out.blob(joined());
         }
 
         void restore(ByteReader in) {
-            begun.raw(in.blob());
+            begun.add(in.blob());
+        }
+
+        private byte[] joined() {
+            if (begun.size() == 1) {
+                return begun.getFirst();
+            }
+            var whole = new ByteWriter(
+                    begun.stream().mapToInt(piece -> piece.length).sum());
+            begun.forEach(whole::raw);
+            return whole.array();
         }
     }
 }

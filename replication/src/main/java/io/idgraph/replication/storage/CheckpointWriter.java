@@ -67,7 +67,7 @@ public final class CheckpointWriter {
             if (size - syncedSize < SYNC_BYTES) {
                 return CompletableFuture.allOf();
             }
-            if (!store.canWrite()) {
+            if (!store.hasSpaceForCheckpoints()) {
                 throw new IOException("the last free space is kept for the log");
             }
             syncedSize = size;

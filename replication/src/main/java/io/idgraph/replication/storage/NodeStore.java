@@ -28,6 +28,9 @@ public final class NodeStore {
     /** Nothing is ever added to a formatted disk's first segment, so its salt need not be secret. */
     private static final long FORMAT_SALT = 0x1D6A_4F00_D15CL;
 
+    private static final int SHORT_BELOW_RESERVES = 4;
+    private static final int RESERVES_KEPT_FROM_CHECKPOINTS = 2;
+
     private final Loop loop;
     private final Disk disk;
     private final ReplicationSettings settings;
@@ -93,6 +96,16 @@ public final class NodeStore {
 
     public boolean canWrite() {
         return !log.isFailing() && freeBytes >= settings.reservedDiskBytes();
+    }
+
+    /** Whether the reserve is near, though writes may still be taken. */
+    public boolean isShortOfSpace() {
+        return freeBytes < SHORT_BELOW_RESERVES * settings.reservedDiskBytes();
+    }
+
+    /** A checkpoint stops well before the log would have to. */
+    boolean hasSpaceForCheckpoints() {
+        return canWrite() && freeBytes >= RESERVES_KEPT_FROM_CHECKPOINTS * settings.reservedDiskBytes();
     }
 
     public void saveHistory() {

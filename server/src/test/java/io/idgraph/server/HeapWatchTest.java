@@ -1,0 +1,41 @@
+package io.idgraph.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class HeapWatchTest {
+    private long tableMebibytes;
+    private long heapMebibytes = 96;
+    private long liveMebibytes = 96;
+    private int collections;
+
+    private final HeapWatch watch =
+            new HeapWatch(4096L << 20, () -> tableMebibytes << 20, () -> heapMebibytes << 20, () -> {
+                collections++;
+                heapMebibytes = liveMebibytes;
+            });
+
+    @Test
+    void garbageIsLeftAloneUntilTheTablesNeedItsRoom() {
+        heapMebibytes = 1000;
+        tableMebibytes = 2000;
+        watch.run();
+        assertThat(collections).isZero();
+
+        tableMebibytes = 3000;
+        watch.run();
+        assertThat(collections).isOne();
+    }
+
+    @Test
+    void aHeapThatDoesNotShrinkIsNotCollectedAgainAndAgain() {
+        heapMebibytes = 1000;
+        liveMebibytes = 1000;
+        tableMebibytes = 3000;
+        for (int i = 0; i < 20; i++) {
+            watch.run();
+        }
+        assertThat(collections).isEqualTo(4);
+    }
+}
