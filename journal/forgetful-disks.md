@@ -137,6 +137,9 @@ disk, and is the one place where the state machine can move its counters on.
 - In 11 of 3,000 seeds a second `accept-loss` came just after the first had worked. It acted on old answers and reopened the
   group again, while the other two elected a leader of their own. A group now counts as stalled only two seconds after it last released a
   replica.
+- A disk that had ever forgotten founded every later group in doubt, since it might have held it before. Once two doubts
+  stopped a group, one lost disk and one absent founder were enough, which 1 of 1,500 seeds showed. A node now asks the
+  control leader which groups it may have held, and founds later ones without doubt.
 
 ## A machine lost during a move
 

@@ -42,6 +42,15 @@ class AcceptedLossTest {
     }
 
     @Test
+    void restoredNodesSoonStopFoundingShardsInDoubt() {
+        restore(backUp());
+
+        cluster.world.runFor(3000);
+
+        assertThat(cluster.anyNodeMayLackGroups()).isFalse();
+    }
+
+    @Test
     void aLostTenantsRecordsAreNotInheritedByANewOne() {
         cluster.world.runFor(2000);
         List<Drive.Image> backups = backUp();

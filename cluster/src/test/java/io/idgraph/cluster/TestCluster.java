@@ -82,6 +82,10 @@ final class TestCluster {
         return nodes.get(node).administration();
     }
 
+    boolean anyNodeMayLackGroups() {
+        return nodes.values().stream().anyMatch(node -> node.replicas().mayLackGroups());
+    }
+
     void startStopped() {
         startStoppedWithoutWaiting();
         assertThat(world.runUntil(() -> nodes.values().stream().allMatch(Node::isReady), 60_000))

@@ -82,6 +82,16 @@ public final class ReplicaHost implements Replicas {
     }
 
     @Override
+    public boolean mayLackGroups() {
+        return self != null && store.history().mayLackGroups();
+    }
+
+    @Override
+    public void recordPastGroups(Collection<Integer> ids) {
+        store.recordPastGroups(ids);
+    }
+
+    @Override
     public List<Stall> stalls() {
         return replicas.values().stream()
                 .flatMap(replica -> Stream.ofNullable(replica.rescue().stall()))

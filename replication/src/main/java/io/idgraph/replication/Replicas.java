@@ -23,6 +23,16 @@ public interface Replicas {
      */
     void found(int id, List<Member> founders);
 
+    /** While this holds, groups are founded in doubt: the disk has gone back, and may have held them before. */
+    boolean mayLackGroups();
+
+    /**
+     * Ends {@link #mayLackGroups}.
+     *
+     * @param ids every group that had {@link #self} as a founder when this process started. None can be founded later
+     */
+    void recordPastGroups(Collection<Integer> ids);
+
     /** The groups that wait for an operator, and whose best log is here. */
     List<Stall> stalls();
 

@@ -142,6 +142,29 @@ class AcceptLossTest {
         cluster.write(cluster.addGroup(), 1, 0);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aFounderThatWasAwayCountsAsForgetfulOnlyUntilItsPastGroupsAreOnRecord(boolean onRecord) {
+        cluster.machine("a").kill();
+        cluster.drive("a").restore(cluster.drive("a").copy(), false);
+        cluster.start("a");
+        cluster.awaitAgreement();
+        if (onRecord) {
+            cluster.host("a").recordPastGroups(List.of(0));
+        }
+        cluster.world.runFor(100);
+        cluster.machine("a").kill();
+        int id = cluster.addGroup();
+        cluster.write(id, 3, 0);
+        forget("b", "empty", null);
+
+        cluster.start("a");
+        cluster.start("b");
+
+        assertThat(cluster.world.runUntil(() -> cluster.group("b", id) != null, 20_000))
+                .isEqualTo(onRecord);
+    }
+
     static LongStream seeds() {
         return LongStream.iterate(Long.getLong("firstSeed", 0), seed -> seed + 1)
                 .limit(Long.getLong("seeds", 30));

@@ -74,7 +74,7 @@ public final class Replica implements RaftOwner {
     }
 
     public void found(Membership founders) {
-        store.found(founders, context.store().history().wasEverForgetful() ? Doubt.OLD : Doubt.NONE);
+        store.found(founders, context.store().history().mayLackGroups() ? Doubt.OLD : Doubt.NONE);
         rejoin();
     }
 

@@ -29,7 +29,7 @@ final class RollCall {
 
     /** Whether every acknowledged write is still on one of the voters. Answers must be in from all of them. */
     static boolean nothingIsLost(Membership members, Map<String, Standing> answers) {
-        // A disk that has ever forgotten founds each new group in doubt. With no election yet, there is no write.
+        // A disk that has lately forgotten founds each new group in doubt. With no election yet, there is no write.
         boolean isNew = answers.values().stream().allMatch(answer -> answer.term() == 0);
         long forgetful = count(members, answers, Doubt.LOST) + (isNew ? 0 : count(members, answers, Doubt.OLD));
         return forgetful <= 1 && forgetful < members.voters().size();

@@ -16,12 +16,14 @@ public final class DiskHistory {
 
     private long incarnation;
     private long generation;
-    private boolean everForgetful;
 
     /** The last mark of each recent run of this generation, oldest first. */
     private final List<DiskMark> runs = new ArrayList<>();
 
     private final Map<String, DiskMark> peers = new TreeMap<>();
+
+    /** The disk has gone back, perhaps to before the founding of some of its groups. */
+    boolean mayLackGroups;
 
     /** Segments before this one were deleted on purpose. */
     long firstSegment;
@@ -40,8 +42,8 @@ public final class DiskHistory {
         return incarnation;
     }
 
-    public boolean wasEverForgetful() {
-        return everForgetful;
+    public boolean mayLackGroups() {
+        return mayLackGroups;
     }
 
     public LastWitnesses witnesses() {
@@ -88,7 +90,7 @@ public final class DiskHistory {
 
     void startGeneration(long atLeast, long runId) {
         generation = Math.max(generation + 1, atLeast);
-        everForgetful = true;
+        mayLackGroups = true;
         runs.clear();
         startRun(runId);
     }
@@ -97,7 +99,7 @@ public final class DiskHistory {
         out.constant(RecordKind.DISK)
                 .i64(incarnation)
                 .zigzag(generation)
-                .bool(everForgetful)
+                .bool(mayLackGroups)
                 .varint(firstSegment)
                 .zigzag(markedMillis);
         out.list(runs, DiskMark::write);
@@ -107,7 +109,7 @@ public final class DiskHistory {
     void read(ByteReader in) {
         incarnation = in.i64();
         generation = in.zigzag();
-        everForgetful = in.bool();
+        mayLackGroups = in.bool();
         firstSegment = in.varint();
         markedMillis = in.zigzag();
         runs.clear();

@@ -264,7 +264,7 @@ public final class GroupStore {
         log.last().write(shared.record().constant(RecordKind.CLEAR).i32(id));
     }
 
-    private void save() {
+    void save() {
         saved = true;
         write(shared.record());
     }

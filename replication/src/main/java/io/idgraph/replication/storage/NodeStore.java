@@ -140,6 +140,13 @@ public final class NodeStore {
         groups.values().forEach(group -> group.raiseDoubt(level));
     }
 
+    /** Puts these groups on record, so that none is founded here again, and trusts the disk with any later one. */
+    public void recordPastGroups(Collection<Integer> ids) {
+        ids.stream().map(this::group).filter(group -> !group.isSaved()).forEach(GroupStore::save);
+        history.mayLackGroups = false;
+        saveHistory();
+    }
+
     /** The log's size limit, lowered when the disk is short of space. */
     public long logBytesMax() {
         long share = Math.max(2 * settings.segmentBytes(), freeBytes / 3 + bytesFrom(0) / 3);

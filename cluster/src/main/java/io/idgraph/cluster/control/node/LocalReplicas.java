@@ -11,6 +11,7 @@ import io.idgraph.replication.Group;
 import io.idgraph.replication.Member;
 import io.idgraph.replication.Replicas;
 import java.util.List;
+import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.function.Supplier;
 
@@ -47,6 +48,19 @@ public final class LocalReplicas {
                 replicas.found(group.id(), group.founders());
             }
         }
+    }
+
+    boolean mayLackGroups() {
+        return replicas.mayLackGroups();
+    }
+
+    /** Only for a catalog that has all that was committed before this process started. */
+    void recordPastGroups(Catalog catalog) {
+        foundGroups(catalog);
+        replicas.recordPastGroups(catalog.groups().stream()
+                .filter(group -> group.founders().contains(Objects.requireNonNull(replicas.self())))
+                .map(ShardEntry::id)
+                .toList());
     }
 
     Report report(Catalog catalog) {
