@@ -33,7 +33,7 @@ search costs no more than that, so a cleverer structure has little to win and te
   meant renumbering it in its neighbours' lists, which for the leaves of a star is quadratic.
 - Neighbour lists are always in the order in which the edges were linked, whether they grew or were rebuilt. So a replica
   restored from a checkpoint finds the same pieces in the same order, and gives them the same IDs. The model test checks
-  this with a twin that is never restored.
+  this with a replica that is never restored.
 
 ## Result
 
@@ -49,7 +49,7 @@ CPU time. It ran on a shared AMD EPYC virtual machine under heavy other load; ru
 | Dense halves, 350,000 edges | 20 / 26 | 9.6 / 12 |
 
 Blocking the centre of a star, which makes 50,000 profiles and as many held pairs, takes 65 to 240 ms in one piece. Such
-events were later made to pause: see [storms](storms.md).
+events were later made to pause: see [storms](storms.md). A cut into two large halves later stopped copying: see [twins](twins.md).
 
 ## What did not work
 

@@ -42,7 +42,7 @@ through one waited for the cut twice. The dense cut's p50 fell from 47 to 24 ms,
 Ten dense cuts a second spent 795 ms of every 6 s in the collector, with pauses of 130 ms (loaded). Each cut and join made
 new arrays of several megabytes that lived just long enough to be promoted. A larger young generation would have cost every
 node about 200 MB for good. Instead holes are closed in place, neighbour lists are rebuilt in their old arrays, and the giant that
-was last merged away lends its arrays to the next piece: 101 ms in 6 s.
+was last merged away lends its arrays to the next piece: 101 ms in 6 s. Most such cuts now [copy nothing](twins.md).
 
 ## Spread cuts
 
@@ -63,8 +63,57 @@ fill, is now bounded in bytes and holds about 50,000. A sweep's time still grows
 `bench` once reported 55% of people as split. The measure was at fault: it counted one-time cookies, which no event ties to
 their person. Without them it is 7%, which is the share of the generator's people who are guests with two browsers and no email.
 
+## The spread blob
+
+It had never finished, and we suspected a hang. It was running, at 2,400 events a second: each event sent a profile of hundreds
+of members to the home and back. Sending only differences would have meant a second way to run the rules. Lowering the giant
+line for everyone would have put every tenant's larger profiles on one heap, and changed the handles that an old log gives.
+So the home's leader lowers one tenant's line by a log entry when it sees the need, and raises it when the heap runs short.
+The same storm then ran at 73,000 a second (both loaded).
+
+## Overload
+
+A gateway used to shed all of a tenant's bodies for 50 ms after a refusal, and then none. Each opening let in a burst that was
+parsed and then refused, and only 65% of capacity was saved. Now each gateway has a window of bytes for the tenant, which
+shrinks by a third on a refusal and creeps back: 80% to 95% (loaded).
+
+The neighbours' slow writes then lay almost all in the first two seconds, while the driver's 400 threads caught up with their
+timetable on the nodes' own cores. With 8 cores for nodes and driver together their p99 was 290 ms; with the driver on cores of
+its own, 66. The host also held our virtual machine back whenever four storms ran at once, so the figures above that call it idle
+were taken on a slower machine than we thought.
+
+## Fresh pages
+
+We blamed long young collections on copying large arrays. The collector's log showed most of each long pause in the
+kernel: the old generation grows into pages that were never touched, which took these virtual machines 3 to 8 ms a megabyte.
+Touching 700 MiB at the start took the spread blob's neighbours from 89 to 55 ms, but every node would pay that memory for good.
+A young generation of 192 MiB cut the pauses over 25 ms from 78 to 6 in a spread overload. Besides that we promote less: the
+partners of a blocked hub share one record of the hold, and lone pieces are plain numbers.
+
+## Full nodes
+
+The refusals had only been simulated. On real nodes both were wrong.
+
+- With all three disks full, every write and even every default read waited 6.5 s for a 503. Each node sent the caller on to
+  another. Now a shard refuses links while there is still room for retractions. One short disk does not count, or a single node
+  could stop all its shards.
+- A node with `--memory=512m` refused in time, but had grown to 620 MiB: a fifth of a small node does not hold a JVM. And the
+  collector lets garbage fill the whole heap before it looks at the old generation, which by arithmetic even 4 GiB has no room for beside full
+  tables. Small nodes now keep more back, and a node near its limit collects early.
+
+## Holds
+
+The 0.75 µs that a hold was compared with is a repeat in mixed traffic. `RulesBenchmark hub` now sends the same five million
+cookies to one hub and to a device each, so that only the hold differs. On 0.1.0 a first hold took 1.95 µs against 1.33 for a
+first link, and a repeated one 1.06 against 0.22. Editing the pair's record and the list of hubs in place gave 0.93, and fetching
+pair records ahead 0.81; the [other figures](../docs/storms.md#the-cost-of-a-hold) moved alike.
+
+The rest has no peak: a third finds and unpacks the two profiles, a quarter waits for memory, a quarter reads and writes the
+pair. A newer link must be tried against the limits again, so skipping the profiles would have served only redeliveries and
+blocked ends, with a second copy of the rules. We did not build that.
+
 ## Still open
 
-- A join of large halves, and the rebuilding of neighbour lists after it, are single steps of about 10 ms for a dense 50,000.
-- A hold is not as cheap as a repeat when it brings a new identifier: it writes a profile, an ID, an index entry and a pair.
+- A join of two large profiles that are not twins is one step, of about 10 ms for a dense 50,000.
+- An epoch that blocks a star of 250,000 holds its write sets whole, several times over.
 - A refused body is still read off the socket, on the threads that serve everybody.
