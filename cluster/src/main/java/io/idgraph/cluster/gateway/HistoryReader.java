@@ -25,7 +25,7 @@ record HistoryReader(Loop loop, HomeRouter router, GroupCalls groups) {
     private static final long POLL_PAUSE_MILLIS = 10;
 
     CompletableFuture<List<LogEntry>> log(TenantEntry tenant, long after, int limit) {
-        return page(tenant, new HistoryRequest(false, after, limit), 0)
+        return page(tenant, new HistoryRequest(false, after, limit), 0, loop.millis() + Gateway.CALL_MILLIS_MAX)
                 .thenApply(records -> records.stream()
                         .flatMap(record -> LogEntry.decode(record).stream())
                         .filter(entry -> entry.position() > after)
@@ -48,7 +48,9 @@ record HistoryReader(Loop loop, HomeRouter router, GroupCalls groups) {
             long waitUntil,
             CompletableFuture<List<Change>> result) {
         long waitMillis = Math.clamp(waitUntil - loop.millis(), 0, WAIT_PER_CALL_MILLIS);
-        page(tenant, request, waitMillis)
+        // Pages that are asked for after the wait has ended share one call's time.
+        long deadline = Math.min(loop.millis(), waitUntil) + Gateway.CALL_MILLIS_MAX;
+        page(tenant, request, waitMillis, deadline)
                 .thenAccept(records -> {
                     var packed = new ByteWriter();
                     records.forEach(record ->
@@ -73,8 +75,8 @@ record HistoryReader(Loop loop, HomeRouter router, GroupCalls groups) {
                 });
     }
 
-    private CompletableFuture<List<HistoryRecord>> page(TenantEntry tenant, HistoryRequest request, long waitMillis) {
-        long deadline = loop.millis() + Gateway.CALL_MILLIS_MAX;
+    private CompletableFuture<List<HistoryRecord>> page(
+            TenantEntry tenant, HistoryRequest request, long waitMillis, long deadline) {
         return router.toLeader(
                         tenant,
                         Method.READ_HISTORY,
@@ -95,7 +97,7 @@ record HistoryReader(Loop loop, HomeRouter router, GroupCalls groups) {
         return groups.toLeader(former.shard(), Method.READ_FORMER_HISTORY, body, deadline)
                 .thenCompose(reply -> reply.hasMore()
                         ? CompletableFuture.completedFuture(records(reply))
-                        : page(tenant, request.from(former.throughPosition()), 0));
+                        : page(tenant, request.from(former.throughPosition()), 0, deadline));
     }
 
     private static List<HistoryRecord> records(ByteReader reply) {
