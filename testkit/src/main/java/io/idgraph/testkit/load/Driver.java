@@ -23,6 +23,7 @@ import java.util.function.Supplier;
 public final class Driver {
     private static final Duration PATIENCE = Duration.ofMinutes(2);
     private static final Duration RETRY_PAUSE = Duration.ofMillis(50);
+    private static final Duration OVERLOAD_PAUSE_MAX = Duration.ofSeconds(1);
     private static final int PROBE_THREADS_MAX = 256;
 
     /** So few that lookups of up to 100 ms never queue in the driver. */
@@ -177,6 +178,7 @@ public final class Driver {
 
         private Answered call(String tenant, Request request, boolean toAnyNode) throws IOException {
             long deadline = System.nanoTime() + PATIENCE.toNanos();
+            long overloadPause = RETRY_PAUSE.toNanos();
             while (true) {
                 URI node = toAnyNode ? api.anyNode() : routes.nodeFor(tenant);
                 Answered answered = attempt(node, request);
@@ -192,11 +194,13 @@ public final class Driver {
                     if (!insists && request.isWrite()) {
                         return answered;
                     }
+                    LockSupport.parkNanos(overloadPause);
+                    overloadPause = Math.min(2 * overloadPause, OVERLOAD_PAUSE_MAX.toNanos());
                 } else {
                     measurement.failedAttempts.increment();
                     routes.failed(tenant, node);
+                    LockSupport.parkNanos(RETRY_PAUSE.toNanos());
                 }
-                LockSupport.parkNanos(RETRY_PAUSE.toNanos());
             }
         }
 
