@@ -37,7 +37,7 @@ public final class HttpListener implements AutoCloseable {
     public InetSocketAddress bind(InetSocketAddress address, @Nullable SslContext tls, Application application)
             throws IOException {
         ChannelFuture bound = new ServerBootstrap()
-                .group(threads.group())
+                .group(threads.acceptor(), threads.group())
                 .channel(Transport.BEST.serverChannel())
                 .option(ChannelOption.SO_REUSEADDR, true)
                 .childHandler(new ChannelInitializer<>() {

@@ -25,6 +25,10 @@ final class HttpThreads implements AutoCloseable {
 
     private static final int SMALL_BODY_BYTES = 256 << 10;
 
+    /** A thread that also served would take only 16 new connections each time round its hundreds of busy ones. */
+    private final EventLoopGroup acceptor =
+            new MultiThreadIoEventLoopGroup(1, new DefaultThreadFactory("accept"), Transport.BEST.ioHandlers());
+
     private final EventLoopGroup group;
     private final Map<EventExecutor, HttpWorker> workers = new HashMap<>();
     private final HttpWorker onLoop;
@@ -36,6 +40,10 @@ final class HttpThreads implements AutoCloseable {
         group.forEach(thread -> workers.put(thread, new HttpWorker((EventLoop) thread, loop, limits)));
         onLoop = new HttpWorker(loop.eventLoop(), loop, limits);
         spareTime = new SpareTime(loop::nanoTime, loop::cpuNanos, requestsInFlight);
+    }
+
+    EventLoopGroup acceptor() {
+        return acceptor;
     }
 
     EventLoopGroup group() {
@@ -55,6 +63,7 @@ final class HttpThreads implements AutoCloseable {
 
     @Override
     public void close() {
+        acceptor.shutdownGracefully(0, 5, SECONDS).syncUninterruptibly();
         group.shutdownGracefully(0, 5, SECONDS).syncUninterruptibly();
     }
 }
