@@ -28,8 +28,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Decides what enters one tenant's log next, for as long as this node leads its home. Writes flow freely, as
- * batches or as epochs. Everything else is a <em>step</em> that has the tenant to itself, and steps take turns with the writes.
+ * Decides what enters one tenant's log next, for as long as this node leads its home. Writes flow freely, as batches
+ * or as epochs. Everything else is a <em>step</em> that has the tenant to itself, and steps take turns with the writes.
  */
 final class Sequencer {
     private static final Logger LOG = LoggerFactory.getLogger(Sequencer.class);

@@ -24,7 +24,8 @@ import java.util.function.ObjLongConsumer;
 
 /**
  * Gathers, in two rounds, everything the rules can read while they run some batches. If the slices change
- * meanwhile, the draft needs a {@link CatchUp}. The result is empty if the events must be planned again, fewer at a time.
+ * meanwhile, the draft needs a {@link CatchUp}. The result is empty if the events must be planned again, fewer at a
+ * time, which a single event never must.
  *
  * <p>An event reads only the index entries of its identifiers, the profiles those lead to, and the records of its own
  * pairs and op. What it finds there is either from before the epoch, and so in the read set, or was written by an
@@ -131,11 +132,14 @@ public final class EpochPlanner implements Inquiry<Optional<EpochDraft>> {
         readSet.addAll(profiles.values());
         readSet.add(indexEntriesOfUnsettledEvents());
         readSet.removeIf(part -> !part.hasMore());
-        if (tooLarge || readSet.stream().mapToLong(ByteReader::remaining).sum() > mostReadSetBytes) {
+        long readSetBytes = readSet.stream().mapToLong(ByteReader::remaining).sum();
+        if (tooLarge || readSetBytes > mostReadSetBytes) {
             return Optional.empty();
         }
         EpochPlan plan = EpochPlan.ofEvents(batches, settled, settledRepeats(), readSet);
-        return Optional.of(new EpochDraft(plan, Footprint.of(keys, plan)));
+        // Events of many identifiers have so many pairs that their footprint counts too.
+        return Optional.of(new EpochDraft(plan, Footprint.of(keys, plan)))
+                .filter(draft -> readSetBytes + draft.footprint().byteSize() <= mostReadSetBytes);
     }
 
     private void askProbes(SortedMap<Integer, byte[]> questions) {

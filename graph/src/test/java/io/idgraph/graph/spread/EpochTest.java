@@ -16,8 +16,10 @@ import io.idgraph.graph.slice.SliceContent;
 import io.idgraph.graph.slice.Table;
 import io.idgraph.graph.table.Keys;
 import io.idgraph.graph.table.Memory;
+import io.idgraph.wire.ByteReader;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -31,6 +33,15 @@ class EpochTest {
     private static final int SEEDS = Integer.getInteger("idgraph.seeds", 60);
     private static final String[] TYPES = {"login", "email", "phone", "crm", "device", "cookie", "cookie"};
     private static final Op[] OPS = Op.values();
+
+    /** What release 0.1.0 saved after the first two events of {@link #anEpochThatVersion1SavedHalfRunIsFinished}. */
+    private static final String HALF_RUN_IN_VERSION_1 = """
+            AYCAgIAQAQEoBwAAAIEoAgPiAAIBoCoBsJEqAgPiEAIBwCoB0IEsAgPiIAIB4CoB0AEBAh4R1XgJJfngFgIBAAELAAAAAAACAcAq
+            AdACAgACAwAQANntsn9SBgQAYfLpl/KKBAEBDDnyEsbF9mAEKAIAAQABewDZ7bJ/UgYGAGHy6ZfyigQR1XgJJfngEAEAKgHQAwQA
+            AwEAAQEAAAARlXWjSRByEAEAAgHAAgQAAgEAAQAAAAAS3Tem87TAB2Hy6ZfyigMTOiSE6ZTACgYCAcAqAdACAioUPKIXOKzQEhDR
+            3TyiFzis0MCtI2kXPMWTAAAClXWjSRByAADVeAkl+eAAAAHdN6bztMAAAAEC2e2yf1IGAAAJ2e2yf1IGAAAMPDyiFzis0AAAGSQ8
+            ohc4rNAQ0d08ohc4rNDArSNpFzzFkwA6JITplMAAABEjOiSE6ZTABgIBwCoB0AICKgIAAAI=
+            """;
 
     private Random random;
     private Home home;
@@ -148,6 +159,24 @@ class EpochTest {
 
         assertThat(spread.runAfterLastEpoch(first).settledRepeats()).isZero();
         assertThat(spread.runAfterLastEpoch(second).settledRepeats()).isOne();
+    }
+
+    @Test
+    void anEpochThatVersion1SavedHalfRunIsFinished() {
+        start(1, new Keys(1));
+        submit(List.of(event(Op.LINK, 10, "login:a", "cookie:b"), event(Op.LINK, 11, "login:c", "cookie:d")));
+        Slice slice = new Slice(home.keys(), spread.memory);
+        SpreadTenant.copy(whole.scan(), slice::apply);
+        submit(List.of(event(Op.LINK, 20, "login:a", "cookie:b"), event(Op.UNLINK, 21, "login:c", "cookie:d")));
+        Rules.decide(home, whole, EventBatch.of(List.of(event(Op.LINK, 22, "login:e", "cookie:d"))), 0, null, 1_000);
+
+        var saved = new ByteReader(Base64.getMimeDecoder().decode(HALF_RUN_IN_VERSION_1));
+        try (EpochRun run = EpochRun.read(saved, spread.home, spread.memory)) {
+            assertThat(run.step(Long.MAX_VALUE, (_, _, _, _) -> {})).isTrue();
+            run.writeSets().values().forEach(slice::apply);
+        }
+
+        assertThat(SliceContent.of(slice)).isEqualTo(SliceContent.of(whole));
     }
 
     @Test
