@@ -81,7 +81,10 @@ public final class Checkpoints {
     void writeAs(StateMachine machine, CommitPoint position) {
         long earlierWeight = weightAtLastJob;
         weightAtLastJob = store.log().appendedWeight();
-        job = new CheckpointJob(context, store, machine, position, () -> {
+        long last = store.checkpointIndex();
+        boolean isUrgent = last < Math.max(server.wantedIndex(), store.log().baseIndex())
+                || context.store().bytesPinnedBy(store, last) > context.store().logBytesMax();
+        job = new CheckpointJob(context, store, machine, position, isUrgent, () -> {
             weightAtLastJob = earlierWeight;
             retryAtMillis = context.now() + RETRY_SILENCES * context.settings().silenceMillis();
         });
