@@ -30,6 +30,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class Epochs {
     private static final int BYTES_MAX = 4 << 20;
+    /** Enough to pay for a slice's messages. Other tenants' writes wait behind an epoch's entry, so no more. */
+    private static final int EVENTS_PER_SLICE = 1_500;
+
     private static final int DRAFTS_MAX = 3;
     /** One is committed while another runs. */
     private static final int PROPOSED_MAX = 2;
@@ -74,8 +77,10 @@ final class Epochs {
 
     /** Begins as many epochs as are worth having. Their writes are acknowledged when every slice has its part. */
     void begin(HomeReplica home) {
+        int slices = home.view().placement().shards().size();
         while (!queue.isEmpty() && (!isBusy() || isWorthOverlapping())) {
-            List<Write.Part> parts = queue.take(eventsMax, BYTES_MAX, home.phoneRegion());
+            List<Write.Part> parts =
+                    queue.take(Math.min(eventsMax, EVENTS_PER_SLICE * slices), BYTES_MAX, home.phoneRegion());
             if (parts.isEmpty()) {
                 return;
             }

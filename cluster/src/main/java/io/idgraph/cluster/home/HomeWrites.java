@@ -48,20 +48,23 @@ public final class HomeWrites {
         var id = RequestId.read(in);
         String phoneRegion = in.string();
         var batch = EventBatch.of(in);
-        if (fromPeer) {
-            // Once committed, a batch that the rules cannot run would stop every replica, and again at each start.
-            batch.check();
-        }
         return home(shard, address.tenant())
-                .thenCompose(tenant -> writeUnsaved(shard, tenant, id, batch, phoneRegion))
+                .thenCompose(tenant -> writeUnsaved(shard, tenant, id, batch, phoneRegion, fromPeer))
                 .thenApply(outcomes -> new ByteWriter().add(outcomes::writeTo));
     }
 
     /** An earlier copy may have saved some or all of the events. If one is still on its way, the log voids the later. */
     private CompletableFuture<Outcomes> writeUnsaved(
-            Shard shard, TenantReplica tenant, RequestId id, EventBatch batch, String phoneRegion) {
+            Shard shard, TenantReplica tenant, RequestId id, EventBatch batch, String phoneRegion, boolean fromPeer) {
         Receipts receipts = tenant.succession().require().receipts();
         int saved = receipts.savedEvents(id);
+        if (saved == 0) {
+            sequencers.of(shard, tenant).requireRoomFor(batch);
+        }
+        if (fromPeer) {
+            // Once committed, a batch that the rules cannot run would stop every replica, and again at each start.
+            batch.check();
+        }
         var request = new RequestPart(id, 0, batch.count());
         if (saved == 0) {
             return sequencers.of(shard, tenant).write(batch, request, phoneRegion);

@@ -70,7 +70,8 @@ final class Sequencer {
         handover = new Handover(context, shard, tenant);
     }
 
-    CompletableFuture<Outcomes> write(EventBatch batch, RequestPart request, String phoneRegion) {
+    /** Reads only the batch's header, so a refusal costs next to nothing. */
+    void requireRoomFor(EventBatch batch) {
         if (!context.capacity().diskTakesWrites() && !context.capacity().isShortOfDisk(shard.id())) {
             throw ServiceException.tryOtherNode();
         }
@@ -80,8 +81,13 @@ final class Sequencer {
             throw new ServiceException(
                     Failure.OVERLOADED, "a shard of this tenant is out of memory or disk; add nodes");
         }
+        queue.requireRoomFor(batch);
+    }
+
+    CompletableFuture<Outcomes> write(EventBatch batch, RequestPart request, String phoneRegion) {
+        requireRoomFor(batch);
         var write = new Write(batch, request, phoneRegion, context.loop().millis());
-        queue.admit(write);
+        queue.add(write);
         advance();
         return write.result();
     }

@@ -2,6 +2,7 @@ package io.idgraph.cluster.home;
 
 import io.idgraph.cluster.call.Failure;
 import io.idgraph.cluster.call.ServiceException;
+import io.idgraph.graph.event.EventBatch;
 import io.idgraph.platform.Loop;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -39,9 +40,9 @@ final class WriteQueue {
     }
 
     /** Throws if there is no room. */
-    void admit(Write write) {
-        Lane lane = laneOf(write);
-        int bytes = write.batch().byteSize();
+    void requireRoomFor(EventBatch batch) {
+        Lane lane = laneOf(batch);
+        int bytes = batch.byteSize();
         Write oldest = lane.head();
         boolean backedUp = oldest != null
                 && lane.bytes + bytes > BYTES_ALWAYS_ADMITTED
@@ -49,8 +50,11 @@ final class WriteQueue {
         if (backedUp || !budget.hasRoom(bytes, oldest == null)) {
             throw new ServiceException(Failure.OVERLOADED, "the tenant is sending more than can be saved just now");
         }
+    }
+
+    void add(Write write) {
         charge(write);
-        lane.addLast(write);
+        laneOf(write).addLast(write);
     }
 
     /** For the system's own repairs, which must follow at once on the state they were worked out from. */
@@ -113,7 +117,11 @@ final class WriteQueue {
     }
 
     private Lane laneOf(Write write) {
-        return write.batch().hasLinks() ? links : cures;
+        return laneOf(write.batch());
+    }
+
+    private Lane laneOf(EventBatch batch) {
+        return batch.hasLinks() ? links : cures;
     }
 
     private void charge(Write write) {

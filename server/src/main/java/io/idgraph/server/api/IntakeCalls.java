@@ -48,7 +48,7 @@ final class IntakeCalls {
     private final IdentityService service;
     private final Authenticator authenticator;
     private final Metrics metrics;
-    private final WriteWindows windows = new WriteWindows();
+    private final WriteWindows windows = new WriteWindows(() -> System.nanoTime() / 1_000_000);
     private final LongParses longParses = new LongParses(LONG_BODY_WAIT_MILLIS);
 
     IntakeCalls(Tenants tenants, Authenticator authenticator, Metrics metrics) {
@@ -117,7 +117,7 @@ final class IntakeCalls {
         }
         WriteWindows.Place place = windows.enter(call.tenant(), body.length() + 1);
         return Futures.attempt(() -> parseAndWrite(call, source, parse, answer))
-                .whenComplete((_, thrown) -> windows.leave(place, thrown != null && isOverload(thrown)));
+                .whenComplete((_, thrown) -> windows.leave(place, overloadMessage(thrown)));
     }
 
     private CompletableFuture<Response> parseAndWrite(
@@ -164,9 +164,11 @@ final class IntakeCalls {
         return body.length() <= CURE_BYTES && (head.contains("\"unlink\"") || head.contains("\"block\""));
     }
 
-    private static boolean isOverload(Throwable thrown) {
-        return (thrown instanceof CompletionException ? thrown.getCause() : thrown) instanceof ServiceException error
-                && error.failure() == Failure.OVERLOADED;
+    private static @Nullable String overloadMessage(@Nullable Throwable thrown) {
+        Throwable cause = thrown instanceof CompletionException ? thrown.getCause() : thrown;
+        return cause instanceof ServiceException error && error.failure() == Failure.OVERLOADED
+                ? error.getMessage()
+                : null;
     }
 
     private void note(Call call, TenantEntry tenant, List<Refusal> notes) {
