@@ -77,10 +77,26 @@ A gateway used to shed all of a tenant's bodies for 50 ms after a refusal, and t
 parsed and then refused, and only 65% of capacity was saved. Now each gateway has a window of bytes for the tenant, which
 shrinks by a third on a refusal and creeps back: 80% to 95% (loaded).
 
-The neighbours' slow writes then lay almost all in the first two seconds, while the driver's 400 threads caught up with their
-timetable on the nodes' own cores. With 8 cores for nodes and driver together their p99 was 290 ms; with the driver on cores of
-its own, 66. The host also held our virtual machine back whenever four storms ran at once, so the figures above that call it idle
-were taken on a slower machine than we thought.
+On 169 nodes that still halved a tenant's accepted rate, since no gateway had more than one write under way and so no window
+ever filled. A lone refusal now shuts the window for a pause that doubles, and the home refuses before it checks a batch.
+
+Three more things hurt the neighbours:
+
+1. **Our own measurement.** With four storms at once, on 8 cores each, their p99 was 290 ms. With two, and the driver's 400
+   threads on cores of their own, it was 66. The host held the virtual machine back in the first case, so the earlier figures
+   that call it idle were probably taken on a slower machine than we thought.
+2. **New connections.** A few writes in the first two seconds took 1.1 to 1.4 s. The thread that accepted connections also
+   served the flood. With a thread of its own the longest took 0.4 to 0.7 s (loaded).
+3. **Long epochs.** A flood lets a spread tenant fill every epoch, and a neighbour's write waits behind its entry at each hop.
+   We looked for long tasks on the loop and found none over 20 ms. On four slices (loaded):
+
+   | Most events in an epoch | Neighbours' writes, p99 | Events saved a second |
+   |---|---|---|
+   | 30,000 | 204 ms | 348,000 |
+   | 6,000 | 70 ms | 380,000 |
+   | 3,000 | 49 ms | 282,000 |
+
+   A wide tenant needs large epochs to pay for its messages, so the limit is 1,500 for each slice.
 
 ## Fresh pages
 

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * <p>The members, edges and holds of one of two {@link Twins} include the other's. It {@link #has} only its own.
  */
 public final class Profile implements LargeRecord, Tally {
-    /** A profile with more members than this is a giant: it stays at its tenant's home and never travels. */
+    /** A profile with more members than this is always a giant: it stays at its tenant's home and never travels. */
     public static final int GIANT_ABOVE = 1024;
 
     private static final int FIRST_CAPACITY = 8;

@@ -28,7 +28,7 @@ public final class GiantLine {
         return size != UNSET;
     }
 
-    /** Every replica must do this at the same point of the log. Profiles never travel above the line's first place. */
+    /** Every replica must do this at the same point of the log. The line is never above {@link Profile#GIANT_ABOVE}. */
     public void moveTo(int newSize) {
         size = Math.clamp(newSize, 1, Profile.GIANT_ABOVE);
     }
