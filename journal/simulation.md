@@ -35,3 +35,5 @@ side; switches in the product were ruled out, and lying disks alone cannot expre
 - One planted bug was never caught, in 1,500 seeds: applying the newest write set twice in a row. Puts are idempotent and
   a doubled index entry changes no answer, so it probably only leaks memory, which no check here measures. It was
   replaced by applying an older write set, which seed 20 caught.
+- Acknowledging before fsync had only ever been caught as a stall. After the changes to recovery it passed 3,000 seeds. A
+  blackout in which only one disk has been syncing, and that node returns last, shows it as a lost write at seed 97.

@@ -62,7 +62,12 @@ public final class Nemesis {
         switch (fault) {
             case KILL -> strike(fault, outages::kill);
             case POWER_LOSS -> strike(fault, outages::cutPower);
-            case BLACKOUT -> strike(fault, _ -> cluster.nodes().forEach(outages::cutPower));
+            case BLACKOUT ->
+                strike(
+                        fault,
+                        world.chance(0.7)
+                                ? _ -> cluster.nodes().forEach(outages::cutPower)
+                                : outages::cutPowerWhileOnlyOneSyncs);
             case PAUSE -> strike(fault, outages::pause);
             case PARTITION ->
                 strike(fault, node -> outages.isolate(List.of(node, world.chance(0.5) ? node : outages.anyNode())));

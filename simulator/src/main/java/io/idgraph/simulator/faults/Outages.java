@@ -36,6 +36,22 @@ record Outages(World world, Observer observer, Cluster cluster, NetworkCondition
         world.schedule(duration(), () -> cluster.restart(node));
     }
 
+    /** That one returns last, so whatever the others acknowledged too early is lost. */
+    void cutPowerWhileOnlyOneSyncs(SimulatedNode quick) {
+        List<SimulatedNode> others =
+                cluster.nodes().stream().filter(node -> !node.equals(quick)).toList();
+        observer.trace(() -> "every disk but that of " + quick.name() + " stalls");
+        others.forEach(node -> node.machine().drive().setSyncMicros(200_000, 300_000));
+        world.schedule(90, () -> {
+            for (SimulatedNode node : others) {
+                cutPower(node);
+                node.machine().drive().mend();
+            }
+            quick.losePower();
+            world.schedule(3_000 + duration(), () -> cluster.restart(quick));
+        });
+    }
+
     void pause(SimulatedNode node) {
         node.pause();
         world.schedule(duration(), node::resume);
