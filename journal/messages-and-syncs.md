@@ -77,7 +77,7 @@ log too. Later checkpoints still cost what they did: about 4 CPU-seconds for 530
 | Hex digits and built-in type names, a word at a time | `IntakeBenchmark`: 383–410 ns an event to 342–360. The first version took `W` for a digit; a test of every byte in every place caught it | Yes |
 | Recent outcomes in pages, not two doubling buffers | Young pauses of 20–29 ms under steady load went away; lookup p99.9 from 16–22 ms to 7 | Yes |
 | Young generation of up to 256 MiB | For `idgraph node`. Nodes of `idgraph up` share a machine and keep 64 | Yes |
-| Sharing leadership checks with appends | Not built. The checks are over half of the remaining messages, but an append's answer waits for a sync, and a lookup has 10 ms | No |
+| Sharing leadership checks with appends | Not built. By estimate the checks are over half of the remaining messages, but an append's answer waits for a sync, and a lookup has 10 ms | No |
 
 ## Outcome
 

@@ -19,7 +19,7 @@ at the same time as their control, and differences under 5% mean nothing.
 | `Tier4InvocationThreshold` 2,000 for 5,000 | The same | 2 to 9% better; the second pass 8% | Yes |
 | All thresholds lower still | The same, but the load before it is 6% worse, and on two shared cores the pass is 8% worse | The same as 2,000 | No, though it was in for a while |
 | Thresholds of 15,000 and 30,000 | Up to 13% better | 8 to 27% worse | No |
-| Never optimise Netty, Raft and calls | About 10% better | About 10% worse | No |
+| Never optimise Netty, Raft and calls | Up to 10% better | 10 to 20% worse | No |
 | No inlining into them, or of futures and maps | The same | The same | No |
 | `MaxInlineLevel` 5 without on-stack replacement | The same | 9% worse, and checkpoints twice as slow | No |
 | No uncommon traps; fewer loop passes; no escape analysis | No better | No better | No |
