@@ -40,5 +40,7 @@ For live traffic the leader computes for 630 ns and moves 260 bytes, counting th
 That leaves 900 ns for taking in batches, keeping the log and the fixed cost of messages. A backfill costs it about
 3,900 ns, so one home takes at most some 250,000 such events a second.
 
+Other nodes now do the planning, and real machines charged more for a byte: see `overlapping-epochs.md`.
+
 `EpochTest` holds a spread tenant to the very bytes of a one-slice tenant under random batching, work budgets, moves,
 restarts and hash collisions. It passed 3,000 seeds on its first long run.
