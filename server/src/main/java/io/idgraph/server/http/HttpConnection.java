@@ -94,8 +94,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Respo
         allow(limits.idleMillis());
     }
 
+    /** Netty skips {@code channelInactive} if the channel closes just as it leaves a thread, but never this. */
     @Override
-    public void channelInactive(ChannelHandlerContext context) {
+    public void handlerRemoved(ChannelHandlerContext context) {
         worker.remove(this);
         backlog.forEach(ReferenceCountUtil::release);
         backlog.clear();

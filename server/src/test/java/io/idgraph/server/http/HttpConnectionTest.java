@@ -1,0 +1,85 @@
+package io.idgraph.server.http;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.idgraph.platform.system.SystemLoop;
+import io.idgraph.platform.system.Transport;
+import io.idgraph.wire.ByteWriter;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelInitializer;
+import io.netty.handler.codec.http.DefaultHttpRequest;
+import io.netty.handler.codec.http.DefaultLastHttpContent;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpResponseEncoder;
+import io.netty.handler.codec.http.HttpVersion;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** Feeds a connection by hand, for orders of events that a client brings about only by chance. */
+class HttpConnectionTest implements Application {
+    private static final HttpLimits LIMITS = HttpLimits.forMemory(1L << 30);
+
+    @Test
+    void aHangUpWhileChangingThreadsFreesTheUnreadBody() throws IOException {
+        ByteBuf body = Unpooled.buffer().writeZero(10);
+        try (var peer = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+                var loop = new SystemLoop();
+                var threads = new HttpThreads(loop, LIMITS, () -> 0)) {
+            Channel channel = connect(peer, threads);
+
+            channel.eventLoop()
+                    .submit(() -> {
+                        receive(channel, Unpooled.EMPTY_BUFFER);
+                        receive(channel, body);
+                        channel.close();
+                    })
+                    .syncUninterruptibly();
+        }
+
+        assertThat(body.refCnt()).isZero();
+    }
+
+    @Override
+    public CompletableFuture<Admission> admit(Request request) {
+        return completedFuture(
+                new Admission("", true, true, 100, () -> completedFuture(Response.of("text/plain", new ByteWriter()))));
+    }
+
+    @Override
+    public Response failure(Throwable thrown) {
+        throw new AssertionError(thrown);
+    }
+
+    @Override
+    public void answered(Request request, int status, long nanos) {}
+
+    private Channel connect(ServerSocket peer, HttpThreads threads) {
+        var budget = new MemoryBudget(LIMITS.inFlightBytes());
+        return new Bootstrap()
+                .group(threads.group())
+                .channel(Transport.BEST.clientChannel())
+                .handler(new ChannelInitializer<>() {
+                    @Override
+                    protected void initChannel(Channel channel) {
+                        var connection = new HttpConnection(channel, HttpConnectionTest.this, threads, budget, LIMITS);
+                        channel.pipeline().addLast(new HttpResponseEncoder(), connection);
+                    }
+                })
+                .connect(peer.getLocalSocketAddress())
+                .syncUninterruptibly()
+                .channel();
+    }
+
+    private static void receive(Channel channel, ByteBuf body) {
+        channel.pipeline()
+                .fireChannelRead(new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.POST, "/"))
+                .fireChannelRead(new DefaultLastHttpContent(body));
+    }
+}
