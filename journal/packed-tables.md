@@ -28,6 +28,7 @@ took 200 ns there, and the same run varied by about 20%.
 The first multimap was linear probing in hash order, 78–88% full. It was compact, and I expected it to be fast because
 a search touches one or two cache lines. It was not: about half of a backfill went on mispredicted loops and shifting
 entries along. It was replaced by groups of five entries in one cache line, compared without a branch, 58–72% full.
+[Speed](speed.md#the-rules) has the later change to tags, and to 78%.
 
 | | ordered probing | groups |
 |---|---|---|

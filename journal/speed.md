@@ -9,7 +9,7 @@ warm (the latter with the first changes below). So the backfill was safe, and st
 Unless marked *quiet*, the figures here come from a 32-core virtual machine at a load of 30 to 50. Variants ran at the same
 time, so that they met the same noise. A difference under 5% there means nothing.
 
-## Where the time goes
+## Where the time went in 0.1.0
 
 async-profiler over all three nodes, steady traffic, 20 million identifiers, 16 connections:
 
@@ -31,7 +31,7 @@ wake-up serves fewer events. In a node's first minute the compiler takes another
 
 | Option | Result | Kept |
 |---|---|---|
-| Keep a busy log's syncs apart (quiet, 4 connections) | 0 ms: 112k per CPU-s at 306k events/s. 4 ms: 140k at 292k. 10 ms: 146k at 165k | 4 ms |
+| Keep a busy log's syncs apart (quiet, 4 connections) | 0 ms: 112k per CPU-s at 306k events/s. 4 ms: 140k at 292k. 10 ms: 146k at 165k | 4 ms then; 2 ms since syncs became cheaper |
 | Less inlining: `FreqInlineSize` and `InlineSmallCode` | Compiler time of three nodes: 50 s by default, 29 s at 120 and 1000, 21 s at 70 and 500. The last made the code 9% slower | 120 and 1000 |
 | Only the first compiler | 2 s of compiling, but the code costs 75% more | No |
 | No uncommon traps; fewer loop passes | 26 s and 22 s of compiling, code 6 to 9% slower | No |
@@ -53,13 +53,43 @@ A write and `fdatasync` of 28 KB, in a C loop, in µs of CPU:
 | `O_DIRECT` | 81 | 72 | 39 |
 
 Once syncs were spaced out, the best of these was worth about 5% of the total. It needs segments filled with zeros first,
-and a second path for file systems without direct I/O, so it was not built.
+and a second path for file systems without direct I/O, so 0.1.0 did without it. It has been built since.
+
+## The rules
+
+0.1.0 reached only 1.2 to 1.4 times Valkey on steady traffic. The largest step after it was to run the rules on one replica,
+which has [a page of its own](shared-effects.md). Before that they were tuned. Each variant ran the benchmark file in a JVM that
+shared one core with the old code, three pairs at once, which repeats to about 3%.
+
+| Option, each on top of the last | Steady | Backfill | Kept |
+|---|---|---|---|
+| One word of tags for a group; 64 probes in one call; identifiers compared a word at a time | 0.90 | 0.93 | Yes |
+| Hash each identifier once; grow a segment without a list in between; no repeat check if the ends are in two profiles | 0.88 | 0.86 | Yes |
+| Look 32 events ahead, not 64 | 0.90 | 0.88 | No |
+
+Those runs let a table grow by 43% at a time. That failed the tables' test of bytes an entry, so it is a third.
+The hope had been for 0.7, but waiting for memory was only a tenth of the rules, and no other part was larger.
+
+`sun.misc.Unsafe` was tried again on the rules alone. Warm code was no faster. The compiler's time fell from 2.4 and 2.6 s
+to 1.9 and 1.5 s, once in a node's life, which does not pay for an API that is being removed.
+
+A batch of lookups took 3 µs for each, in rounds of questions that a whole tenant does not need and in a JSON tree.
+Reading the tables directly, and parsing and writing bytes, took their share of the profile from 7.2% to 3.1%.
+
+## Latency
+
+**The lookup p99 of 33 to 50 ms in a file's replay was the load driver's.** It holds the file and every answer on its heap.
+With its collector logged, a pause of 128 ms fell in the pass whose p99 was 103 ms, and passes without one had 7 to 14. A pass
+has only 900 single lookups, timed from when they were due. The baselines' driver collects before it starts timing, and
+now this one does. In three quiet runs the fifth pass went from 39 to 268 ms to between 4.8 and 5.7.
+
+**A faster node missed the goal for acknowledgments.** On two cores the peak rose to 638,000 events a second, and at 70% of
+that the p99 was 405 ms. A checkpoint was meant to take a third of the loop, but its writes were not counted and its rests
+were rounded down. With a true fifth, a like run on a busy machine went from 159 ms to 16 and 27. On the
+quiet one it was 175 ms, at 70% of a peak of 705,000.
 
 ## Not built
 
-- **Deciding once.** Applying a ready write set costs 320 ns against 750 for the rules, so two followers would save
-  0.9 µs of 7, less the cost of making and logging the write set. It changes what a whole tenant's log holds. It is the
-  largest step left.
 - **`Slice.scanForReplay` for checkpoints.** Replay does reach the same state. But such a checkpoint holds marks from
   after its position, and a replica may serve `explain` and `links` while it still has that log to run. It would show
   times from beyond `as_of`.
@@ -78,13 +108,16 @@ The backfill itself went from 69k to 64k events per CPU-second.
 
 ## Outcome
 
-Steady events per CPU-second are 1.3 to 1.5 times those of the `baseline` tag, but only 1.2 to 1.4 times Valkey's, so the
-target is missed. So is the one for four shards. The published latency and shapes were measured before the last change,
-the spacing of leadership checks. Two timing runs were lost: one to a typo in its output filter, and one to four load
-drivers that swamped the machine.
+[Performance](../docs/performance.md) has the figures. Steady traffic is at about twice Valkey, and which side of that
+it falls on depends on the run. In a profile of the fifth pass the kernel had 21%, the compiler 15%, the leader's rules 15%, the
+followers' copying 7% and scanning JSON 8%.
+
+Three timing runs were lost in whole or part: one to a typo in its output
+filter, one to four load drivers that swamped the machine, and one to too short a time limit.
 
 ## Wrong guesses
 
 - That fresh log files were the main kernel cost. It was the number of syncs, and the messages and wake-ups around each.
 - That checked access to native memory was what kept the compiler busy.
+- That running the rules once would have to change what the log holds.
 - That a profile would show one bottleneck. After the syncs, nothing was left that was worth more than a few percent.
