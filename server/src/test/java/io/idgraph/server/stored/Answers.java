@@ -21,11 +21,11 @@ final class Answers {
 
     private Answers() {}
 
-    static ObjectNode of(TestClient admin, List<String> tenants) {
+    static ObjectNode of(TestClient admin, List<String> tenants, List<String> eras) {
         ObjectNode answers = JsonNodeFactory.instance.objectNode();
         for (String tenant : tenants) {
             List<String> calls = new ArrayList<>(CALLS);
-            for (String era : Story.ERAS) {
+            for (String era : eras) {
                 calls.add("/links?identifier=login:" + era + "ada");
                 calls.add("/links?identifier=cookie:" + era + "large0");
                 calls.add("/explain?from=cookie:" + era + "giant0&to=cookie:" + era + "giant9");

@@ -6,6 +6,8 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.idgraph.cluster.NodeSettings;
+import io.idgraph.cluster.control.ControlSettings;
+import io.idgraph.cluster.shard.ShardSettings;
 import io.idgraph.replication.ReplicationSettings;
 import io.idgraph.server.TestClient;
 import io.idgraph.server.TestCluster;
@@ -14,6 +16,7 @@ import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -25,14 +28,18 @@ import org.junit.jupiter.api.io.TempDir;
 class SaveDirectory {
     static final Path ARCHIVES = Path.of("src/test/saved-directories");
     static final String FACTS = "facts.json";
+    static final String TWINS = "twins_tenants";
     static final String WHOLE = "/v1/tenants/whole";
     static final String SPREAD = "/v1/tenants/spread";
     static final List<String> TENANTS = List.of(WHOLE, SPREAD);
 
     private static final int NODES = 3;
+    private static final int EPOCH_EVENTS = 100;
     private static final long REPAIR_MILLIS = 2_000;
 
     private final ObjectNode facts = JsonNodeFactory.instance.objectNode();
+
+    private final List<String> twinsTenants = new ArrayList<>();
 
     @TempDir
     Path directory;
@@ -48,9 +55,7 @@ class SaveDirectory {
     }
 
     private void writeCheckpoints() throws IOException, InterruptedException {
-        NodeSettings usual = NodeSettings.defaults();
-        var cluster = new TestCluster(
-                directory, new NodeSettings(ReplicationSettings.tiny(), usual.control(), usual.shards()));
+        TestCluster cluster = start(ReplicationSettings.tiny());
         try {
             TENANTS.forEach(
                     tenant -> cluster.admin().send("PUT", tenant, Story.POLICY).ok());
@@ -79,19 +84,38 @@ class SaveDirectory {
     }
 
     private void writeLog() throws IOException, InterruptedException {
-        var cluster = new TestCluster(directory, NodeSettings.defaults());
+        TestCluster cluster = start(ReplicationSettings.defaults());
         try {
             cluster.admin().send("PUT", WHOLE, "{limits: {email: 3}}").ok();
             tell(cluster, Story.ERAS.getLast());
-            facts.set("answers", Answers.of(cluster.admin(), TENANTS));
+            facts.withObject("answers").setAll(Answers.of(cluster.admin(), TENANTS, Story.ERAS));
+            facts.withObject("answers").setAll(Answers.of(cluster.admin(), twinsTenants, List.of()));
+            twinsTenants.forEach(facts.withArray(TWINS)::add);
         } finally {
             cluster.stop();
         }
     }
 
+    /** Short, eager epochs overlap and lower the giant line, however light the traffic. */
+    private TestCluster start(ReplicationSettings replication) throws IOException {
+        ShardSettings usual = ShardSettings.defaults();
+        var shards = new ShardSettings(
+                usual.eventsKept(),
+                usual.workPerTurn(),
+                EPOCH_EVENTS,
+                usual.chunkBytes(),
+                usual.heapBytesMax(),
+                usual.localQuestionBytes(),
+                /* busyEpochBytes= */ 0,
+                usual.lowGiantLine(),
+                usual.sharesEffects());
+        return new TestCluster(directory, new NodeSettings(replication, ControlSettings.defaults(), shards));
+    }
+
     private void tell(TestCluster cluster, String era) throws InterruptedException {
         TestClient admin = cluster.admin();
         TENANTS.forEach(tenant -> new Story(admin, tenant, era).tell());
+        twinsTenants.addAll(TwinsStory.tellInNewTenants(admin, era));
         for (String scope : List.of("read", "write", "admin")) {
             facts.withObject("keys").put(cluster.newKey(WHOLE, scope), scope);
         }

@@ -39,6 +39,7 @@ class SavedDirectoryTest {
             assertThat(admin.get(SaveDirectory.WHOLE).ok().get("shards")).hasSize(1);
             assertThat(admin.get(SaveDirectory.SPREAD).ok().get("shards")).hasSize(4);
             checkKeys(cluster, facts);
+            facts.path(SaveDirectory.TWINS).forEach(tenant -> new TwinsStory(admin, tenant.asText()).checkSequel());
 
             for (String tenant : SaveDirectory.TENANTS) {
                 for (String era : Story.ERAS) {

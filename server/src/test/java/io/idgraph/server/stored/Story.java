@@ -81,23 +81,23 @@ record Story(TestClient client, String tenant, String era) {
         return "415555267" + ERAS.indexOf(era);
     }
 
-    private static String link(long ts, String... identifiers) {
+    static String link(long ts, String... identifiers) {
         return "{ts: " + ts + ", identifiers: ['" + String.join("', '", identifiers) + "']}";
     }
 
-    private static Stream<String> chain(String name, int size) {
+    static Stream<String> chain(String name, int size) {
         return IntStream.range(1, size).mapToObj(i -> link(18, "cookie:#" + name + (i - 1), "cookie:#" + name + i));
     }
 
-    private List<String> statuses(String... events) {
+    List<String> statuses(String... events) {
         return send(events).findValuesAsText("status");
     }
 
-    private JsonNode send(String... events) {
+    JsonNode send(String... events) {
         return send(Stream.of(events));
     }
 
-    private JsonNode send(Stream<String> events) {
+    JsonNode send(Stream<String> events) {
         JsonNode answer = client.post(
                         tenant + "/events",
                         events.collect(joining(",", "[", "]")).replace("#", era))
@@ -106,7 +106,7 @@ record Story(TestClient client, String tenant, String era) {
         return answer;
     }
 
-    private List<String> members(String identifier) {
+    List<String> members(String identifier) {
         JsonNode profile = client.get(tenant + "/resolve?members=true&identifier=" + identifier.replace("#", era))
                 .ok();
         return profile.get("identifiers")
