@@ -53,7 +53,7 @@ A write and `fdatasync` of 28 KB, in a C loop, in µs of CPU:
 | `O_DIRECT` | 81 | 72 | 39 |
 
 Once syncs were spaced out, the best of these was worth about 5% of the total. It needs segments filled with zeros first,
-and a second path for file systems without direct I/O, so 0.1.0 did without it. It has been built since.
+and a second path for file systems without direct I/O, so 0.1.0 did without it. It has been [built since](messages-and-syncs.md).
 
 ## The rules
 
