@@ -113,12 +113,12 @@ public final class NodeProcess implements AutoCloseable {
         Metrics metrics = new Metrics();
         Node node = join(starting);
         NodeGauges.register(metrics, node, listener);
-        var heap = new HeapWatch(
+        var heapWatch = new HeapWatch(
                 options.memoryBytes(),
                 () -> NodeGauges.graphBytes(node),
                 Runtime.getRuntime()::totalMemory,
                 System::gc);
-        loop.execute(() -> loop.every(HEAP_WATCH_MILLIS, heap));
+        loop.execute(() -> loop.every(HEAP_WATCH_MILLIS, heapWatch));
         var backend = new Api.Backend(
                 node.service(), node.administration(), node::isReady, credentials.adminKey(), options.openMetrics());
         listener.bind(options.http(), tls, new Api(backend, metrics));

@@ -1,27 +1,21 @@
 package io.idgraph.server.api;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.idgraph.cluster.IdentityService;
 import io.idgraph.cluster.Refusal;
-import io.idgraph.cluster.call.Failure;
-import io.idgraph.cluster.call.Futures;
-import io.idgraph.cluster.call.ServiceException;
 import io.idgraph.cluster.control.KeyScope;
 import io.idgraph.cluster.control.TenantEntry;
 import io.idgraph.graph.rules.Outcomes;
 import io.idgraph.server.http.RequestBody;
 import io.idgraph.server.http.Response;
 import io.idgraph.server.intake.EventParser;
-import io.idgraph.server.intake.Remark;
 import io.idgraph.server.intake.SegmentEnvelope;
 import io.idgraph.server.intake.Submission;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -32,14 +26,8 @@ final class IntakeCalls {
     static final int MAX_KEYLESS_BYTES = 1 << 20;
 
     private static final int MAX_BODY_BYTES = 8 << 20;
-    /** A body this small is read even under overload, since it may hold the unlinks or blocks that end it. */
-    private static final int CURE_BYTES = 64 << 10;
-
-    private static final int CURE_HEAD_BYTES = 1024;
     private static final int LONG_BODY_BYTES = 256 << 10;
     private static final long LONG_BODY_WAIT_MILLIS = 500;
-    private static final int NOTES_PER_REQUEST = 20;
-    private static final int LONGEST_NOTED_TEXT = 100;
     private static final List<String> SEGMENT_BATCH_PATHS = List.of("batch", "import");
     private static final List<String> SEGMENT_EVENT_PATHS =
             List.of("identify", "track", "page", "screen", "group", "alias");
@@ -48,7 +36,7 @@ final class IntakeCalls {
     private final IdentityService service;
     private final Authenticator authenticator;
     private final Metrics metrics;
-    private final WriteWindows windows = new WriteWindows(() -> System.nanoTime() / 1_000_000);
+    private final WriteShedder shedder = new WriteShedder();
     private final LongParses longParses = new LongParses(LONG_BODY_WAIT_MILLIS);
 
     IntakeCalls(Tenants tenants, Authenticator authenticator, Metrics metrics) {
@@ -70,7 +58,7 @@ final class IntakeCalls {
                     Access.SEGMENT,
                     call -> segment(call, (parser, _) -> parser.segmentEvent(path.equals("group")))));
         }
-        routes.replaceAll(route -> route.asQuick().withBodyUpTo(MAX_BODY_BYTES).withGate(this::shedUnread));
+        routes.replaceAll(route -> route.asQuick().withBodyUpTo(MAX_BODY_BYTES).withGate(shedder::checkHead));
         return routes;
     }
 
@@ -111,13 +99,7 @@ final class IntakeCalls {
 
     private CompletableFuture<Response> save(
             Call call, String source, Function<EventParser, Submission> parse, Answer answer) {
-        RequestBody body = call.request().body();
-        if (!mayBeCure(body)) {
-            windows.requireRoom(call.tenant());
-        }
-        WriteWindows.Place place = windows.enter(call.tenant(), body.length() + 1);
-        return Futures.attempt(() -> parseAndWrite(call, source, parse, answer))
-                .whenComplete((_, thrown) -> windows.leave(place, overloadMessage(thrown)));
+        return shedder.runOrRefuse(call, () -> parseAndWrite(call, source, parse, answer));
     }
 
     private CompletableFuture<Response> parseAndWrite(
@@ -133,7 +115,7 @@ final class IntakeCalls {
                     .thenApply(outcomes -> {
                         if (!submission.remarks().isEmpty()) {
                             metrics.remarked(submission.remarks());
-                            note(call, tenant.entry(), notesOf(submission.remarks(), source, now));
+                            note(call, tenant.entry(), RefusalNotes.of(submission.remarks(), source, now));
                         }
                         return answer.of(submission, outcomes);
                     }));
@@ -152,63 +134,10 @@ final class IntakeCalls {
                 });
     }
 
-    private void shedUnread(Call call) {
-        if (call.request().declaredLength() > CURE_BYTES && call.knownTenant() != null) {
-            windows.requireRoom(call.tenant());
-        }
-    }
-
-    /** A wrong guess costs one parse: the home sorts batches by what they really hold. */
-    private static boolean mayBeCure(RequestBody body) {
-        String head = new String(body.array(), 0, Math.min(body.length(), CURE_HEAD_BYTES), ISO_8859_1);
-        return body.length() <= CURE_BYTES && (head.contains("\"unlink\"") || head.contains("\"block\""));
-    }
-
-    private static @Nullable String overloadMessage(@Nullable Throwable thrown) {
-        Throwable cause = thrown instanceof CompletionException ? thrown.getCause() : thrown;
-        return cause instanceof ServiceException error && error.failure() == Failure.OVERLOADED
-                ? error.getMessage()
-                : null;
-    }
-
     private void note(Call call, TenantEntry tenant, List<Refusal> notes) {
         if (!notes.isEmpty()) {
             call.tellLoop(() -> notes.forEach(note -> service.noteRefusal(tenant, note)));
         }
-    }
-
-    /** A native sender reads which identifiers were left out. An SDK does not, so for it they are noted too. */
-    private static List<Refusal> notesOf(List<Remark> remarks, String source, long now) {
-        List<Refusal> refused = new ArrayList<>();
-        List<Refusal> ignored = new ArrayList<>();
-        for (Remark remark : remarks) {
-            if (remark.refusal() != null && refused.size() < NOTES_PER_REQUEST) {
-                refused.add(new Refusal(
-                        now,
-                        source,
-                        shortened(remark.eventId()),
-                        remark.refusal().code(),
-                        ""));
-            }
-            if (source.equals("segment") && ignored.size() < NOTES_PER_REQUEST) {
-                remark.ignored()
-                        .forEach(left -> ignored.add(new Refusal(
-                                now,
-                                source,
-                                shortened(remark.eventId()),
-                                left.flaw().code(),
-                                shortened(left.text()))));
-            }
-        }
-        refused.addAll(ignored);
-        return refused;
-    }
-
-    private static String shortened(@Nullable String text) {
-        if (text == null || text.codePointCount(0, text.length()) <= LONGEST_NOTED_TEXT) {
-            return Objects.requireNonNullElse(text, "");
-        }
-        return text.substring(0, text.offsetByCodePoints(0, LONGEST_NOTED_TEXT)) + "...";
     }
 
     private interface Answer {

@@ -1,5 +1,6 @@
 package io.idgraph.server.http;
 
+import io.idgraph.cluster.call.Futures;
 import io.idgraph.server.http.Application.Admission;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandler;
@@ -230,7 +231,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Respo
             abort(undecodable(head.decoderResult().cause()));
             return;
         }
-        LoopBridge.start(() -> application.admit(request))
+        Futures.attempt(() -> application.admit(request))
                 .thenCompose(this::moveToBestThread)
                 .thenAccept(this::openBody)
                 .whenComplete((_, thrown) -> {
@@ -294,7 +295,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Respo
         }
         if (open.received) {
             becomeBusy();
-            LoopBridge.start(Objects.requireNonNull(open.endpoint)::serve)
+            Futures.attempt(Objects.requireNonNull(open.endpoint)::serve)
                     .whenComplete(
                             (response, thrown) -> answer(thrown == null ? response : application.failure(thrown)));
         } else {

@@ -22,6 +22,7 @@ public final class HttpListener implements AutoCloseable {
 
     private static final int MAX_HEADER_BYTES = 16 * 1024;
     private static final int MAX_CHUNK_BYTES = 64 * 1024;
+
     private final HttpLimits limits;
     private final MemoryBudget budget;
     private final HttpThreads threads;

@@ -1,5 +1,6 @@
 package io.idgraph.server.http;
 
+import io.idgraph.cluster.call.Futures;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -22,7 +23,8 @@ final class LoopBridge {
 
     <T> CompletableFuture<T> call(Supplier<CompletableFuture<T>> call) {
         CompletableFuture<T> result = new CompletableFuture<>();
-        calls.post(() -> start(call)
+        // On the loop a throw would stop the node.
+        calls.post(() -> Futures.attempt(call)
                 .whenComplete((value, thrown) -> results.post(() -> {
                     if (thrown == null) {
                         result.complete(value);
@@ -31,15 +33,6 @@ final class LoopBridge {
                     }
                 })));
         return result;
-    }
-
-    /** Turns a throw into a failed future. On the loop a throw would stop the node. */
-    static <T> CompletableFuture<T> start(Supplier<CompletableFuture<T>> call) {
-        try {
-            return call.get();
-        } catch (RuntimeException e) {
-            return CompletableFuture.failedFuture(e);
-        }
     }
 
     /** Used by the sender's thread only. */

@@ -1,5 +1,6 @@
 package io.idgraph.server.http;
 
+import io.idgraph.cluster.call.Futures;
 import io.idgraph.wire.ByteWriter;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -79,7 +80,7 @@ final class ResponseWriter {
                 return;
             }
             progress.producing();
-            LoopBridge.start(rest::next).whenComplete((next, thrown) -> {
+            Futures.attempt(rest::next).whenComplete((next, thrown) -> {
                 if (thrown == null && next.isPresent()) {
                     stream(next.get(), rest, chunked);
                     return;
