@@ -92,9 +92,9 @@ public record Envelope(int group, Message message) {
                 m.presence().write(out.constant(Kind.ANSWER).i64(m.nonce()));
                 m.yours().write(out).bool(m.releases());
             }
-            case Pull m -> write(m, out.constant(Kind.PULL));
+            case Pull m -> writePull(m, out.constant(Kind.PULL));
             case Pulled m -> {
-                m.previous().write(write(m.pull(), out.constant(Kind.PULLED)));
+                m.previous().write(writePull(m.pull(), out.constant(Kind.PULLED)));
                 out.varint(m.commitIndex()).list(m.entries(), Entry::write);
             }
             case Fetch m ->
@@ -164,7 +164,7 @@ public record Envelope(int group, Message message) {
         return out.i64(stamp.clockId()).zigzag(stamp.millis());
     }
 
-    private static ByteWriter write(Pull pull, ByteWriter out) {
+    private static ByteWriter writePull(Pull pull, ByteWriter out) {
         return pull.floor().write(out).varint(pull.afterIndex());
     }
 

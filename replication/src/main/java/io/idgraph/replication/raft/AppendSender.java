@@ -8,8 +8,6 @@ import io.idgraph.replication.storage.GroupStore;
 import io.microraft.impl.RaftNodeImpl;
 import io.microraft.impl.state.FollowerState;
 import io.microraft.impl.state.LeaderState;
-import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -20,12 +18,12 @@ import org.jspecify.annotations.Nullable;
  * Sends one leader's appends. MicroRaft decides when a follower is due; what it gets is made up here, from our log. So
  * an append is bounded in bytes, and can reach back past MicroRaft's window, where MicroRaft would send a snapshot.
  *
- * <p>Among three voters a commit needs only one follower, so only the <em>partner</em> gets entries at once. The other gets them in lumps,
- * which saves most of its messages and syncs, and becomes the partner as soon as it is the first to acknowledge one.
- * News of a commit rides on the next append, or goes with the next lump.
+ * <p>Among three voters a commit needs only one follower, so only the <em>partner</em> gets entries at once. The
+ * <em>spare</em> gets them in lumps, which saves most of its messages and syncs, and becomes the partner as soon as it
+ * is the first to acknowledge one. News of a commit rides on the next append, or goes with the next lump.
  *
- * <p>Bytes sent are what limit a busy leader, so the partner passes large lumps on. If that brings no answer, the leader
- * sends them itself for a while.
+ * <p>Bytes sent are what limit a busy leader, so the partner passes large lumps on. If that brings no answer, the
+ * leader sends them itself for a while.
  */
 final class AppendSender {
     static final int LUMP_MILLIS = 25;
@@ -33,12 +31,13 @@ final class AppendSender {
     /** How long a follower that has asked gets everything at once. */
     static final int HURRY_MILLIS = 100;
 
+    static final int FORWARD_PATIENCE_MILLIS = 250;
+
     private static final int APPEND_BYTES = 1 << 20;
-    private static final int APPEND_ENTRIES = 512;
+
     /** More, so that a follower two hops away keeps up. */
     private static final int FORWARDED_BYTES = 4 * APPEND_BYTES;
 
-    static final int FORWARD_PATIENCE_MILLIS = 250;
     private static final int DIRECT_MILLIS = 3_000;
 
     private static final class Follower {
@@ -48,7 +47,7 @@ final class AppendSender {
         long toldCommitIndex;
         long sentIndex;
         long directUntilMillis = Long.MIN_VALUE;
-        Loop.@Nullable Timer patience;
+        Loop.@Nullable Timer directTimer;
         boolean wasSentAll;
         long hurriedUntilMillis = Long.MIN_VALUE;
 
@@ -70,12 +69,12 @@ final class AppendSender {
     private boolean stopped;
 
     AppendSender(Loop loop, RaftNodeImpl node, GroupStore store, RaftOwner owner, long forwardBytes) {
-        this.forwardBytes = forwardBytes;
         this.loop = loop;
         this.node = node;
         this.leader = node.state().leaderState();
         this.store = store;
         this.owner = owner;
+        this.forwardBytes = forwardBytes;
     }
 
     boolean isCurrent() {
@@ -124,7 +123,7 @@ final class AppendSender {
     }
 
     void acknowledged(String follower) {
-        stopWaiting(follower(follower));
+        cancelDirectTimer(follower(follower));
         FollowerState progress = progress(follower);
         if (progress != null
                 && progress.matchIndex() > partnerIndex
@@ -209,36 +208,22 @@ final class AppendSender {
         long oldest = log.oldestKnownIndex();
         long previous = Math.max(progress.nextIndex() - 1, oldest);
         boolean wantsEntries = flow != 0 && previous == progress.nextIndex() - 1;
-        long last = wantsEntries ? endOfAppend(previous, log.lastIndex(), APPEND_BYTES) : previous;
+        long last = wantsEntries ? log.endOfRun(previous, log.lastIndex(), APPEND_BYTES) : previous;
         var empty = new Message.Append(
                 store.term(), log.idAt(previous), store.commitIndex(), flow, previous == oldest, List.of());
-        Follower through = isWorthForwarding(previous, last) ? wayTo(follower) : null;
+        Follower through = isWorthForwarding(previous, last) ? forwarderTo(follower) : null;
         if (through != null) {
             forward(empty, through, follower);
             return;
         }
-        List<Entry> entries = read(log, previous, last, owner);
+        List<Entry> entries = log.readRun(previous, last, owner::entryUnreadable);
         if (entries != null) {
             noteSent(follower, flow, last);
             owner.send(follower.node, empty.with(entries));
         }
     }
 
-    /** The entries after one index and up to another. Null if one cannot be read, which the owner is told. */
-    static @Nullable List<Entry> read(GroupLog log, long previous, long last, RaftOwner owner) {
-        List<Entry> entries = new ArrayList<>();
-        for (long index = previous + 1; index <= last; index++) {
-            try {
-                entries.add(log.get(index).read());
-            } catch (IOException e) {
-                owner.entryUnreadable(index, e);
-                return null;
-            }
-        }
-        return entries;
-    }
-
-    private @Nullable Follower wayTo(Follower follower) {
+    private @Nullable Follower forwarderTo(Follower follower) {
         return partner == null
                         || partner.equals(follower.node)
                         || !owner.isAnswering(partner)
@@ -249,11 +234,11 @@ final class AppendSender {
 
     /** The request travels behind the entries, so it need not wait for the partner to acknowledge them. */
     private void forward(Message.Append empty, Follower through, Follower follower) {
-        if (follower.patience == null) {
-            follower.patience = loop.schedule(FORWARD_PATIENCE_MILLIS, () -> goDirect(follower));
+        if (follower.directTimer == null) {
+            follower.directTimer = loop.schedule(FORWARD_PATIENCE_MILLIS, () -> goDirect(follower));
         }
         long previous = empty.previous().index();
-        long last = endOfAppend(previous, through.sentIndex, FORWARDED_BYTES);
+        long last = store.log().endOfRun(previous, through.sentIndex, FORWARDED_BYTES);
         if (last == previous) {
             follower.due = true;
             scheduleLump();
@@ -264,16 +249,16 @@ final class AppendSender {
     }
 
     private void goDirect(Follower follower) {
-        follower.patience = null;
+        follower.directTimer = null;
         follower.directUntilMillis = loop.millis() + DIRECT_MILLIS;
         follower.due = true;
         send(follower);
     }
 
-    private static void stopWaiting(Follower follower) {
-        if (follower.patience != null) {
-            follower.patience.cancel();
-            follower.patience = null;
+    private static void cancelDirectTimer(Follower follower) {
+        if (follower.directTimer != null) {
+            follower.directTimer.cancel();
+            follower.directTimer = null;
         }
     }
 
@@ -281,14 +266,6 @@ final class AppendSender {
         follower.toldCommitIndex = flow == 0 ? store.commitIndex() : Math.min(store.commitIndex(), last);
         follower.wasSentAll = last == store.log().lastIndex();
         follower.sentIndex = last;
-    }
-
-    private long endOfAppend(long previous, long lastAllowed, int aboutBytes) {
-        long last = previous;
-        for (long bytes = 0; last < lastAllowed && bytes < aboutBytes && last - previous < APPEND_ENTRIES; ) {
-            bytes += store.log().get(++last).length();
-        }
-        return last;
     }
 
     /** Not for a follower that is far behind, since the partner would have to read its disk. */

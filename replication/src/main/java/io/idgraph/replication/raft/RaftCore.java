@@ -121,8 +121,8 @@ public final class RaftCore {
         if (store.log().holds(append.previous()) && store.log().holds(request.last())) {
             forwardedIndex = request.last().index();
             forwardingUntilMillis = loop.millis() + AppendSender.FORWARD_PATIENCE_MILLIS;
-            List<Entry> entries = AppendSender.read(
-                    store.log(), append.previous().index(), request.last().index(), owner);
+            List<Entry> entries = store.log()
+                    .readRun(append.previous().index(), request.last().index(), owner::entryUnreadable);
             if (entries != null) {
                 owner.send(request.to(), new Message.Forwarded(leader, append.with(entries)));
             }

@@ -5,7 +5,7 @@ import io.idgraph.replication.model.CommitPoint;
 import io.idgraph.replication.storage.CheckpointWriter;
 import io.idgraph.replication.storage.GroupStore;
 
-/** Writes one checkpoint in the background, resting between steps so that it takes a fifth of the loop, or half if urgent. */
+/** Writes one checkpoint in steps, resting between them so that it takes a fifth of the loop, or half if urgent. */
 final class CheckpointJob {
     private static final int STEP_BYTES = 256 << 10;
     private static final int STEP_CHUNKS = 256;
@@ -26,7 +26,12 @@ final class CheckpointJob {
     private long owedNanos;
 
     CheckpointJob(
-            NodeContext context, GroupStore store, StateMachine machine, CommitPoint position, boolean isUrgent, Runnable onFailure) {
+            NodeContext context,
+            GroupStore store,
+            StateMachine machine,
+            CommitPoint position,
+            boolean isUrgent,
+            Runnable onFailure) {
         this.context = context;
         this.store = store;
         restPerWork = isUrgent ? 1 : REST_PER_WORK;

@@ -57,8 +57,7 @@ public final class Checkpoints {
         }
         ReplicationSettings settings = context.settings();
         long pinned = context.store().bytesPinnedBy(store, last);
-        // The next checkpoint may have grown by as much as the group has logged, and the first has nothing else to go
-        // by.
+        // The state may have grown by as much as the group has logged, and a first checkpoint has no other guide.
         long likelyBytes = store.checkpointBytes() + store.log().appendedWeight() - weightAtLastJob;
         long pinnedMax = Math.max(settings.checkpointLogBytes(), PINNED_LOG_FACTOR * likelyBytes);
         long ownMax = Math.max(settings.checkpointLogBytes(), OWN_LOG_FACTOR * store.checkpointBytes());

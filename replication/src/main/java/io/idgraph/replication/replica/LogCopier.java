@@ -8,8 +8,6 @@ import io.idgraph.replication.model.Standing;
 import io.idgraph.replication.storage.GroupLog;
 import io.idgraph.replication.storage.GroupStore;
 import io.idgraph.replication.storage.StoredEntry;
-import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -20,7 +18,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class LogCopier {
     private static final int PULL_BYTES = 1 << 20;
-    private static final int PULL_ENTRIES = 512;
     private static final int FRUITLESS_HEARTBEATS_MAX = 8;
 
     private final NodeContext context;
@@ -66,21 +63,12 @@ final class LogCopier {
         }
         long previous =
                 Math.clamp(pull.afterIndex(), Math.min(log.oldestKnownIndex(), log.lastIndex()), log.lastIndex());
-        List<Entry> entries = new ArrayList<>();
-        long next = previous + 1;
-        try {
-            for (long bytes = 0;
-                    next <= log.lastIndex() && bytes < PULL_BYTES && entries.size() < PULL_ENTRIES;
-                    next++) {
-                entries.add(log.get(next).read());
-                bytes += log.get(next).length();
-            }
-        } catch (IOException e) {
-            replica.entryUnreadable(next, e);
-            return;
+        long last = log.endOfRun(previous, log.lastIndex(), PULL_BYTES);
+        List<Entry> entries = log.readRun(previous, last, replica::entryUnreadable);
+        if (entries != null) {
+            Pulled answer = new Pulled(pull, log.idAt(previous), store.commitIndex(), entries);
+            context.store().log().afterSync(() -> replica.send(node, answer));
         }
-        Pulled answer = new Pulled(pull, log.idAt(previous), store.commitIndex(), entries);
-        context.store().log().afterSync(() -> replica.send(node, answer));
     }
 
     /** Raft must be stopped while {@link #take} changes its log. */

@@ -6,9 +6,9 @@ import io.idgraph.replication.model.EntryId;
 import io.idgraph.replication.storage.GroupStore;
 
 /**
- * Starts a group's history afresh from this replica's log, when later entries may be lost. It applies the whole log, and
- * checkpoints the result at a term and index far beyond any in use. To every other replica, even one that returns with
- * the lost entries, that is just a checkpoint which it lacks. Nothing is on disk until the checkpoint is.
+ * Starts a group's history afresh from this replica's log, when later entries may be lost. It applies the whole log,
+ * and checkpoints the result at a term and index far beyond any in use. To every other replica, even one that returns
+ * with the lost entries, that is just a checkpoint which it lacks. Nothing is on disk until the checkpoint is.
  */
 final class Reopening {
     private static final int TERM_LEAP = 1 << 16;

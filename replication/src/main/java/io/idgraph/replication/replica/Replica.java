@@ -240,6 +240,14 @@ public final class Replica implements RaftOwner {
         return leadership == null ? Long.MAX_VALUE : leadership.slowestMatchIndex();
     }
 
+    void stopRaft() {
+        if (raft != null) {
+            raft.stop();
+            raft = null;
+        }
+        endLeadership();
+    }
+
     void restartRaft() {
         stopRaft();
         if (admission.isAdmitted() && store.hasLog()) {
@@ -350,14 +358,6 @@ public final class Replica implements RaftOwner {
             }
             applier.wake();
         }
-    }
-
-    void stopRaft() {
-        if (raft != null) {
-            raft.stop();
-            raft = null;
-        }
-        endLeadership();
     }
 
     private void endLeadership() {

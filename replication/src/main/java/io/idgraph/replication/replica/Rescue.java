@@ -12,8 +12,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Decides when a group that has lost too much is {@linkplain Reopening reopened} from this replica: on an operator's word,
- * or when every disk is a copy. The replica speaks to nobody meanwhile.
+ * Decides when a group that has lost too much is {@linkplain Reopening reopened} from this replica: on an operator's
+ * word, or when every disk is a copy. The replica speaks to nobody meanwhile.
  */
 public final class Rescue {
     private static final Logger LOG = LoggerFactory.getLogger(Rescue.class);
@@ -40,12 +40,12 @@ public final class Rescue {
     }
 
     public @Nullable Stall stall() {
-        Survivors survivors = admission.isLonely() ? stalledWithBestLogHere() : null;
+        Survivors survivors = awaitingOperator();
         return survivors == null ? accepted : stallOf(survivors, false);
     }
 
     public void acceptLoss(Collection<String> gone) {
-        Survivors survivors = admission.isLonely() ? stalledWithBestLogHere() : null;
+        Survivors survivors = awaitingOperator();
         if (survivors != null && survivors.canReopenWithout(gone)) {
             reopen(survivors);
         }
@@ -75,6 +75,10 @@ public final class Rescue {
             applier.wake();
             reopening.carryOn();
         }
+    }
+
+    private @Nullable Survivors awaitingOperator() {
+        return admission.isLonely() ? stalledWithBestLogHere() : null;
     }
 
     private @Nullable Survivors stalledWithBestLogHere() {

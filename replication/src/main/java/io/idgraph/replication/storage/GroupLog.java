@@ -1,8 +1,11 @@
 package io.idgraph.replication.storage;
 
+import io.idgraph.replication.model.Entry;
 import io.idgraph.replication.model.EntryId;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** The index of one group's entries in the shared log: those after {@link #baseIndex}, without gaps. */
@@ -11,6 +14,8 @@ public final class GroupLog {
 
     /** What a handle counts for beside its payload, so that many tiny entries also bring on a checkpoint. */
     private static final int ENTRY_WEIGHT_BYTES = 1024;
+
+    private static final int RUN_ENTRIES_MAX = 512;
 
     private final List<StoredEntry> entries = new ArrayList<>();
     private final List<StoredEntry> memberChanges = new ArrayList<>();
@@ -62,6 +67,29 @@ public final class GroupLog {
         return id.index() >= baseIndex
                 && id.index() <= lastIndex()
                 && idAt(id.index()).equals(id);
+    }
+
+    /** The last index of a run of entries that follows {@code previous} and is small enough for one message. */
+    public long endOfRun(long previous, long lastAllowed, int aboutBytes) {
+        long last = previous;
+        for (long bytes = 0; last < lastAllowed && bytes < aboutBytes && last - previous < RUN_ENTRIES_MAX; ) {
+            bytes += get(++last).length();
+        }
+        return last;
+    }
+
+    /** The entries after one index and up to another. Null if one cannot be read, whose index is then reported. */
+    public @Nullable List<Entry> readRun(long previous, long last, BiConsumer<Long, IOException> onUnreadable) {
+        List<Entry> run = new ArrayList<>();
+        for (long index = previous + 1; index <= last; index++) {
+            try {
+                run.add(get(index).read());
+            } catch (IOException e) {
+                onUnreadable.accept(index, e);
+                return null;
+            }
+        }
+        return run;
     }
 
     /** Replaces any entries from this one's index on. In recovery, older segments may be gone, leaving a gap. */

@@ -16,8 +16,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Reads the log back, a step at a time. A last frame with a part missing is a torn write that nobody was told of. Anything else that is
- * bad is damage: the log is kept up to there, and the disk is put in doubt.
+ * Reads the log back, a step at a time. A last frame with a part missing is a torn write that nobody was told of.
+ * Anything else that is bad is damage: the log is kept up to there, and the disk is put in doubt.
  */
 final class LogRecovery {
     private static final Logger LOG = LoggerFactory.getLogger(LogRecovery.class);

@@ -6,14 +6,14 @@ import io.idgraph.wire.ByteWriter;
 import java.util.List;
 
 /**
- * How far the log is synced, noted in the machine's memory before anything is acknowledged. No restore of the disk takes
- * it back, so until the machine reboots it tells exactly whether the log is whole.
+ * How far the log is synced, noted in the machine's memory before anything is acknowledged. No restore of the disk
+ * takes it back, so until the machine reboots it tells exactly whether the log is whole.
  */
 final class SyncNote {
     enum Verdict {
         WHOLE,
         CUT_SHORT,
-        /** There is no note of this directory, or it has been written to since by a node that kept its note elsewhere. */
+        /** The directory has no note, or has since been written to by a node that kept its note elsewhere. */
         UNKNOWN
     }
 
