@@ -58,6 +58,7 @@ public final class Api implements Application {
                 .flatMap(List::stream)
                 .toList();
         router = new Router(routes);
+        rehearse();
     }
 
     @Override
@@ -94,6 +95,15 @@ public final class Api implements Application {
 
     List<Route> routes() {
         return routes;
+    }
+
+    /**
+     * A first request loads some 500 library classes outside its time limit, which takes over a second on a busy
+     * machine. That is done here, before the node listens.
+     */
+    private void rehearse() {
+        JsonBody.rehearse();
+        new Metrics().answered("", failure(HttpError.unavailable("")).status().code(), 0);
     }
 
     private static Admission admit(Route route, Call call) {

@@ -31,9 +31,15 @@ final class JsonBody {
 
     private JsonBody() {}
 
+    /** Loads the classes that reading needs. */
+    static void rehearse() {
+        parse(new byte[] {'{', '}'}, 2);
+    }
+
     /** An empty body is an empty object. A field that is not among those named is an error, since it may be a typo. */
     static JsonNode read(Call call, List<String> fields) {
-        JsonNode body = parse(call.request().body());
+        RequestBody bytes = call.request().body();
+        JsonNode body = parse(bytes.array(), bytes.length());
         if (!body.isObject() && !body.isMissingNode()) {
             throw HttpError.malformed("the body must be a JSON object");
         }
@@ -51,11 +57,11 @@ final class JsonBody {
         }
     }
 
-    private static JsonNode parse(RequestBody body) {
+    private static JsonNode parse(byte[] body, int length) {
         // Jackson decodes overlong forms, so two different byte strings could name one identifier.
-        require(Utf8.isValid(body.array(), 0, body.length()), "the body is not valid UTF-8");
+        require(Utf8.isValid(body, 0, length), "the body is not valid UTF-8");
         try {
-            return MAPPER.readTree(body.array(), 0, body.length());
+            return MAPPER.readTree(body, 0, length);
         } catch (IOException e) {
             JsonLocation place = e instanceof JacksonException error ? error.getLocation() : null;
             throw HttpError.malformed(

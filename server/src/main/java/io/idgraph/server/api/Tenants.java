@@ -43,7 +43,7 @@ record Tenants(IdentityService service, Administration administration) {
         TenantEntry known = administration.cachedTenant(call.tenant());
         String fixedRegion = known == null ? null : service.fixedPhoneRegion(known);
         if (known != null && fixedRegion != null) {
-            return work.apply(new Tenant(known, fixedRegion));
+            return call.request().within(ALL_STEPS_MILLIS, work.apply(new Tenant(known, fixedRegion)));
         }
         CompletableFuture<Tenant> found =
                 onLoop(call, entry -> service.phoneRegion(entry).thenApply(region -> new Tenant(entry, region)));

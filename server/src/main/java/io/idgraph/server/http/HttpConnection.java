@@ -294,6 +294,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Respo
             return;
         }
         if (open.received) {
+            open.request.bodyArrived();
             becomeBusy();
             Futures.attempt(Objects.requireNonNull(open.endpoint)::serve)
                     .whenComplete(

@@ -27,6 +27,8 @@ public final class Request {
     private final QueryStringDecoder uri;
     private final Channel channel;
     private final Supplier<LoopBridge> bridge;
+    private long waitingSinceNanos = System.nanoTime();
+    private long bodyOpenedNanos;
     private @Nullable RequestBody body;
     private String label = "unknown";
 
@@ -79,14 +81,18 @@ public final class Request {
         return elsewhere.whenCompleteAsync((_, _) -> {}, channel.eventLoop());
     }
 
-    /** The same future, which now fails with a 503 if it takes longer. */
+    /**
+     * The same future, which now fails with a 503 once the request is this old. The time that its body took to come is
+     * the client's, and does not count.
+     */
     public <T> CompletableFuture<T> within(long millis, CompletableFuture<T> result) {
+        long nanosLeft = TimeUnit.MILLISECONDS.toNanos(millis) - (System.nanoTime() - waitingSinceNanos);
         Future<?> timer = channel.eventLoop()
                 .schedule(
                         () -> result.completeExceptionally(
                                 HttpError.unavailable("no answer in time; send the request again")),
-                        millis,
-                        TimeUnit.MILLISECONDS);
+                        nanosLeft,
+                        TimeUnit.NANOSECONDS);
         result.whenComplete((_, _) -> timer.cancel(false));
         return result;
     }
@@ -117,6 +123,11 @@ public final class Request {
 
     void setBody(RequestBody body) {
         this.body = body;
+        bodyOpenedNanos = System.nanoTime();
+    }
+
+    void bodyArrived() {
+        waitingSinceNanos += System.nanoTime() - bodyOpenedNanos;
     }
 
     void dropBody() {

@@ -1,12 +1,17 @@
 package io.idgraph.server.api;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.delayedExecutor;
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.idgraph.cluster.IdentityService;
 import io.idgraph.cluster.call.Failure;
 import io.idgraph.cluster.call.ServiceException;
 import io.idgraph.cluster.control.Administration;
+import io.idgraph.cluster.control.KeyEntry;
+import io.idgraph.cluster.control.KeyHash;
+import io.idgraph.cluster.control.KeyScope;
 import io.idgraph.cluster.control.TenantEntry;
 import io.idgraph.graph.rules.Outcomes;
 import io.idgraph.platform.system.SystemLoop;
@@ -51,6 +56,7 @@ class StrainedClusterTest {
     @AutoClose
     private final HttpListener listener = new HttpListener(loop, HttpLimits.forMemory(0));
 
+    private final String url;
     private final TestClient client;
 
     StrainedClusterTest() throws IOException {
@@ -59,7 +65,8 @@ class StrainedClusterTest {
         var loopback = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
         int port =
                 listener.bind(loopback, null, new Api(backend, new Metrics())).getPort();
-        client = new TestClient("http://localhost:" + port, "key");
+        url = "http://localhost:" + port;
+        client = new TestClient(url, "key");
     }
 
     @ParameterizedTest
@@ -108,6 +115,18 @@ class StrainedClusterTest {
     void aCallIsAnsweredHoweverLongItsStepsTake() {
         returns.put("tenant", new CompletableFuture<TenantEntry>());
         client.get("/v1/tenants/t/changes").fails(503, "unavailable");
+    }
+
+    @Test
+    void findingTheKeyCountsTowardsTheTimeLimit() {
+        String key = "idg_" + "0".repeat(48);
+        var entry = new KeyEntry(KeyHash.of(key), "t", KeyScope.ADMIN, 0);
+        returns.put("key", CompletableFuture.supplyAsync(() -> entry, delayedExecutor(4, SECONDS, loop)));
+        var refused = new CompletableFuture<Outcomes>();
+        delayedExecutor(10, SECONDS, loop)
+                .execute(() -> refused.completeExceptionally(new ServiceException(Failure.OVERLOADED, "too late")));
+        returns.put("write", refused);
+        new TestClient(url, key).post(EVENTS, BLOCK).fails(503, "unavailable");
     }
 
     private <T> T standIn(Class<T> type) {
