@@ -98,6 +98,9 @@ Three more things hurt the neighbours:
 
    A wide tenant needs large epochs to pay for its messages, so the limit is 1,500 for each slice.
 
+The last run, with nodes and driver sharing 16 cores, still gave 182 ms on one shard. We did not find out why it is so far from
+the 66.
+
 ## Fresh pages
 
 We blamed long young collections on copying large arrays. The collector's log showed most of each long pause in the
