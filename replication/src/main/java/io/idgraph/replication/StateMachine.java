@@ -12,8 +12,8 @@ public interface StateMachine {
     Snapshot snapshot();
 
     /**
-     * The cost of applying all the entries since the last snapshot again, in bytes of ordinary log. Entries that are slow
-     * for their size bring on a checkpoint sooner.
+     * The cost of applying all the entries since the last snapshot again, in bytes of ordinary log. Entries that are
+     * slow for their size bring on a checkpoint sooner.
      */
     default long replayBytes() {
         return 0;

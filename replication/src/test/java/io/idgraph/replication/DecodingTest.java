@@ -2,21 +2,26 @@ package io.idgraph.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.idgraph.platform.Disk;
 import io.idgraph.platform.DiskFile;
 import io.idgraph.replication.model.Envelope;
 import io.idgraph.replication.model.Message;
 import io.idgraph.simulated.Drive;
 import io.idgraph.simulated.Mutator;
+import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import io.idgraph.wire.MalformedException;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -27,7 +32,11 @@ class DecodingTest {
     void everyKindOfMessageRoundTripsAndFailsOnlyAsMalformed() {
         SplittableRandom random = new SplittableRandom(1);
         Map<String, byte[]> samples = sampleMessages();
-        assertThat(samples).hasSize(16);
+        assertThat(samples)
+                .containsOnlyKeys(Stream.of(Message.class.getClasses())
+                        .filter(kind -> kind.isRecord() && Message.class.isAssignableFrom(kind))
+                        .map(Class::getSimpleName)
+                        .toList());
 
         for (byte[] sample : samples.values()) {
             assertThat(Envelope.decode(sample).encode()).isEqualTo(sample);
@@ -78,6 +87,40 @@ class DecodingTest {
         assertThat(cluster.drive("b").fileNames()).noneMatch(name -> name.startsWith("damaged-"));
     }
 
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void aDamagedNoteInMemoryLosesNothing(long seed) {
+        TestCluster cluster = TestCluster.ofThree(seed, ReplicationSettings.tiny());
+        var mutator = new Mutator(new SplittableRandom(seed));
+        for (int i = 0; i < 50; i++) {
+            cluster.write(2);
+            cluster.machine("b").kill();
+            Disk disk = cluster.machine("b").start().disk();
+            disk.note(Arrays.copyOf(mutator.mutate(disk.lastNote()), Disk.NOTE_BYTES));
+            cluster.machine("b").kill();
+
+            cluster.start("b");
+
+            cluster.awaitAgreement();
+        }
+    }
+
+    @Test
+    void aDamagedStallFailsOnlyAsMalformed() {
+        var stall = new Stall(300, "a", List.of("b"), List.of("a", "c"), true);
+        ByteWriter sound = new ByteWriter();
+        stall.write(sound);
+        assertThat(Stall.read(new ByteReader(sound.toBytes()))).isEqualTo(stall);
+        var mutator = new Mutator(new SplittableRandom(1));
+
+        Stream<Throwable> failures = Stream.generate(() -> new ByteReader(mutator.mutate(sound.toBytes())))
+                .limit(5000L * Mutator.EFFORT)
+                .map(mutant -> catchThrowable(() -> Stall.read(mutant)))
+                .filter(Objects::nonNull);
+
+        assertThat(failures).isNotEmpty().hasOnlyElementsOfType(MalformedException.class);
+    }
+
     @Test
     void aFileOfANewerFormatStopsTheNodeAndIsLeftAlone() throws IOException {
         TestCluster cluster = TestCluster.ofThree(ReplicationSettings.tiny());
@@ -104,12 +147,15 @@ class DecodingTest {
             return true;
         });
         cluster.lead("a");
+        cluster.write(0, 5, 200);
+        cluster.awaitAgreement();
         cluster.machine("c").kill();
         cluster.write(0, 5, 10);
         cluster.group("b", 0).hurry();
         cluster.lead("b");
         cluster.start("c");
         cluster.move(0, List.of("b", "c", "d"));
+        cluster.write(0, 5, 10);
         cluster.catchUpWithoutLeader("d");
         return samples;
     }

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A data directory's {@linkplain Disk#note note}: a file in shared memory, of the note and then the directory's path. */
+/** A data directory's {@linkplain Disk#note note}: a file in shared memory that ends with the directory's path. */
 final class MemoryNote implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(MemoryNote.class);
 

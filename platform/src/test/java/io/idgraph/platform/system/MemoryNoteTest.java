@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
@@ -51,6 +52,28 @@ class MemoryNoteTest {
         }
 
         assertThat(replaceNote(memory, data, 2)).containsOnly(1);
+    }
+
+    @Test
+    void aNoteCutShortOrOverwrittenAnywhereStopsNoStart() throws IOException {
+        replaceNote(memory, data, 1);
+        Path own;
+        try (Stream<Path> files = Files.walk(memory)) {
+            own = files.filter(Files::isRegularFile).findFirst().orElseThrow();
+        }
+        byte[] sound = Files.readAllBytes(own);
+
+        for (int at = 0; at < sound.length; at++) {
+            byte[] garbled = sound.clone();
+            garbled[at] = (byte) (at * 37);
+            for (byte[] damaged : List.of(Arrays.copyOf(sound, at), garbled)) {
+                Files.write(own, damaged);
+                Files.write(own.resolveSibling("other"), damaged);
+
+                assertThat(replaceNote(memory, data, 2)).hasSize(Disk.NOTE_BYTES);
+                assertThat(replaceNote(memory, data, 3)).containsOnly(2);
+            }
+        }
     }
 
     @Test

@@ -8,8 +8,8 @@ import java.util.stream.Stream;
 /** A node, as MicroRaft names it. */
 record Endpoint(String node) implements RaftEndpoint {
     /**
-     * MicroRaft commits with two of four voters, which can lose writes. So it is told of a fifth that never answers, and
-     * needs three for everything. No node can have this ID.
+     * MicroRaft commits with two of four voters, which can lose writes. So it is told of a fifth that never answers,
+     * and needs three for everything. No node can have this ID.
      */
     static final Endpoint PHANTOM = new Endpoint("(phantom)");
 

@@ -58,6 +58,7 @@ class RequestFuzzTest {
                     tenant + "/resolve",
                     json("{identifiers: ['login:a', 'x:1'], members: true, at_least: 0}"));
             send(admin, "PUT", tenant, json("{max_profile_size: 50, limits: {a: 1, b: null}, weak_types: ['c']}"));
+            send(admin, "POST", "/v1/cluster/accept-loss", json("{gone: ['far-1', 'far-2']}"));
         }
     }
 

@@ -6,15 +6,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.core.JacksonException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import io.idgraph.graph.event.Event;
+import io.idgraph.graph.identifier.Identifier;
+import io.idgraph.graph.identifier.InvalidIdentifierException;
 import io.idgraph.graph.identifier.Normaliser;
 import io.idgraph.simulated.Mutator;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Random;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
@@ -31,6 +35,9 @@ class ParserFuzzTest {
     private static final String SEGMENT = """
             {"batch":[{"type":"identify","userId":7,"anonymousId":"c","timestamp":1,"traits":{"email":"a@b.c"},\
             "context":{"externalIds":[{"id":"1","type":"crm","collection":"users"}]}}],"writeKey":"k"}""";
+    private static final String LOOKUP = """
+            {"identifiers":["login:a","email:A@b.c","x:\\ud83d\\ude00","cookie:null","y:\\u00e9"],\
+            "members":true,"at_least":9223372036854775807}""";
     private static final String[] PIECES = {
         "\"", "\\", "\\u", "\\ud800", "{", "}", "[", "]", ",", ":", " ", "\n", "\t", "\1", "0", "9", "-", "+", ".", "e",
         "null", "\u00c3", "\u00a9", "\u00ff", "@"
@@ -94,6 +101,18 @@ class ParserFuzzTest {
         fuzz(SEGMENT, bytes -> parser(bytes).segmentBatch(new SegmentEnvelope(bytes, bytes.length)));
     }
 
+    @Test
+    void damagedLookupsMeanWhatJacksonTakesThemToMean() {
+        int valid = 0;
+        for (int run = 0; run < RUNS; run++) {
+            String text = mutate(LOOKUP);
+            LookupRequest expected = lookupByJackson(text);
+            assertThat(lookupByScanner(text.getBytes(UTF_8))).as(text).isEqualTo(expected);
+            valid += expected == null ? 0 : 1;
+        }
+        assertThat(valid).isBetween(RUNS / 10, RUNS * 9 / 10);
+    }
+
     private void fuzz(String sample, Function<byte[], Submission> parse) {
         Normaliser normaliser = new Normaliser(null);
         int saved = 0;
@@ -133,6 +152,48 @@ class ParserFuzzTest {
 
     private static EventParser parser(byte[] bytes) {
         return new EventParser(bytes, bytes.length, "US", 1_767_225_600_000L);
+    }
+
+    private static LookupRequest lookupByScanner(byte[] bytes) {
+        try {
+            return LookupRequest.parse(bytes, bytes.length, new Normaliser(null));
+        } catch (MalformedJsonException e) {
+            return null;
+        }
+    }
+
+    private static LookupRequest lookupByJackson(String text) {
+        JsonNode body;
+        try {
+            body = JACKSON.readTree(text);
+        } catch (JacksonException e) {
+            return null;
+        }
+        JsonNode texts = body.path("identifiers");
+        JsonNode members = body.path("members");
+        JsonNode atLeast = body.path("at_least");
+        boolean hasPosition = atLeast.isIntegralNumber() && atLeast.canConvertToLong() && atLeast.longValue() >= 0;
+        boolean isValid =
+                body.propertyStream().allMatch(field -> field.getKey().matches("identifiers|members|at_least"))
+                        && texts.isArray()
+                        && texts.valueStream().allMatch(JsonNode::isTextual)
+                        && (members.isBoolean() || !body.hasNonNull("members"))
+                        && (hasPosition || !body.hasNonNull("at_least"));
+        if (!isValid) {
+            return null;
+        }
+        return new LookupRequest(
+                texts.valueStream().map(ParserFuzzTest::identifierOrNull).toList(),
+                members.booleanValue(),
+                hasPosition ? OptionalLong.of(atLeast.longValue()) : OptionalLong.empty());
+    }
+
+    private static Identifier identifierOrNull(JsonNode text) {
+        try {
+            return new Normaliser(null).parse(text.textValue());
+        } catch (InvalidIdentifierException e) {
+            return null;
+        }
     }
 
     private static boolean scannerAccepts(byte[] bytes) {

@@ -92,8 +92,8 @@ final class Losses {
     }
 
     /**
-     * Two things can leave a group waiting though nothing is lost: a crash while it reopens, and a machine lost for good
-     * during a move while another fails. Only runs with those get an operator, and the checker still allows no loss.
+     * Two things can leave a group waiting though nothing is lost: a crash while it reopens, and a machine lost for
+     * good during a move while another fails. Only runs with those get an operator, and the checker allows no loss.
      */
     void callOperatorIfDue() {
         if (mayNeedOperator) {
