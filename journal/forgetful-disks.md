@@ -134,6 +134,8 @@ disk, and is the one place where the state machine can move its counters on.
 - The fence has a price: backups taken while a spread tenant was being written to left it refusing writes in 4 of 20 runs.
 - The term and index at first leapt by fixed steps. Two reopenings of one backup then had the same position, and a node
   that returned from the first kept its own history. They follow the clock now.
+- Each counter then took the higher of the clock and a fixed step. After two reopenings it was up to 36 hours ahead of the
+  clock, and the [promise check](promise-check.md) saw positions and IDs repeat. The step is now only for a clock that is behind.
 - In 11 of 3,000 seeds a second `accept-loss` came just after the first had worked. It acted on old answers and reopened the
   group again, while the other two elected a leader of their own. A group now counts as stalled only two seconds after it last released a
   replica.

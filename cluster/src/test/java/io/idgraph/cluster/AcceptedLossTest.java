@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What tenants see once their shards have gone back to an earlier state. */
@@ -62,9 +63,14 @@ class AcceptedLossTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {1, 4})
-    void oneBackupRestoredTwiceServesWithoutAWordAndRepeatsNothing(int partitions) {
+    @CsvSource({"1, false", "4, false", "1, true", "4, true"})
+    void oneBackupRestoredTwiceServesWithoutAWordAndRepeatsNothing(int partitions, boolean hasLeaptBefore) {
         TenantEntry tenant = tenantWithHistory(partitions);
+        if (hasLeaptBefore) {
+            restore(backUp());
+            write(tenant, "cookie:leap");
+            cluster.world.runFor(1000);
+        }
         List<Drive.Image> backups = backUp();
         List<Long> positions = new ArrayList<>();
         List<String> ids = new ArrayList<>();

@@ -38,7 +38,7 @@ public final class HomeReplica {
         this.receipts = receipts;
         this.shard = shard;
         this.rules = rules;
-        this.view = new View(0, leap == null ? 0 : leap.past(0), 0, Placement.single(shard), new TreeMap<>());
+        this.view = new View(0, leap == null ? 0 : leap.pastEpoch(0), 0, Placement.single(shard), new TreeMap<>());
     }
 
     public Home rules() {
@@ -117,12 +117,12 @@ public final class HomeReplica {
         recent.interrupt();
         Map<Integer, ByteReader> nothing = new TreeMap<>();
         view.placement().shards().forEach(slice -> nothing.put(slice, noMutations()));
-        addEpoch(leap.past(view.epoch()), EpochHeader.after(view()), view.placement(), nothing, own);
+        addEpoch(leap.pastEpoch(view.epoch()), EpochHeader.after(view()), view.placement(), nothing, own);
     }
 
     /** Where the tenant will be after its next entries. */
     public long positionAfter(int entries) {
-        return (pendingLeap == null ? rules.position() : pendingLeap.past(rules.position())) + entries;
+        return (pendingLeap == null ? rules.position() : pendingLeap.pastPosition(rules.position())) + entries;
     }
 
     /** To be called before anything that takes a position. */

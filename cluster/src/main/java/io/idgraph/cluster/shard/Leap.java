@@ -1,6 +1,7 @@
 package io.idgraph.cluster.shard;
 
 import io.idgraph.graph.rules.Home;
+import io.idgraph.replication.Counters;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 
@@ -11,7 +12,7 @@ import io.idgraph.wire.ByteWriter;
  * @param seconds from the start of 2025 to the loss
  */
 record Leap(long seconds) {
-    /** The least jump, for a wrong clock. */
+    /** The jump for a wrong clock, and the least for an epoch, by which a slice knows a leap. */
     static final long LEAST = 1L << 32;
 
     // After 2^30 seconds these fill a quarter of the positions below 2^53, and half of the IDs.
@@ -26,12 +27,15 @@ record Leap(long seconds) {
         out.varint(seconds);
     }
 
-    /** For a position or an epoch. */
-    long past(long number) {
-        return Math.max(number + LEAST, seconds * POSITIONS_PER_SECOND);
+    long pastEpoch(long epoch) {
+        return Math.max(epoch + LEAST, seconds * LEAST);
+    }
+
+    long pastPosition(long position) {
+        return Counters.leap(position, seconds * POSITIONS_PER_SECOND, LEAST);
     }
 
     void applyTo(Home rules) {
-        rules.skipTo(past(rules.position()), Math.max(rules.lastId() + LEAST, seconds * IDS_PER_SECOND));
+        rules.skipTo(pastPosition(rules.position()), Counters.leap(rules.lastId(), seconds * IDS_PER_SECOND, LEAST));
     }
 }

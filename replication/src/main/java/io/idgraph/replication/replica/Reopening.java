@@ -1,5 +1,6 @@
 package io.idgraph.replication.replica;
 
+import io.idgraph.replication.Counters;
 import io.idgraph.replication.StateMachine;
 import io.idgraph.replication.model.CommitPoint;
 import io.idgraph.replication.model.EntryId;
@@ -14,7 +15,6 @@ final class Reopening {
     private static final int TERM_LEAP = 1 << 16;
     private static final long INDEX_LEAP = 1L << 40;
 
-    // One backup may be reopened many times, so the leaps also follow the clock.
     private static final long START_OF_2025_SECONDS = 1_735_689_600;
     private static final int SECONDS_MAX = 1 << 30;
     private static final long INDEXES_PER_SECOND = 1L << 24;
@@ -30,8 +30,8 @@ final class Reopening {
         this.applier = applier;
         this.checkpoints = checkpoints;
         seconds = Math.clamp(context.loop().wallMillis() / 1000 - START_OF_2025_SECONDS, 0, SECONDS_MAX);
-        int term = Math.max(survivors.highestTerm() + TERM_LEAP, seconds);
-        long index = Math.max(store.log().lastIndex() + INDEX_LEAP, seconds * INDEXES_PER_SECOND);
+        int term = Math.toIntExact(Counters.leap(survivors.highestTerm(), seconds, TERM_LEAP));
+        long index = Counters.leap(store.log().lastIndex(), seconds * INDEXES_PER_SECOND, INDEX_LEAP);
         position = new CommitPoint(new EntryId(term, index), survivors.reopenedMembers());
         checkpoints.cancelWriting();
         checkpoints.cancelFetching();
