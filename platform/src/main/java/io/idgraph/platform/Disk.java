@@ -39,6 +39,7 @@ public interface Disk {
     /** When the file was last written or touched, by the wall clock. No tool that restores files can set this back. */
     long changedMillis(String name) throws IOException;
 
+    /** Moves {@link #changedMillis} to now, and leaves the {@link #identity} alone. */
     void touch(String name) throws IOException;
 
     /**

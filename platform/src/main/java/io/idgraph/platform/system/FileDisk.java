@@ -101,9 +101,10 @@ public final class FileDisk implements Disk, AutoCloseable {
         return ((FileTime) Files.getAttribute(path(name), "unix:ctime")).toMillis();
     }
 
+    /** Where files have no time of birth the JDK gives the modification time instead, so that must stay as it is. */
     @Override
     public void touch(String name) throws IOException {
-        Files.setLastModifiedTime(path(name), FileTime.fromMillis(System.currentTimeMillis()));
+        Files.setLastModifiedTime(path(name), Files.getLastModifiedTime(path(name)));
     }
 
     @Override

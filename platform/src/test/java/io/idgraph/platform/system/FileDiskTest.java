@@ -1,5 +1,6 @@
 package io.idgraph.platform.system;
 
+import java.nio.file.attribute.FileTime;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
@@ -115,6 +116,19 @@ class FileDiskTest {
 
         assertThat(disk.identity("b")).isEqualTo(identity);
         assertThat(disk.identity("c")).isNotEqualTo(identity);
+    }
+
+    @Test
+    void aTouchKeepsTheTimeThatStandsInForABirthTime() throws IOException, InterruptedException {
+        fileHolding("a", 1);
+        FileTime modified = Files.getLastModifiedTime(directory.resolve("a"));
+        long changed = disk.changedMillis("a");
+        Thread.sleep(30);
+
+        disk.touch("a");
+
+        assertThat(Files.getLastModifiedTime(directory.resolve("a"))).isEqualTo(modified);
+        assertThat(disk.changedMillis("a")).isGreaterThan(changed);
     }
 
     @Test
