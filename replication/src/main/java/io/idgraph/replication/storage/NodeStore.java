@@ -40,6 +40,7 @@ public final class NodeStore {
 
     private boolean hasDamagedFiles;
     private long freeBytes;
+    private boolean isFull;
 
     public NodeStore(Platform platform, ReplicationSettings settings) {
         this.loop = platform.loop();
@@ -160,7 +161,7 @@ public final class NodeStore {
 
     /** Deletes the segments that hold no entry after the index that each group names. */
     public void tidy(ToLongFunction<GroupStore> keepAfter) {
-        freeBytes = disk.freeBytes();
+        measureFreeSpace();
         List<Segment> segments = log.segments();
         if (segments.size() < 2 || log.isFailing()) {
             return;
@@ -209,8 +210,17 @@ public final class NodeStore {
             distrust(recovery.doubt(), 0);
         }
         log.afterSync(() -> recovery.strays().forEach(name -> setAside(name, recovery.doubt() == Doubt.LOST)));
-        freeBytes = disk.freeBytes();
+        measureFreeSpace();
         log.afterSync(whenDone);
+    }
+
+    private void measureFreeSpace() {
+        boolean wasFull = isFull;
+        freeBytes = disk.freeBytes();
+        isFull = freeBytes < settings.reservedDiskBytes();
+        if (isFull && !wasFull) {
+            LOG.warn("The disk has only {} MiB free, so this node saves no events until it has more", freeBytes >> 20);
+        }
     }
 
     private static UncheckedIOException unreadable(IOException cause) {
