@@ -6,7 +6,7 @@ import { Verdict } from "./judge/verdict.js";
 import { cutOffLeader, forceCheckpoints, loseDisk, loseDiskBesideLaggard, pause, restart } from "./nodes/faults.js";
 import { Nodes } from "./nodes/nodes.js";
 import { forest, villages } from "./record/traffic.js";
-import { Trial } from "./trial.js";
+import { EVERY_HOLD_AND_REPAIR, Trial } from "./trial.js";
 
 test("three nodes through outages and lost disks", async (context) => {
   const nodes = await Nodes.start(0, 3);
@@ -44,7 +44,7 @@ test("three nodes through outages and lost disks", async (context) => {
   await trial.step("kill all", () => restart(nodes, nodes.all()));
   await trial.step("the tenant has spread", async () => assert.ok((await nodes.tenant("widening")).shards.length >= 8));
 
-  const [history] = await trial.conclude();
+  const [history] = await trial.conclude(EVERY_HOLD_AND_REPAIR);
   await context.test("the judge notices forged records", () => {
     assert.ok(history);
     for (const [topic, forge] of FORGERIES) {

@@ -4,20 +4,11 @@ import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import type { TenantInfo } from "./api.js";
 import { eventually } from "./http.js";
-import { forceCheckpoints, loseDisk, pause, restart } from "./nodes/faults.js";
+import { forceCheckpoints, loseDisk, pause, restart, tenantOn } from "./nodes/faults.js";
 import { idgraph, Nodes } from "./nodes/nodes.js";
 import { below } from "./random.js";
 import { ballast, forest, villages } from "./record/traffic.js";
-import { Trial } from "./trial.js";
-
-/** Makes tenants until one lands on the given shard. */
-async function tenantOn(nodes: Nodes, shard: number, prefix: string): Promise<string> {
-  let made = 0;
-  return eventually(`a tenant on shard ${shard}`, async () => {
-    const name = `${prefix}-${made++}`;
-    return (await nodes.ask<TenantInfo>(`/v1/tenants/${name}`, { method: "PUT", body: {} })).home === shard && name;
-  });
-}
+import { EVERY_HOLD_AND_REPAIR, Trial } from "./trial.js";
 
 /** Returns just after the cluster has decided to move something. The API shows only finished moves, so this reads logs. */
 async function nextMove(nodes: Nodes): Promise<void> {
@@ -95,5 +86,5 @@ test("five to seven small nodes through faults while they rebalance", async (con
       return !homes.includes(crowded) && widths.every((shards) => shards.length > 2);
     }),
   );
-  await trial.conclude();
+  await trial.conclude(EVERY_HOLD_AND_REPAIR);
 });

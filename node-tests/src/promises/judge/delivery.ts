@@ -3,7 +3,7 @@ import type { Event, LogEntry, Result } from "../api.js";
 import { normalise, strongestFirst } from "../model/identifiers.js";
 import { changed, DEFAULT_POLICY, policyOf } from "../model/policy.js";
 import { type History, positionOf } from "../record/history.js";
-import { PLACEHOLDER } from "../record/traffic.js";
+import { PLACEHOLDER, SERIAL } from "../record/traffic.js";
 import { isAutomatic } from "./repair.js";
 import type { Verdict } from "./verdict.js";
 
@@ -33,6 +33,7 @@ export function judgeDelivery(history: History, verdict: Verdict): void {
     }
   });
   judgePolicies(history, verdict);
+  judgePolicyOrder(history, verdict);
   judgePages(history, verdict);
 }
 
@@ -71,6 +72,25 @@ function judgePolicies({ log, exchanges }: History, verdict: Verdict): void {
       .slice(-puts.filter(({ reply }) => reply.began < put.reply.ended && reply.ended > put.reply.began).length * 2)
       .some((entry) => isDeepStrictEqual(changed(entry, put.question.change), policyOf(entry)));
     verdict.require("saved", isSaved, () => `the policy change acknowledged at ${position} is not in the log`);
+  }
+}
+
+/** A numbered change takes effect once at most, and never after one that began when it had had its answer. */
+function judgePolicyOrder({ log, exchanges }: History, verdict: Verdict): void {
+  const replies = new Map(
+    exchanges.flatMap(({ question, reply }) =>
+      question.kind === "policy" ? [[question.change.limits?.[SERIAL], reply] as const] : [],
+    ),
+  );
+  const serials = log.flatMap((entry) => (entry.op === "policy" ? (entry.limits[SERIAL] ?? []) : []));
+  const applied = serials.filter((serial, index) => serial !== serials[index - 1]);
+  verdict.same("once", "numbered changes of policy", applied, [...new Set(applied)]);
+  let latestStart = 0;
+  for (const serial of applied) {
+    const { began = 0, ended = 0 } = replies.get(serial) ?? {};
+    verdict.require("once", ended > latestStart, () => `change ${serial} of the policy undid a later one`);
+    verdict.count("numbered changes of policy");
+    latestStart = Math.max(latestStart, began);
   }
 }
 

@@ -7,6 +7,8 @@ import { ReadJudge } from "./reads.js";
 import { isAutomatic, RepairJudge } from "./repair.js";
 import type { Verdict } from "./verdict.js";
 
+const GIANT_MEMBERS = 1024;
+
 export function judge(history: History, pauses: Pauses, verdict: Verdict): void {
   verdict.tenant = history.tenant;
   judgeManners(history, pauses, verdict);
@@ -41,6 +43,7 @@ function replay({ exchanges, log, changes, held }: History, verdict: Verdict): v
       const outcome = model.apply(entry);
       effect = outcome.changes;
       repair.after(entry, outcome);
+      countGiants(effect, verdict);
       judgeResults(position, resultsAt.get(position) ?? [], outcome, verdict);
       if (!isAutomatic(entry) && delivered.has(entry.id)) {
         verdict.count("redeliveries");
@@ -75,6 +78,12 @@ function judgeResults(position: number, results: Result[], outcome: Outcome, ver
     for (const seen of [status, ...held.map(({ reason }) => reason), ...outcome.changes.map(({ kind }) => kind)]) {
       verdict.count(seen);
     }
+  }
+}
+
+function countGiants(changes: Outcome["changes"], verdict: Verdict): void {
+  for (const { kind } of changes.filter(({ moved }) => Object.keys(moved).length > GIANT_MEMBERS)) {
+    verdict.count(`giants ${kind}`);
   }
 }
 

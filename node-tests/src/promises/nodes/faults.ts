@@ -1,8 +1,9 @@
 import assert from "node:assert/strict";
 import { existsSync } from "node:fs";
-import { cp, readdir, rm } from "node:fs/promises";
+import { cp, readdir, readFile, rm, writeFile } from "node:fs/promises";
 import { join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
+import type { TenantInfo } from "../api.js";
 import { eventually, send } from "../http.js";
 import { times } from "../random.js";
 import { Cables } from "./cables.js";
@@ -39,13 +40,30 @@ export async function loseDiskBesideLaggard(nodes: Nodes, node: number, disk: Di
   const forget = await prepareLoss(nodes, node, disk);
   await nodes.kill(laggard);
   await sleep(2 * SHORT_OUTAGE_MS);
-  let started: Promise<void> | undefined;
-  await nodes.whilePaused(witness, async () => {
-    await forget();
-    started = nodes.up();
-    await sleep(LONG_OUTAGE_MS);
+  await upWithout(nodes, witness, forget);
+}
+
+/**
+ * The same meeting, but the backup is from after the laggard left, so the laggard has seen nothing newer. It is written
+ * over the node's files, which keep their inodes.
+ */
+export async function overwriteDiskBesideLaggard(nodes: Nodes, node: number, isReboot: boolean): Promise<void> {
+  const [witness, laggard] = [(node + 1) % 3, (node + 2) % 3];
+  await nodes.kill(laggard);
+  await sleep(2 * SHORT_OUTAGE_MS);
+  const backup = new Map<string, Buffer>();
+  await nodes.whilePaused(node, async () => {
+    for (const file of await readdir(nodes.data(node))) {
+      backup.set(file, await readFile(join(nodes.data(node), file)));
+    }
   });
-  await started;
+  await sleep(400);
+  await upWithout(nodes, witness, async () => {
+    await (isReboot ? nodes.crashMachines(node) : nodes.kill(node));
+    for (const [file, content] of [...backup].filter(([name]) => name !== "identity")) {
+      await writeFile(join(nodes.data(node), file), content);
+    }
+  });
 }
 
 /** Restarts the nodes one by one at new addresses, behind relays, and then cuts a tenant's leader off. */
@@ -78,6 +96,31 @@ export async function forceCheckpoints(nodes: Nodes, tenant: string): Promise<vo
     const { home } = await nodes.tenant(tenant);
     return nodes.all().filter((node) => existsSync(join(nodes.data(node), `checkpoint-${home}`))).length >= 3;
   });
+}
+
+/** Makes tenants until one lands on the given shard. */
+export async function tenantOn(nodes: Nodes, shard: number, prefix: string): Promise<string> {
+  let made = 0;
+  return eventually(`a tenant on shard ${shard}`, async () => {
+    const name = `${prefix}-${made++}`;
+    return (await nodes.ask<TenantInfo>(`/v1/tenants/${name}`, { method: "PUT", body: {} })).home === shard && name;
+  });
+}
+
+/** Does the harm and starts the stopped nodes, all while the witness is paused. */
+export async function upWithout(
+  nodes: Nodes,
+  witness: number,
+  harm: () => Promise<unknown>,
+  meanwhile: () => Promise<unknown> = () => sleep(LONG_OUTAGE_MS),
+): Promise<void> {
+  let started: Promise<void> | undefined;
+  await nodes.whilePaused(witness, async () => {
+    await harm();
+    started = nodes.up();
+    await meanwhile();
+  });
+  await started;
 }
 
 /** Takes a backup, lets the node run on, and returns what kills it and takes its disk back. */

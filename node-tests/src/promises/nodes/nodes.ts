@@ -1,6 +1,6 @@
 import { execFile } from "node:child_process";
 import { readFileSync } from "node:fs";
-import { mkdtemp, readFile, rm } from "node:fs/promises";
+import { mkdtemp, readdir, readFile, readlink, rm } from "node:fs/promises";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { fileURLToPath } from "node:url";
@@ -94,6 +94,13 @@ export class Nodes {
     await eventually("killed nodes to end", async () => (await states()).every((state) => state.includes(") Z")));
   }
 
+  /** Kills the nodes and deletes their notes in shared memory, as a reboot would. The page cache survives. */
+  async crashMachines(...nodes: number[]): Promise<void> {
+    const notes = await Promise.all(nodes.map((node) => this.note(node)));
+    await this.kill(...nodes);
+    await Promise.all(notes.map((note) => rm(note)));
+  }
+
   async whilePaused(node: number, action: () => Promise<unknown>): Promise<void> {
     const [pid, began] = [this.pid(node), performance.now()];
     process.kill(pid, "SIGSTOP");
@@ -138,5 +145,15 @@ export class Nodes {
       const { nodes, shards } = await this.view();
       return nodes.every(({ state }) => state === "up") && shards.every(({ leader }) => leader);
     });
+  }
+
+  private async note(node: number): Promise<string> {
+    const descriptors = `/proc/${this.pid(node)}/fd`;
+    const files = (await readdir(descriptors)).map((name) => readlink(join(descriptors, name)).catch(() => ""));
+    const note = (await Promise.all(files)).find((file) => file.startsWith("/dev/shm/idgraph-"));
+    if (!note) {
+      throw new Error(`node ${node} has no note open`);
+    }
+    return note;
   }
 }

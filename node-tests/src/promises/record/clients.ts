@@ -6,9 +6,12 @@ import { below, chance, pick, times } from "../random.js";
 import { type Exchange, type History, positionOf, type Question } from "./history.js";
 import type { Traffic } from "./traffic.js";
 
+const FLOOD_WRITERS = 12;
+const FLOOD_READERS = 4;
+
 /** One tenant's clients: a writer and a reader on every node, so that a sick node is asked all the while. */
 export class Clients {
-  private readonly exchanges: Exchange[] = [];
+  private exchanges: Exchange[] = [];
   private readonly unacknowledged: Event[][] = [];
   private readonly acknowledged: Event[][] = [];
   private readonly profileIds = ["nobody"];
@@ -25,9 +28,10 @@ export class Clients {
 
   /** Also takes in nodes that were added since the last call. */
   start(): void {
+    this.isRunning = true;
     for (const node of this.nodes.all().filter((each) => !this.loops.has(each))) {
       const writer = this.repeat(3 * this.gapMs, () => this.write(node));
-      const reader = this.repeat(this.gapMs, () => this.ask(node, this.nextRead()));
+      const reader = this.repeat(this.gapMs, () => this.read(node));
       this.loops.set(node, Promise.all([writer, reader]));
     }
   }
@@ -35,6 +39,42 @@ export class Clients {
   async stop(): Promise<void> {
     this.isRunning = false;
     await Promise.all(this.loops.values());
+    this.loops.clear();
+  }
+
+  get isStopped(): boolean {
+    return !this.isRunning;
+  }
+
+  /** Forgets what was sent and told since that history was read, for when the cluster has been made to forget it. */
+  rewind({ exchanges, log }: History): void {
+    this.exchanges = [...exchanges];
+    this.newestSeen = log.at(-1)?.position ?? 0;
+  }
+
+  /** Sends many requests at once, beside eager readers. The fault begins when half of them have been taken. */
+  async flood(requests: number, batchesEach: number, fault: () => Promise<unknown>): Promise<void> {
+    let [sent, taken] = [0, 0];
+    const write = async () => {
+      while (sent++ < requests) {
+        await this.insist({ kind: "events", events: times(batchesEach, () => this.traffic.events()).flat() });
+        if (++taken === Math.ceil(requests / 2)) {
+          await fault();
+        }
+      }
+    };
+    let isOver = false;
+    const read = async () => {
+      while (!isOver) {
+        await this.read(below(this.nodes.size));
+        await sleep(this.gapMs / 10);
+      }
+    };
+    const readers = times(FLOOD_READERS, read);
+    await Promise.all(times(FLOOD_WRITERS, write)).finally(() => {
+      isOver = true;
+    });
+    await Promise.all(readers);
   }
 
   /** Asks until some node gives a final answer. */
@@ -63,7 +103,7 @@ export class Clients {
     await this.insist({ kind: "export" });
     const log = await this.readAll<LogEntry>("log", "events");
     const changes = await this.readAll<Change>("changes", "changes");
-    return { tenant: this.tenant, exchanges: this.exchanges, log, changes, held: await this.readHeld() };
+    return { tenant: this.tenant, exchanges: [...this.exchanges], log, changes, held: await this.readHeld() };
   }
 
   private async repeat(gapMs: number, step: () => Promise<unknown>): Promise<void> {
@@ -82,6 +122,12 @@ export class Clients {
     const events = this.unacknowledged.shift() ?? (isRedelivery ? pick(this.acknowledged) : this.traffic.events());
     const { reply } = await this.ask(node, { kind: "events", events });
     (mayRetry(reply) ? this.unacknowledged : this.acknowledged).push(events);
+  }
+
+  private async read(node: number): Promise<void> {
+    if (!this.traffic.hasLulls || performance.now() % 4000 < 1000) {
+      await this.ask(node, this.nextRead());
+    }
   }
 
   private nextRead(): Question {

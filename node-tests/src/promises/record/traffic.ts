@@ -4,11 +4,16 @@ import { below, chance, pick, times } from "../random.js";
 /** Every link may carry this. It must be reported as ignored, and be nowhere in the log. */
 export const PLACEHOLDER = "device:00000000-0000-0000-0000-000000000000";
 
+/** A type that no identifier has. Its limit numbers the changes of policy, so that each can be found in the log. */
+export const SERIAL = "serial";
+
 export interface Traffic {
   events(): Event[];
   /** An identifier that probably exists. */
   identifier(): string;
   policyChange?(): PolicyChange;
+  /** Nobody reads for three seconds in four. A follower copies its leader's effects only while no reader waits for it. */
+  hasLulls?: boolean;
 }
 
 const OPS: Op[] = [...times<Op>(14, () => "link"), "unlink", "unlink", "unlink", "release", "retry", "unblock"];
@@ -77,6 +82,60 @@ export function forest(): Traffic {
       : event(chance(0.2) ? "unlink" : "link", count, branch(1 + below(pick([8, 40, size]))));
   };
   return { events: () => times(count < size ? 50 : 1, next), identifier: () => cookie(below(size)) };
+}
+
+/** Long names in small profiles, mostly linked before. A third of the events and most lookups go to six hot households. */
+export function crowd(): Traffic {
+  let count = 0;
+  let changes = 0;
+  const household = (hotShare: number) => (chance(hotShare) ? below(6) : below(count / 20));
+  const name = (type: string, home: number, index = 0) => `${type}:${`${home}-${index}`.padEnd(120, "x")}`;
+  const cookie = (home: number) => name("cookie", home, below(4));
+  const next = () => {
+    const home = household(0.33);
+    const identifiers = chance(0.8)
+      ? [name("login", home), cookie(home)]
+      : pick([
+          [name("cookie", home), name("cookie", home ^ 1)],
+          [name("crm", home), name("device", home), cookie(home)],
+          [name("device", home), `cookie:once${count}`].slice(home < 6 ? 1 : 0),
+        ]);
+    const isCut = identifiers.length > 1 && chance(home < 6 ? 0.02 : 0.06);
+    return event(isCut ? "unlink" : "link", count++ - below(60), identifiers);
+  };
+  return {
+    events: () => times(10, next),
+    identifier: () => (chance(0.3) ? name("login", household(0.7)) : cookie(household(0.7))),
+    policyChange: () => ({ limits: { [SERIAL]: ++changes } }),
+  };
+}
+
+/** Three lobes of 1,200 cookies, which are parted and joined while they gain members and inner links and lose branches. */
+export function lobes(): Traffic {
+  const size = 3 * 1200;
+  let count = 0;
+  let grown = 3;
+  const cookie = (index: number) => `cookie:${index}.`;
+  const branch = (index: number) => [cookie(index), cookie(3 * Math.floor((index - 3) / 12) + (index % 3))];
+  const grow = () => event("link", count++, branch(grown++));
+  const disturb = () => {
+    const [lobe, member] = [below(3), 3 + below(grown - 3)];
+    const bridge = [cookie(lobe), cookie((lobe + 1) % 3)];
+    const [op, identifiers] = chance(0.7)
+      ? [pick<Op>(["link", "unlink"]), bridge]
+      : pick<[Op, string[]]>([
+          ["link", branch(grown++)],
+          ["link", [cookie(member), cookie(member + 3)]],
+          ["link", branch(member)],
+          ["unlink", branch(member)],
+          ["block", [cookie(member)]],
+        ]);
+    return event(op, count++, identifiers);
+  };
+  return {
+    events: () => (grown < size ? times(400, grow) : times(1 + below(2), disturb)),
+    identifier: () => cookie(below(grown)),
+  };
 }
 
 /** Fills memory with links of about a kilobyte each. */

@@ -48,7 +48,11 @@ export const calls: Statements = {
     await user.put({ phone_region: "GB" });
     await user.link(["phone:020 7946 0958"]);
     await user.resolve("phone:+442079460958");
-    await each(["US", null], (phone_region) => user.fails(409, "", put({ phone_region, max_profile_size: 5 })));
+    await each(["US", null], (phone_region) =>
+      user.fails(409, "", put({ phone_region, max_profile_size: 5, partitions: 4 })),
+    );
+    await sleep(3000);
+    assert.equal((await user.info()).shards.length, 1);
     assert.equal((await user.put({ phone_region: "GB" })).max_profile_size, 1000);
   },
 

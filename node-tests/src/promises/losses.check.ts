@@ -1,0 +1,85 @@
+import assert from "node:assert/strict";
+import { cp, rm } from "node:fs/promises";
+import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { eventually, send } from "./http.js";
+import { overwriteDiskBesideLaggard, upWithout } from "./nodes/faults.js";
+import { idgraph, Nodes } from "./nodes/nodes.js";
+import { crowd, villages } from "./record/traffic.js";
+import { Trial } from "./trial.js";
+
+/** The nodes must refuse to answer, even with `at_least`, until the operator has accepted the loss. */
+async function acceptLoss(nodes: Nodes, running: number[], options: string[]): Promise<void> {
+  const lookups = running.map((node) =>
+    eventually(`node ${node} to listen`, async () => {
+      const path = "/v1/tenants/whole/resolve?identifier=login:x&at_least=1";
+      return (await send(nodes.url(node) + path, nodes.key)).status || undefined;
+    }),
+  );
+  assert.deepEqual(new Set(await Promise.all(lookups)), new Set([503]));
+  const command = ["accept-loss", "--url", running.map((node) => nodes.url(node)).join(), ...options];
+  const listing = await idgraph(command, { IDGRAPH_KEY: nodes.key });
+  assert.equal(listing.code, 1, listing.stdout + listing.stderr);
+  const accepted = await idgraph([...command, "--yes"], { IDGRAPH_KEY: nodes.key });
+  assert.equal(accepted.code, 0, accepted.stdout + accepted.stderr);
+}
+
+test("three nodes through old copies, restores and accepted losses", async (context) => {
+  const nodes = await Nodes.start(4, 3);
+  const trial = new Trial(context, nodes, 40);
+  await trial.addTenant("whole", {}, villages(true));
+  await trial.addTenant("spread", { partitions: 4 }, villages(true));
+  await trial.addTenant("unread", {}, { ...crowd(), hasLulls: true });
+  const wipe = (node: number) => rm(nodes.data(node), { recursive: true });
+  const backup = (node: number) => `${nodes.data(node)}.backup`;
+
+  await trial.step("reboot all", async () => {
+    await nodes.crashMachines(...nodes.all());
+    await nodes.up();
+  });
+  for (const isReboot of [false, true]) {
+    await trial.step(`a fresh copy put back in place meets a laggard${isReboot ? " after a reboot" : ""}`, async () =>
+      overwriteDiskBesideLaggard(nodes, await nodes.leaderOf("whole"), isReboot),
+    );
+  }
+  await trial.step("lose the two disks that had the newest writes", async () => {
+    const kept = await trial.settle();
+    await nodes.kill(2);
+    await trial.writeInVain(kept);
+    await nodes.kill(0, 1);
+    await Promise.all([0, 1].map(wipe));
+    trial.resume();
+    await Promise.all([nodes.up(), acceptLoss(nodes, nodes.all(), [])]);
+  });
+  await trial.step("give up on a node, which then returns with the lost writes", async () => {
+    const kept = await trial.settle();
+    await nodes.kill(0);
+    await trial.writeInVain(kept);
+    await nodes.kill(1);
+    await wipe(1);
+    await upWithout(
+      nodes,
+      2,
+      async () => trial.resume(),
+      async () => {
+        await acceptLoss(nodes, [0, 1], ["--gone", "node-2"]);
+        await sleep(3000);
+      },
+    );
+  });
+  await trial.step("restore one backup twice", async () => {
+    const kept = await trial.settle();
+    await nodes.down();
+    await Promise.all(nodes.all().map((node) => cp(nodes.data(node), backup(node), { recursive: true })));
+    for (let restores = 0; restores < 2; restores++) {
+      await nodes.up();
+      await trial.writeInVain(kept);
+      await nodes.down();
+      await Promise.all(nodes.all().map(wipe));
+      await Promise.all(nodes.all().map((node) => cp(backup(node), nodes.data(node), { recursive: true })));
+    }
+    trial.resume();
+    await nodes.up();
+  });
+  await trial.conclude(["lost IDs"]);
+});
