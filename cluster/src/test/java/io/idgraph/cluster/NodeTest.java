@@ -17,10 +17,14 @@ import io.idgraph.graph.event.Op;
 import io.idgraph.graph.profile.ProfileView;
 import io.idgraph.graph.rules.Change;
 import io.idgraph.graph.rules.Outcomes;
+import io.idgraph.graph.rules.Policy;
+import io.idgraph.graph.rules.PolicyChange;
 import io.idgraph.graph.rules.Status;
 import io.idgraph.simulated.Machine;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -67,6 +71,26 @@ class NodeTest {
 
         assertThat(export(cluster, tenant, () -> {})).hasSize(1_000).allMatch(profile -> profile.size() == 2);
         assertThat(cluster.log("n2", tenant, 1, 10_000)).hasSize(1_000);
+    }
+
+    @Test
+    void aRefusedFirstPolicyCreatesNoTenant() {
+        var cluster = new TestCluster(TestCluster.TINY);
+        Map<String, Integer> limits = new TreeMap<>();
+        IntStream.range(0, PolicyChange.MAX_TYPES).forEach(i -> limits.put("type" + i, 1));
+        var besideTheDefaults = new PolicyChange(null, limits, null, null, null, null);
+
+        assertThat(cluster.failureOf("n0", service -> service.putTenant("shop", besideTheDefaults)))
+                .isEqualTo(Failure.CONFLICT);
+        assertThat(cluster.failureOf("n1", service -> service.tenant("shop"))).isEqualTo(Failure.UNKNOWN_TENANT);
+
+        Map<String, Integer> none = new TreeMap<>();
+        Policy.DEFAULT.limits().keySet().forEach(type -> none.put(type, null));
+        cluster.call("n1", service -> service.putTenant("shop", new PolicyChange(null, none, null, null, null, null)));
+        assertThat(cluster.call("n2", service -> service.putTenant("shop", besideTheDefaults))
+                        .policy()
+                        .limits())
+                .isEqualTo(limits);
     }
 
     @Test

@@ -9,6 +9,7 @@ import io.idgraph.cluster.control.Directory;
 import io.idgraph.cluster.control.TenantEntry;
 import io.idgraph.cluster.request.RequestId;
 import io.idgraph.cluster.request.RequestIds;
+import io.idgraph.graph.rules.Policy;
 import io.idgraph.graph.rules.PolicyChange;
 import io.idgraph.platform.Loop;
 import java.util.Objects;
@@ -28,11 +29,27 @@ record PolicyWriter(Loop loop, Directory directory, HomeRouter router, RequestId
         int partitions = Objects.requireNonNullElse(change.partitions(), 1);
         return Futures.attempt(() -> {
                     directory.requireRoomFor(name, partitions);
-                    return directory.ensureTenant(name, 1, deadline);
+                    return refuseIfFirstAndUnfit(name, change, deadline);
                 })
+                .thenCompose(_ -> directory.ensureTenant(name, 1, deadline))
                 .thenCompose(tenant -> requestIds.open(tenant.id(), id -> save(tenant, id, change, deadline)))
                 .thenCompose(_ -> directory.ensureTenant(name, partitions, deadline))
                 .thenCompose(tenant -> describeOnceSpread(tenant, partitions, spreadBy, deadline));
+    }
+
+    /** The home would refuse it too, but only once the tenant has been created. */
+    private CompletableFuture<Void> refuseIfFirstAndUnfit(String name, PolicyChange change, long deadline) {
+        String objection = change.objectionGiven(Policy.DEFAULT);
+        if (objection == null) {
+            return CompletableFuture.completedFuture(null);
+        }
+        return directory
+                .tenant(name, deadline)
+                .thenCompose(tenant -> describer.latest(tenant, deadline))
+                .thenAccept(_ -> {})
+                .exceptionallyCompose(thrown -> ServiceException.of(thrown).failure() == Failure.UNKNOWN_TENANT
+                        ? ServiceException.failed(Failure.CONFLICT, objection)
+                        : CompletableFuture.failedFuture(thrown));
     }
 
     private CompletableFuture<Void> save(TenantEntry tenant, RequestId id, PolicyChange change, long deadline) {

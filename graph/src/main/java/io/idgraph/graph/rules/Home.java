@@ -82,13 +82,10 @@ public final class Home implements AutoCloseable {
 
     /** Why {@link #changePolicy} would turn this change down, in words for the user, or null if it would not. */
     public @Nullable String objectionTo(PolicyChange change) {
-        Policy changed = change.applyTo(policy);
-        if (counters.identifiers > 0 && !Objects.equals(changed.phoneRegion(), policy.phoneRegion())) {
+        if (counters.identifiers > 0 && !Objects.equals(change.applyTo(policy).phoneRegion(), policy.phoneRegion())) {
             return "phone_region cannot change once the tenant has identifiers";
         }
-        return changed.limits().size() > PolicyChange.MAX_TYPES
-                ? "a tenant may limit at most " + PolicyChange.MAX_TYPES + " types"
-                : null;
+        return change.objectionGiven(policy);
     }
 
     /** Takes the next position. Returns false, and does nothing, if there is an {@link #objectionTo} the change. */

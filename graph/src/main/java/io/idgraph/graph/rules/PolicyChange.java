@@ -51,7 +51,11 @@ public record PolicyChange(
         }
     }
 
-    /** The result may name more than {@link #MAX_TYPES} limits; {@link Home#changePolicy} turns that down. */
+    /** Why this change does not fit that policy, in words for the user, or null if it does. */
+    public @Nullable String objectionGiven(Policy old) {
+        return applyTo(old).limits().size() > MAX_TYPES ? "a tenant may limit at most " + MAX_TYPES + " types" : null;
+    }
+
     public Policy applyTo(Policy old) {
         Map<String, Integer> newLimits = new TreeMap<>(old.limits());
         if (limits != null) {
