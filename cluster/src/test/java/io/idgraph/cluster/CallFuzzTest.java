@@ -63,6 +63,7 @@ class CallFuzzTest {
             Method.WRITE_EVENTS,
             Method.DESCRIBE_TENANT,
             Method.READ,
+            Method.VIEW,
             Method.READ_HISTORY,
             Method.ASK_HOME,
             Method.OPEN_EXPORT,
@@ -222,6 +223,8 @@ class CallFuzzTest {
             await(() -> administration.createKey(tenant.name(), KeyHash.of(n), KeyScope.READ));
             await(() -> administration.revokeKey(tenant.name(), KeyHash.of(n).id()));
             await(administration::cluster);
+            await(administration::stalls);
+            await(() -> administration.acceptLoss(List.of("gone")));
         }
     }
 

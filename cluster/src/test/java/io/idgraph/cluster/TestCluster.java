@@ -35,7 +35,7 @@ import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 
 /** Three whole nodes in a simulated world, with calls that wait for their answer. */
-final class TestCluster {
+public final class TestCluster {
     static final NodeSettings TINY =
             new NodeSettings(ReplicationSettings.tiny(), ControlSettings.defaults(), ShardSettings.tiny());
     static final long CALL_MILLIS = 8_000;
@@ -62,15 +62,15 @@ final class TestCluster {
         startStopped();
     }
 
-    static Event link(long ts, String... identifiers) {
+    public static Event link(long ts, String... identifiers) {
         return new Event(Op.LINK, null, ts, identifiers(identifiers));
     }
 
-    static Event operator(Op op, String id, long ts, String... identifiers) {
+    public static Event operator(Op op, String id, long ts, String... identifiers) {
         return new Event(op, id, ts, identifiers(identifiers));
     }
 
-    static List<Identifier> identifiers(String... texts) {
+    public static List<Identifier> identifiers(String... texts) {
         return Stream.of(texts).map(Identifier::of).toList();
     }
 

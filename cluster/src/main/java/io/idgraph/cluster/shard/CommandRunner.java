@@ -13,6 +13,7 @@ import io.idgraph.graph.spread.EpochRun;
 import io.idgraph.graph.table.Memory;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
+import io.idgraph.wire.MalformedException;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -101,6 +102,10 @@ final class CommandRunner {
     }
 
     private void run(Command command, long budget, long freshAt) {
+        if ((nextEvent != 0 && command.kind() != Command.Kind.EVENTS)
+                || (epochRun != null && command.kind() != Command.Kind.EPOCH)) {
+            throw new MalformedException("a checkpoint's half-run command is of another kind");
+        }
         ByteReader body = command.body();
         switch (command.kind()) {
             case EVENTS -> stepEvents(EventBatch.of(body), budget);

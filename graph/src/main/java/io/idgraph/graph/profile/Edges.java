@@ -165,10 +165,10 @@ public final class Edges {
     }
 
     /** Appends edges from the long form of a profile record. */
-    void read(ByteReader in, int count) {
+    void read(ByteReader in, int count, int members) {
         reserve(count);
         for (int i = 0; i < count; i++) {
-            add(in.smallVarint(), in.smallVarint(), in.zigzag());
+            add(ProfileRecord.readMember(in, members), ProfileRecord.readMember(in, members), in.zigzag());
         }
     }
 

@@ -94,9 +94,9 @@ public final class Holds {
         contentBytes = 0;
     }
 
-    void read(ByteReader in) {
+    void read(ByteReader in, int profileSize) {
         for (int left = in.count(); left > 0; left--) {
-            put(in.smallVarint(), UnlinkedPairs.read(in));
+            put(ProfileRecord.readMember(in, profileSize), UnlinkedPairs.read(in));
         }
     }
 

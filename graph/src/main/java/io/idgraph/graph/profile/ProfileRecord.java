@@ -38,7 +38,7 @@ public final class ProfileRecord {
                 readTwins(in, profile);
                 return;
             }
-            profile.edges().read(in, in.count());
+            profile.edges().read(in, in.count(), members);
         } else if (members <= PackedProfile.MAX_MEMBERS) {
             PackedProfile.readEdges(in, profile.edges());
         } else {
@@ -51,7 +51,7 @@ public final class ProfileRecord {
         for (int member = 0; member < members; member++) {
             profile.enrol(member, in.varint());
         }
-        profile.holds().read(in);
+        profile.holds().read(in, members);
     }
 
     /** What users see of a packed record, without its members and without unpacking it. */
@@ -86,6 +86,15 @@ public final class ProfileRecord {
         profile.edges().writeTo(out, numbers);
         writeRest(twins == null ? profile : twins.first, out);
         profile.holds().writeTo(out, member -> numbers[member]);
+    }
+
+    /** Arrays are sized by member numbers, so none is believed beyond the members that came. */
+    static int readMember(ByteReader in, int members) {
+        int member = in.smallVarint();
+        if (member >= members) {
+            throw new MalformedException("a profile record names a member that it does not have");
+        }
+        return member;
     }
 
     private static void readTwins(ByteReader in, Profile first) {

@@ -9,6 +9,7 @@ import io.idgraph.graph.slice.Slice;
 import io.idgraph.graph.table.Keys;
 import io.idgraph.graph.table.OpHash;
 import io.idgraph.wire.ByteWriter;
+import io.idgraph.wire.MalformedException;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
@@ -91,6 +92,9 @@ public final class Rules {
             if (work.units() >= workBudget) {
                 break;
             }
+        }
+        if (home.position() < firstPosition && batch.count() > 0) {
+            throw new MalformedException("a batch does not hold as many events as it says");
         }
         return result();
     }

@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
 public final class Mutations {
     private static final int KEY_BYTES = 6;
     private static final int TABLE_BITS = 3;
+    /** Far more than a scan announces at once. The records come later, so their bytes cannot vouch for the count. */
+    private static final int EXPECTED_MAX = 1 << 18;
+
     private static final Kind[] KINDS = Kind.values();
     private static final Table[] TABLES = Table.values();
 
@@ -245,7 +248,7 @@ public final class Mutations {
             case DELETE_ENTRY -> store.setEntry(table, key, in.blob(), null);
             case DROP_RANGE -> store.dropRange(key, in.varint());
             case RAISE_MARKS -> store.raiseMarks(key, in.nested());
-            case EXPECT -> store.expect(table, key, in.varint(), in.smallVarint());
+            case EXPECT -> store.expect(table, key, in.varint(), Math.min(in.smallVarint(), EXPECTED_MAX));
         }
     }
 

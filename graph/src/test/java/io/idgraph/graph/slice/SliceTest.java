@@ -49,6 +49,14 @@ class SliceTest {
     }
 
     @Test
+    void anAnnouncementOfFarTooManyRecordsTakesLittleMemory() {
+        ByteWriter damaged = new ByteWriter();
+        Mutations.expect(damaged, Table.INDEX, 0, Keys.END, 100_000_000);
+        slice.apply(damaged.toBytes());
+        assertThat(memory.pooledBytes()).isLessThan(16 << 20);
+    }
+
+    @Test
     void aScanFailsRatherThanEndsEarlyWhenItsSliceIsClosed() {
         writeAtRandom(slice, 10, 100);
         Scan scan = slice.scan();

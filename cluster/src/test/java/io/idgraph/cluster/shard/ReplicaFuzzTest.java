@@ -1,0 +1,305 @@
+package io.idgraph.cluster.shard;
+
+import static io.idgraph.cluster.TestCluster.identifiers;
+import static io.idgraph.cluster.TestCluster.link;
+import static io.idgraph.cluster.TestCluster.operator;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sun.management.ThreadMXBean;
+import io.idgraph.cluster.call.Calls;
+import io.idgraph.cluster.history.ScratchFile;
+import io.idgraph.cluster.read.InquiryRunner;
+import io.idgraph.cluster.read.InquiryRunner.Answer;
+import io.idgraph.cluster.request.RecentOutcomes;
+import io.idgraph.cluster.request.RequestId;
+import io.idgraph.cluster.request.RequestPart;
+import io.idgraph.graph.event.Event;
+import io.idgraph.graph.event.EventBatch;
+import io.idgraph.graph.event.Op;
+import io.idgraph.graph.identifier.Identifier;
+import io.idgraph.graph.profile.Holds.Standing;
+import io.idgraph.graph.profile.Profile;
+import io.idgraph.graph.query.ProfileExport;
+import io.idgraph.graph.rules.Effects;
+import io.idgraph.graph.rules.Home;
+import io.idgraph.graph.rules.PolicyChange;
+import io.idgraph.graph.rules.Rules;
+import io.idgraph.graph.slice.Scan;
+import io.idgraph.graph.slice.Slice;
+import io.idgraph.graph.slice.Table;
+import io.idgraph.graph.spread.EpochDraft;
+import io.idgraph.graph.spread.EpochPlanner;
+import io.idgraph.graph.spread.EpochQuestions;
+import io.idgraph.graph.table.Keys;
+import io.idgraph.graph.table.Memory;
+import io.idgraph.platform.Loop;
+import io.idgraph.platform.Platform;
+import io.idgraph.replication.StateMachine.Snapshot;
+import io.idgraph.simulated.Mutator;
+import io.idgraph.simulated.World;
+import io.idgraph.wire.ByteReader;
+import io.idgraph.wire.ByteWriter;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Assertions;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/**
+ * Damages what replicas take on trust from one another: commands, checkpoints and effects. Such input may stop a node
+ * with an exception or change its answers. It must not hang it or fill its memory.
+ */
+@Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class ReplicaFuzzTest {
+    private static final int MUTANTS = 3_000 * Mutator.EFFORT;
+    private static final long ALLOCATED_BYTES_MAX = 64 << 20;
+    private static final TenantRef TENANT = new TenantRef(1, 7);
+    private static final int GIANT_LINE = 3;
+    private static final int CHUNK_BYTES = 32;
+    private static final ShardSettings SETTINGS =
+            new ShardSettings(1_000, 1, 12, CHUNK_BYTES, Long.MAX_VALUE, 0, 0, GIANT_LINE, true);
+
+    private static final EventBatch FIRST = batch(
+            link(1, "login:a", "cookie:a1", "cookie:a2", "cookie:a3"),
+            link(1, "email:b@example.com", "cookie:b1", "cookie:b2", "cookie:b3"),
+            link(1, "cookie:a1", "cookie:b1"),
+            link(1, "login:c", "cookie:c"),
+            link(1, "login:d", "cookie:d"),
+            link(1, "login:held", "cookie:c"));
+    private static final EventBatch CUT_INTO_TWINS = batch(
+            operator(Op.UNLINK, "u", 2, "cookie:a1", "cookie:b1"),
+            link(2, "login:c", "cookie:c2"),
+            link(2, "login:d", "cookie:d"));
+    private static final EventBatch REPEATS_AND_A_JOIN = batch(
+            link(3, "login:c", "cookie:c"),
+            link(3, "login:d", "cookie:d"),
+            link(3, "login:held", "cookie:c"),
+            link(3, "cookie:a2", "cookie:b2"));
+
+    private final ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
+    private final SplittableRandom random = new SplittableRandom(1);
+    private final Mutator mutator = new Mutator(random);
+    private Memory memory = new Memory();
+    private int ranToTheEnd;
+
+    @Test
+    void commands() {
+        List<byte[]> log = soundLog().stream()
+                .map(command -> new ByteWriter().add(command::writeTo).toBytes())
+                .toList();
+
+        fuzz(List.of(log), damaged -> {
+            TenantReplica replica = newReplica();
+            damaged.forEach(command -> replica.accept(Command.read(new ByteReader(command)), 0));
+            finishAndRead(replica);
+        });
+    }
+
+    @Test
+    void checkpointsTakenAtAnyStep() {
+        TenantReplica original = newReplica();
+        soundLog().forEach(command -> original.accept(command, 0));
+        List<List<byte[]>> checkpoints = new ArrayList<>();
+        while (original.hasWork()) {
+            original.work(1);
+            checkpoints.add(chunksOf(original.snapshot()));
+        }
+        original.resumeAfterLoss(new Leap(1));
+        checkpoints.add(chunksOf(original.snapshot()));
+
+        fuzz(checkpoints, damaged -> {
+            TenantReplica replica = newReplica();
+            damaged.forEach(chunk -> replica.restore(new ByteReader(chunk)));
+            finishAndRead(replica);
+        });
+    }
+
+    @Test
+    void effects() {
+        var keys = new Keys(TENANT.seed());
+        var leader = new Home(keys, memory);
+        var records = new Slice(keys, memory);
+        List<byte[]> sent = Stream.of(FIRST, CUT_INTO_TWINS, REPEATS_AND_A_JOIN)
+                .map(batch -> new Effects.Recorder().decide(leader, records, batch, 0, Long.MAX_VALUE))
+                .map(recorded ->
+                        new ByteWriter().add(recorded.effects()::writeTo).toBytes())
+                .toList();
+
+        fuzz(List.of(sent), damaged -> {
+            var home = new Home(keys, memory);
+            var slice = new Slice(keys, memory);
+            damaged.forEach(effects -> Effects.read(new ByteReader(effects)).copyTo(home, slice));
+            Rules.decide(home, slice, FIRST, 0, null, Long.MAX_VALUE);
+            drain(new ProfileExport(slice));
+        });
+    }
+
+    @Test
+    void aShardsCheckpointInPieces() {
+        ShardContext node = newNode();
+        Shard original = new Shards(node).create(1);
+        var replica = new TenantReplica(original, TENANT, node);
+        soundLog().forEach(command -> replica.accept(command, 0));
+        replica.finishWork();
+        original.resumeAfterLoss(1);
+
+        fuzz(List.of(chunksOf(original.snapshot())), damaged -> {
+            Shard shard = new Shards(newNode()).create(1);
+            damaged.forEach(shard::restore);
+            chunksOf(shard.snapshot());
+        });
+    }
+
+    @Test
+    void theRecordOfTwins() {
+        var keys = new Keys(TENANT.seed());
+        var profile = new Profile(keys);
+        for (Identifier member : identifiers("login:a", "cookie:a", "login:b", "cookie:b")) {
+            profile.add(member.packed(), 0, member.packed().length, profile.size());
+        }
+        profile.link(0, 1, 1);
+        profile.link(2, 3, 1);
+        profile.holds().change(1, Identifier.of("login:held").packed(), 0, Standing.NONE, Standing.HELD);
+        profile.splitOffTwin(BitSet.valueOf(new long[] {0b1100}));
+
+        fuzz(List.of(List.of(new ByteWriter().add(profile::writeTo).toBytes())), damaged -> {
+            Profile read = Profile.read(keys, new ByteReader(damaged.getFirst()));
+            read.edges().neighbours();
+            read.writeTo(new ByteWriter());
+        });
+    }
+
+    /** Each sample is a row of inputs, of which one is damaged at a time. */
+    private void fuzz(List<List<byte[]>> samples, Consumer<List<byte[]>> use) {
+        samples.forEach(use);
+        for (int i = 0; i < MUTANTS; i++) {
+            List<byte[]> inputs = new ArrayList<>(samples.get(random.nextInt(samples.size())));
+            int chosen = random.nextInt(inputs.size());
+            inputs.set(chosen, mutator.mutate(inputs.get(chosen)));
+            withinMemory(HexFormat.of().formatHex(inputs.get(chosen)), () -> use.accept(inputs));
+        }
+        assertThat(ranToTheEnd).isBetween(MUTANTS / 20, MUTANTS - MUTANTS / 20);
+    }
+
+    private void withinMemory(String input, Runnable work) {
+        memory = new Memory();
+        long before = threads.getCurrentThreadAllocatedBytes();
+        try {
+            work.run();
+            ranToTheEnd++;
+        } catch (RuntimeException stopsTheNode) {
+            // Allowed.
+        } catch (OutOfMemoryError | StackOverflowError exhausted) {
+            throw new AssertionError(input, exhausted);
+        }
+        assertThat(threads.getCurrentThreadAllocatedBytes() - before + memory.pooledBytes())
+                .as(input)
+                .isLessThan(ALLOCATED_BYTES_MAX);
+    }
+
+    /** Its third epoch was drafted before the second had run, and joins the twins that the second made. */
+    private List<Command> soundLog() {
+        TenantReplica replica = newReplica();
+        List<Command> log = new ArrayList<>();
+        Consumer<Command> commit = command -> {
+            log.add(command);
+            var result = replica.accept(command, 0);
+            replica.finishWork();
+            assertThat(result).isCompleted();
+        };
+        var policy = new ByteWriter().add(PolicyChange.NONE::writeTo).varint(0);
+        commit.accept(Command.of(Command.Kind.POLICY, TENANT, policy).carrying(request(0, 1)));
+        commit.accept(Command.of(Command.Kind.MOVE_GIANT_LINE, TENANT, new ByteWriter().varint(GIANT_LINE)));
+        commit.accept(epoch(replica, draft(replica, FIRST), 0));
+        EpochDraft early = draft(replica, REPEATS_AND_A_JOIN);
+        assertThat(early.plan().settledRepeats()).isPositive();
+        commit.accept(epoch(replica, draft(replica, CUT_INTO_TWINS), 0));
+        Home rules = replica.succession().require().rules();
+        assertThat(rules.counts().profiles())
+                .as("twins share a record")
+                .isEqualTo(1
+                        + rules.giants().size(Table.PROFILES)
+                        + replica.slice().records().size(Table.PROFILES));
+        commit.accept(epoch(replica, early, 1));
+        return log;
+    }
+
+    private static EpochDraft draft(TenantReplica replica, EventBatch batch) {
+        View view = replica.succession().require().view();
+        return InquiryRunner.run(
+                        new EpochPlanner(replica.keys(), view.placement(), List.of(batch)),
+                        (_, question) -> CompletableFuture.completedFuture(new Answer(
+                                view.position(),
+                                EpochQuestions.answer(replica.slice().records(), question))))
+                .resultNow()
+                .orElseThrow();
+    }
+
+    private static Command epoch(TenantReplica replica, EpochDraft draft, int missed) {
+        View view = replica.succession().require().view();
+        ByteWriter body = EpochHeader.after(view)
+                .writeTo(new ByteWriter())
+                .add(draft.plan()::writeTo)
+                .add(new Overlap(missed, 0, draft.footprint())::writeTo);
+        return Command.of(Command.Kind.EPOCH, TENANT, body)
+                .carrying(request(view.position(), draft.plan().events()));
+    }
+
+    private static List<RequestPart> request(long number, int events) {
+        return List.of(new RequestPart(new RequestId(1, 2, number, 0), 0, events));
+    }
+
+    private TenantReplica newReplica() {
+        ShardContext node = newNode();
+        return new TenantReplica(new Shards(node).create(1), TENANT, node);
+    }
+
+    private ShardContext newNode() {
+        Platform platform = new World(1).addMachine("n0").start();
+        Loop loop = platform.loop();
+        try {
+            return new ShardContext(
+                    loop,
+                    SETTINGS,
+                    memory,
+                    new ScratchFile(platform.disk(), Assertions::fail),
+                    new WorkScheduler(loop, 1),
+                    new RecentOutcomes(),
+                    new EffectsPost(loop, new Calls(loop, platform.network())));
+        } catch (IOException e) {
+            throw new AssertionError(e);
+        }
+    }
+
+    private static void finishAndRead(TenantReplica replica) {
+        replica.finishWork();
+        drain(new ProfileExport(replica.slice().records()));
+        drain(new ProfileExport(replica.succession().require().rules()));
+        chunksOf(replica.snapshot());
+    }
+
+    private static void drain(Scan scan) {
+        chunksOf(Snapshots.of(scan));
+    }
+
+    private static List<byte[]> chunksOf(Snapshot snapshot) {
+        List<byte[]> chunks = new ArrayList<>();
+        for (byte[] chunk = snapshot.next(); chunk != null; chunk = snapshot.next()) {
+            chunks.add(chunk);
+        }
+        snapshot.close();
+        return chunks;
+    }
+
+    private static EventBatch batch(Event... events) {
+        return EventBatch.of(List.of(events));
+    }
+}
