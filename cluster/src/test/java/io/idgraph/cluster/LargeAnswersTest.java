@@ -39,7 +39,7 @@ class LargeAnswersTest {
     }
 
     private static Event[] largestBatch(String type) {
-        String[] identifiers = IntStream.range(0, Event.MAX_IDENTIFIERS)
+        String[] identifiers = IntStream.range(0, Event.IDENTIFIERS_MAX)
                 .mapToObj(i -> type + ":" + i + "X".repeat(500))
                 .toArray(String[]::new);
         return Collections.nCopies(1_000, link(1, identifiers)).toArray(Event[]::new);

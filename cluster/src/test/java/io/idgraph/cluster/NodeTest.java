@@ -77,7 +77,7 @@ class NodeTest {
     void aRefusedFirstPolicyCreatesNoTenant() {
         var cluster = new TestCluster(TestCluster.TINY);
         Map<String, Integer> limits = new TreeMap<>();
-        IntStream.range(0, PolicyChange.MAX_TYPES).forEach(i -> limits.put("type" + i, 1));
+        IntStream.range(0, PolicyChange.TYPES_MAX).forEach(i -> limits.put("type" + i, 1));
         var besideTheDefaults = new PolicyChange(null, limits, null, null, null, null);
 
         assertThat(cluster.failureOf("n0", service -> service.putTenant("shop", besideTheDefaults)))

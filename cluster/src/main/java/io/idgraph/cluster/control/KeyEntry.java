@@ -9,8 +9,8 @@ public record KeyEntry(KeyHash hash, String tenant, KeyScope scope, long created
         return new KeyEntry(KeyHash.read(in), in.string(), in.constant(KeyScope.values()), in.zigzag());
     }
 
-    public void write(ByteWriter out) {
-        hash.write(out);
+    public void writeTo(ByteWriter out) {
+        hash.writeTo(out);
         out.string(tenant).constant(scope).zigzag(createdMillis);
     }
 

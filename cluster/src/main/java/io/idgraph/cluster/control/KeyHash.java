@@ -22,7 +22,7 @@ public record KeyHash(long first, long second, long third, long fourth) {
         return new KeyHash(in.i64(), in.i64(), in.i64(), in.i64());
     }
 
-    public void write(ByteWriter out) {
+    public void writeTo(ByteWriter out) {
         out.i64(first).i64(second).i64(third).i64(fourth);
     }
 

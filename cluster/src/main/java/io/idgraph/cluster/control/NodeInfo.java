@@ -16,7 +16,7 @@ public record NodeInfo(String id, String address, String url, String zone, int c
         return new NodeInfo(in.string(), in.string(), in.string(), in.string(), in.smallVarint(), in.varint());
     }
 
-    public void write(ByteWriter out) {
+    public void writeTo(ByteWriter out) {
         out.string(id).string(address).string(url).string(zone).varint(cores).varint(memoryBytes);
     }
 }

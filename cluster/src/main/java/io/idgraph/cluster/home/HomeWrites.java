@@ -59,6 +59,7 @@ public final class HomeWrites {
         Receipts receipts = tenant.succession().require().receipts();
         int saved = receipts.savedEvents(id);
         if (saved == 0) {
+            // Before the check, which costs too much to spend on a batch that will be refused.
             sequencers.of(shard, tenant).requireRoomFor(batch);
         }
         if (fromPeer) {
@@ -93,15 +94,16 @@ public final class HomeWrites {
         var command = Command.of(Command.Kind.POLICY, ref, body).carrying(List.of(new RequestPart(id, 0, 1)));
         CompletableFuture<?> saved = mayCreate && withHomeHere(shard, ref.id()) == null
                 ? shard.propose(command)
-                : home(shard, ref.id())
-                        .thenCompose(tenant ->
-                                tenant.succession().require().receipts().savedEvents(id) > 0
-                                        ? CompletableFuture.completedFuture(true)
-                                        : sequencers
-                                                .of(shard, tenant)
-                                                .commitWhileStill(command)
-                                                .thenApply(_ -> true));
+                : home(shard, ref.id()).thenCompose(tenant -> commitUnlessSaved(shard, tenant, id, command));
         return saved.thenApply(_ -> new ByteWriter());
+    }
+
+    private CompletableFuture<Void> commitUnlessSaved(
+            Shard shard, TenantReplica tenant, RequestId id, Command command) {
+        if (tenant.succession().require().receipts().savedEvents(id) > 0) {
+            return CompletableFuture.completedFuture(null);
+        }
+        return sequencers.of(shard, tenant).commitWhileStill(command).thenAccept(_ -> {});
     }
 
     private CompletableFuture<ByteWriter> commit(Command.Kind kind, ByteReader in) {

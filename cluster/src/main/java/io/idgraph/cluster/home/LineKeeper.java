@@ -12,8 +12,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
 /**
- * Sets a tenant's {@link GiantLine} once it has a giant. Lowers a spread tenant's when its events keep changing large profiles, and puts it back when the
- * home runs short of heap, so that those profiles return to the slices.
+ * Sets a tenant's {@link GiantLine} once it has a giant. Lowers a spread tenant's when its events keep changing large
+ * profiles, and puts it back when the home runs short of heap, so that those profiles return to the slices.
  */
 final class LineKeeper {
     private static final double HEAP_SHARE_TO_LOWER = 0.5;

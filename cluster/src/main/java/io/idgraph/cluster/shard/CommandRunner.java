@@ -97,7 +97,7 @@ final class CommandRunner {
         if (eventIsPaused) {
             decideEvents(EventBatch.of(command.body()), Long.MAX_VALUE);
         } else if (epochRun != null && succession.require().rules().isMidEvent()) {
-            epochRun.step(Long.MAX_VALUE, (_, batch, firstEvent, piece) -> record(batch, firstEvent, piece));
+            epochRun.step(Long.MAX_VALUE, this::record);
         }
     }
 
@@ -181,7 +181,7 @@ final class CommandRunner {
             run = new EpochRun(home.rules(), home.view().placement(), memory, home.beginEpoch(header, plan, freshAt));
             epochRun = run;
         }
-        if (run.step(budget, (_, batch, firstEvent, piece) -> record(batch, firstEvent, piece))) {
+        if (run.step(budget, this::record)) {
             home.finishEpoch(header, run.placement(), run.writeSets(), slice);
             run.close();
             epochRun = null;

@@ -9,7 +9,7 @@ import io.idgraph.graph.rules.Policy;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 
-/** Records what a shard's tenants did: the events, and their effects. */
+/** Records what a shard's tenants did: the events, and the changes to profiles. */
 public final class Histories {
     /** Changes are weighed in bytes, and one takes about this many. */
     public static final int BYTES_PER_CHANGE = 64;
@@ -41,9 +41,9 @@ public final class Histories {
     void decided(int tenant, EventBatch batch, int firstEvent, Decided piece) {
         long lastPosition = piece.firstPosition() + piece.eventCount() - 1;
         work += piece.work();
-        byte[] effects = piece.changes();
-        if (effects.length > 0) {
-            changes.append(new HistoryRecord(tenant, lastPosition, effects.length, new ByteReader(effects)));
+        byte[] changed = piece.changes();
+        if (changed.length > 0) {
+            changes.append(new HistoryRecord(tenant, lastPosition, changed.length, new ByteReader(changed)));
         }
         if (firstEvent + piece.eventCount() == batch.count()) {
             appendToLog(tenant, lastPosition, batch.count(), LogEntry.encode(batch));

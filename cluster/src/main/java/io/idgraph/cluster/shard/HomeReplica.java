@@ -34,10 +34,10 @@ public final class HomeReplica {
 
     /** A home that is made after a loss may be that of a lost tenant, so it too begins with the leap. */
     HomeReplica(int shard, Home rules, Receipts receipts, @Nullable Leap leap) {
-        this.pendingLeap = leap;
-        this.receipts = receipts;
         this.shard = shard;
         this.rules = rules;
+        this.receipts = receipts;
+        this.pendingLeap = leap;
         this.view = new View(0, leap == null ? 0 : leap.pastEpoch(0), 0, Placement.single(shard), new TreeMap<>());
     }
 
@@ -170,7 +170,8 @@ public final class HomeReplica {
     public Snapshot snapshot() {
         var ledger = new ByteWriter();
         view.writeTo(ledger, View.NO_PLACEMENT_KNOWN);
-        ledger.list(formerHomes, FormerHome::writeTo).add(Outbox.empty(view.epoch())::writeTo);
+        ledger.list(formerHomes, FormerHome::writeTo);
+        Outbox.empty(view.epoch()).writeTo(ledger); // In place of version 1's only outbox.
         receipts.writeTo(ledger);
         recent.writeTo(ledger);
         ledger.optional(pendingLeap, Leap::writeTo);
@@ -195,13 +196,13 @@ public final class HomeReplica {
         var in = new ByteReader(chunk);
         view = View.read(in, null);
         formerHomes.addAll(in.list(FormerHome::read));
-        Outbox only = Outbox.read(view.epoch(), in);
+        Outbox ofVersion1 = Outbox.read(view.epoch(), in);
         if (in.hasMore()) {
             receipts.restore(in);
             recent.restore(in);
             pendingLeap = in.optional(Leap::read);
-        } else { // Version 1 ends here, and kept one outbox.
-            recent.ended(only);
+        } else {
+            recent.ended(ofVersion1);
         }
     }
 

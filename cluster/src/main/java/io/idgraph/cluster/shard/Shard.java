@@ -29,7 +29,7 @@ public final class Shard implements StateMachine {
     private final Listener listener;
     private final Histories histories;
     private final SortedMap<Integer, TenantReplica> tenants = new TreeMap<>();
-    private final Pieces.Joiner pieces = new Pieces.Joiner();
+    private final Fragments.Joiner fragments = new Fragments.Joiner();
     private @Nullable Group group;
     private @Nullable Proposer proposer;
     private @Nullable Leap leap;
@@ -131,7 +131,7 @@ public final class Shard implements StateMachine {
         parts.add(Snapshots.labelled(Section.LOG.label(), histories.log().snapshot()));
         parts.add(
                 Snapshots.labelled(Section.CHANGES.label(), histories.changes().snapshot()));
-        return Snapshots.cut(Snapshots.concat(parts), context.settings().chunkBytes(), Section.PIECE.label());
+        return Snapshots.cut(Snapshots.concat(parts), context.settings().chunkBytes(), Section.FRAGMENT.label());
     }
 
     /** The waiting commands may have been answered already, so they run first and keep their positions. */
@@ -153,12 +153,12 @@ public final class Shard implements StateMachine {
             case LOG -> histories.log().restore(in);
             case CHANGES -> histories.changes().restore(in);
             case LEAP -> leap = Leap.read(in);
-            case PIECE -> restorePiece(in.bool(), in.raw(in.remaining()));
+            case FRAGMENT -> restoreFragment(in.bool(), in.raw(in.remaining()));
         }
     }
 
-    private void restorePiece(boolean last, byte[] piece) {
-        byte[] whole = pieces.add(piece, last);
+    private void restoreFragment(boolean last, byte[] fragment) {
+        byte[] whole = fragments.add(fragment, last);
         if (whole != null) {
             restore(whole);
         }
@@ -211,7 +211,7 @@ public final class Shard implements StateMachine {
         LOG,
         CHANGES,
         /** Part of another chunk, such as a giant profile, that would not fit in a message. */
-        PIECE,
+        FRAGMENT,
         LEAP;
 
         ByteWriter label() {

@@ -12,7 +12,7 @@ import io.idgraph.wire.MalformedException;
 public final class SliceReplica {
     private final Slice records;
     private final Arrival writeSets = new Arrival();
-    private final Pieces.Joiner arriving = new Pieces.Joiner();
+    private final Fragments.Joiner arriving = new Fragments.Joiner();
     private ByteReader unapplied = new ByteReader(new byte[0]);
     private long position;
     private long lostRangeEpoch;

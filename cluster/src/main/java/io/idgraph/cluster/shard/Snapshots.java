@@ -39,19 +39,19 @@ final class Snapshots {
                 part::close);
     }
 
-    /** Gives a chunk of over {@code bytesMax} in pieces, each after the label and whether it is the last. */
+    /** Gives a chunk of over {@code bytesMax} in fragments, each after the label and whether it is the last. */
     static Snapshot cut(Snapshot whole, int bytesMax, ByteWriter label) {
-        var cutter = new Pieces.Cutter(whole::next, bytesMax);
-        Pieces.Source labelled = () -> {
+        var cutter = new Fragments.Cutter(whole::next, bytesMax);
+        Fragments.Source labelled = () -> {
             boolean continues = cutter.isMidArray();
-            Pieces.Piece piece = cutter.next();
-            if (piece == null || (piece.endsArray() && !continues)) {
-                return piece == null ? null : piece.bytes();
+            Fragments.Fragment fragment = cutter.next();
+            if (fragment == null || (fragment.endsArray() && !continues)) {
+                return fragment == null ? null : fragment.bytes();
             }
             return new ByteWriter()
                     .raw(label.toBytes())
-                    .bool(piece.endsArray())
-                    .raw(piece.bytes())
+                    .bool(fragment.endsArray())
+                    .raw(fragment.bytes())
                     .toBytes();
         };
         return of(labelled, whole::close);
@@ -76,7 +76,7 @@ final class Snapshots {
                 });
     }
 
-    private static Snapshot of(Pieces.Source chunks, Runnable release) {
+    private static Snapshot of(Fragments.Source chunks, Runnable release) {
         return new Snapshot() {
             @Override
             public byte @Nullable [] next() {

@@ -19,7 +19,7 @@ public final class Succession {
 
     private final Supplier<HomeReplica> emptyHome;
     private final Arrival moves = new Arrival();
-    private final Pieces.Joiner pieces = new Pieces.Joiner();
+    private final Fragments.Joiner fragments = new Fragments.Joiner();
     private boolean awaitsFirstArray;
     private Phase phase = Phase.NONE;
     private @Nullable HomeReplica home;
@@ -103,10 +103,10 @@ public final class Succession {
             return;
         }
         if (chunk.index() == 0) {
-            pieces.discard();
+            fragments.discard();
             awaitsFirstArray = true;
         }
-        byte[] array = pieces.add(chunk.bytes(), chunk.ends() != Chunk.Ends.NOTHING);
+        byte[] array = fragments.add(chunk.bytes(), chunk.ends() != Chunk.Ends.NOTHING);
         if (array == null) {
             return;
         }
@@ -139,7 +139,7 @@ public final class Succession {
 
     void writeProgress(ByteWriter out) {
         moves.writeTo(out.constant(phase).varint(successor));
-        pieces.writeTo(out).bool(awaitsFirstArray);
+        fragments.writeTo(out).bool(awaitsFirstArray);
     }
 
     void readProgress(ByteReader in) {
@@ -148,7 +148,7 @@ public final class Succession {
         successor = in.smallVarint();
         moves.restore(in);
         if (in.hasMore()) { // Version 1 ends here.
-            pieces.restore(in);
+            fragments.restore(in);
             awaitsFirstArray = in.bool();
         }
     }

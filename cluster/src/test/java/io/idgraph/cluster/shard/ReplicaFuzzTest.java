@@ -143,7 +143,7 @@ class ReplicaFuzzTest {
     }
 
     @Test
-    void aShardsCheckpointInPieces() {
+    void aShardsCheckpointInFragments() {
         ShardContext node = newNode();
         Shard original = new Shards(node).create(1);
         var replica = new TenantReplica(original, TENANT, node);

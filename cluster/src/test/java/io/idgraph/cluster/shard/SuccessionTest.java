@@ -24,22 +24,22 @@ class SuccessionTest {
     private final Memory memory = new Memory();
 
     @Test
-    void aHomeArrivesWholeThoughTheReplicaIsRestoredBetweenAnyTwoPieces() {
+    void aHomeArrivesWholeThoughTheReplicaIsRestoredBetweenAnyTwoFragments() {
         HomeReplica sent = homeWithLargeProfile();
         Succession receiver = new Succession(this::emptyHome);
         Snapshot arrays = sent.snapshot();
-        var cutter = new Pieces.Cutter(arrays::next, 1);
+        var cutter = new Fragments.Cutter(arrays::next, 1);
 
-        Pieces.Piece piece = cutter.next();
-        for (int index = 0; piece != null; index++) {
-            Pieces.Piece following = cutter.next();
-            Ends ends = following == null ? Ends.TRANSFER : piece.endsArray() ? Ends.ARRAY : Ends.NOTHING;
+        Fragments.Fragment fragment = cutter.next();
+        for (int index = 0; fragment != null; index++) {
+            Fragments.Fragment following = cutter.next();
+            Ends ends = following == null ? Ends.TRANSFER : fragment.endsArray() ? Ends.ARRAY : Ends.NOTHING;
             assertThat(receiver.active()).isNull();
-            receiver.adopt(new Chunk(1, 7, index, ends, piece.bytes()));
+            receiver.adopt(new Chunk(1, 7, index, ends, fragment.bytes()));
             if (index < 200 || index % 5_000 == 0) {
                 receiver = restored(receiver);
             }
-            piece = following;
+            fragment = following;
         }
 
         assertThat(receiver.require().rules().position()).isEqualTo(2_001);
@@ -52,7 +52,7 @@ class SuccessionTest {
 
     private HomeReplica homeWithLargeProfile() {
         HomeReplica home = emptyHome();
-        home.rules().changePolicy(new PolicyChange(PolicyChange.MAX_PROFILE_SIZE, null, null, false, null, null));
+        home.rules().changePolicy(new PolicyChange(PolicyChange.PROFILE_SIZE_MAX, null, null, false, null, null));
         var links = new EventBatch.Builder();
         for (int i = 0; i < 2_000; i++) {
             links.add(Op.LINK, null, 1, List.of(Identifier.of("login:a"), Identifier.of("crm:" + i)));

@@ -6,5 +6,5 @@ import org.jspecify.annotations.Nullable;
 
 /** One event as objects, for reading the log and for tests. Hot paths use {@link EventCursor}. */
 public record Event(Op op, @Nullable String id, long ts, List<Identifier> identifiers) {
-    public static final int MAX_IDENTIFIERS = 16;
+    public static final int IDENTIFIERS_MAX = 16;
 }

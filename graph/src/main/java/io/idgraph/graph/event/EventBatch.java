@@ -160,7 +160,7 @@ public final class EventBatch {
             if (identifiers.overflowed() || identifiers.size() < op.fewestIdentifiers()) {
                 throw new IllegalArgumentException("wrong number of identifiers for " + op.text());
             }
-            if (idLength > PackedText.MAX_BYTES || (idLength == 0 && op != Op.LINK)) {
+            if (idLength > PackedText.BYTES_MAX || (idLength == 0 && op != Op.LINK)) {
                 throw new IllegalArgumentException("missing or overlong id for " + op.text());
             }
             out.u8((idLength > 0 ? HAS_ID : 0) | op.ordinal() << OP_SHIFT | identifiers.size() - 1);

@@ -14,7 +14,7 @@ public final class EventCursor {
 
     private final Walk walk;
     private final ByteReader in;
-    private final int[] offsets = new int[Event.MAX_IDENTIFIERS + 1];
+    private final int[] offsets = new int[Event.IDENTIFIERS_MAX + 1];
     private int index = -1;
     private int header;
     private long ts;

@@ -6,7 +6,7 @@ import io.idgraph.wire.ByteWriter;
 /** Gathers one event's identifiers, strongest first and each once. It is reused from event to event. */
 public final class IdentifierSet {
     private final ByteWriter packed = new ByteWriter(256);
-    private final int[] offsets = new int[Event.MAX_IDENTIFIERS];
+    private final int[] offsets = new int[Event.IDENTIFIERS_MAX];
     private int size;
     private boolean overflowed;
 

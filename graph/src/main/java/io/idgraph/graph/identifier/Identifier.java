@@ -17,7 +17,7 @@ public final class Identifier implements Comparable<Identifier> {
     /** Packs {@code type:value} as it stands. Text from outside must go through the normaliser instead. */
     public static Identifier of(String normalised) {
         int colon = normalised.indexOf(':');
-        if (colon < 1 || colon > PackedIdentifier.MAX_TYPE_LENGTH) {
+        if (colon < 1 || colon > PackedIdentifier.TYPE_LENGTH_MAX) {
             throw new IllegalArgumentException("an identifier is type:value");
         }
         byte[] text = normalised.getBytes(UTF_8);

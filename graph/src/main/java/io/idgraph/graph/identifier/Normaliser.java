@@ -23,7 +23,7 @@ public final class Normaliser {
 
     private static final int UUID_LENGTH = 36;
     /** NFC makes no text less than a third of its size, so anything longer is refused without being decoded. */
-    private static final int LONGEST_INPUT = 8 * PackedText.MAX_BYTES;
+    private static final int LONGEST_INPUT = 8 * PackedText.BYTES_MAX;
 
     static {
         for (int i = 0; i < BUILT_IN.length; i++) {
@@ -42,8 +42,8 @@ public final class Normaliser {
     }
 
     private final @Nullable String phoneRegion;
-    private final byte[] type = new byte[PackedIdentifier.MAX_TYPE_LENGTH];
-    private final byte[] lowered = new byte[PackedText.MAX_BYTES];
+    private final byte[] type = new byte[PackedIdentifier.TYPE_LENGTH_MAX];
+    private final byte[] lowered = new byte[PackedText.BYTES_MAX];
     private final ByteWriter packed = new ByteWriter(128);
     private Kind kind = Kind.OTHER;
     private int typeLength;
@@ -168,7 +168,7 @@ public final class Normaliser {
         if (length == 0) {
             return Flaw.EMPTY;
         }
-        if (length > PackedText.MAX_BYTES) {
+        if (length > PackedText.BYTES_MAX) {
             return Flaw.TOO_LONG;
         }
         if (Placeholders.matches(text, start, end)) {

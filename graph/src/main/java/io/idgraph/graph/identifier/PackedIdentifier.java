@@ -19,7 +19,7 @@ import java.util.Arrays;
  * </pre>
  */
 public final class PackedIdentifier {
-    static final int MAX_TYPE_LENGTH = 32;
+    static final int TYPE_LENGTH_MAX = 32;
 
     private static final int KIND_SHIFT = 3;
     private static final int ENCODING_MASK = 7;
@@ -57,7 +57,7 @@ public final class PackedIdentifier {
         }
         if (rank == OTHER) {
             int typeLength = in.u8();
-            if (typeLength < 1 || typeLength > MAX_TYPE_LENGTH) {
+            if (typeLength < 1 || typeLength > TYPE_LENGTH_MAX) {
                 throw new MalformedException("an identifier's type is empty or too long");
             }
             in.skip(typeLength);

@@ -17,7 +17,7 @@ import java.util.Arrays;
  * without, and then the payload.
  */
 public final class PackedText {
-    public static final int MAX_BYTES = 512;
+    public static final int BYTES_MAX = 512;
 
     static final int PLAIN = 0;
     /** A lower-case UUID, as 16 bytes. */
@@ -44,10 +44,10 @@ public final class PackedText {
 
     private PackedText() {}
 
-    /** Appends 1 to {@link #MAX_BYTES} bytes of text, and returns the code of the encoding it chose, 0 to 7. */
+    /** Appends 1 to {@link #BYTES_MAX} bytes of text, and returns the code of the encoding it chose, 0 to 7. */
     public static int write(byte[] text, int start, int length, ByteWriter out) {
-        if (length < 1 || length > MAX_BYTES) {
-            throw new IllegalArgumentException("text must have 1 to " + MAX_BYTES + " bytes");
+        if (length < 1 || length > BYTES_MAX) {
+            throw new IllegalArgumentException("text must have 1 to " + BYTES_MAX + " bytes");
         }
         out.reserve(length + 16);
         if (length == UUID_LENGTH && writeUuid(text, start, out)) {
@@ -102,7 +102,7 @@ public final class PackedText {
         }
         int start = in.position();
         int length = in.smallVarint();
-        if (encoding > BASE_40 || length < 1 || length > MAX_BYTES || in.position() != start + lengthBytes(length)) {
+        if (encoding > BASE_40 || length < 1 || length > BYTES_MAX || in.position() != start + lengthBytes(length)) {
             throw new MalformedException("a text has an unknown encoding or length");
         }
         int payload = in.skip(packedLength(encoding, length) - lengthBytes(length));

@@ -10,8 +10,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Turns the ways people write phone numbers into E.164. */
 final class Phones {
-    private static final int FEWEST_DIGITS = 7;
-    private static final int MOST_DIGITS = 15;
+    private static final int DIGITS_MIN = 7;
+    private static final int DIGITS_MAX = 15;
 
     /**
      * libphonenumber skips words and turns letters into digits. That would make one number of two extensions, or of a
@@ -24,7 +24,7 @@ final class Phones {
 
     static boolean isE164(byte[] text, int start, int end) {
         int digits = end - start - 1;
-        if (digits < FEWEST_DIGITS || digits > MOST_DIGITS || text[start] != '+') {
+        if (digits < DIGITS_MIN || digits > DIGITS_MAX || text[start] != '+') {
             return false;
         }
         for (int i = start + 1; i < end; i++) {

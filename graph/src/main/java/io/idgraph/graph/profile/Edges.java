@@ -135,6 +135,21 @@ public final class Edges {
         holes++;
     }
 
+    /** Copies another profile's edges. Its members have these numbers here, or if none are given, follow the base. */
+    void addAll(Edges source, int base, int @Nullable [] numbers) {
+        reserve(source.size());
+        for (int edge = 0; edge < source.slots; edge++) {
+            if (!source.isHole(edge)) {
+                int low = source.low(edge);
+                int high = source.high(edge);
+                add(
+                        numbers == null ? base + low : numbers[low],
+                        numbers == null ? base + high : numbers[high],
+                        source.mark(edge));
+            }
+        }
+    }
+
     void clear() {
         slots = 0;
         holes = 0;
@@ -165,7 +180,7 @@ public final class Edges {
     }
 
     /** Appends edges from the long form of a profile record. */
-    void read(ByteReader in, int count, int members) {
+    void restore(ByteReader in, int count, int members) {
         reserve(count);
         for (int i = 0; i < count; i++) {
             add(ProfileRecord.readMember(in, members), ProfileRecord.readMember(in, members), in.zigzag());

@@ -94,7 +94,7 @@ public final class Holds {
         contentBytes = 0;
     }
 
-    void read(ByteReader in, int profileSize) {
+    void restore(ByteReader in, int profileSize) {
         for (int left = in.count(); left > 0; left--) {
             put(ProfileRecord.readMember(in, profileSize), UnlinkedPairs.read(in));
         }

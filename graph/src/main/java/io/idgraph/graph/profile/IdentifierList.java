@@ -112,7 +112,7 @@ public final class IdentifierList {
     }
 
     /** Replaces the content with {@code count} identifiers that lie end to end. */
-    public void read(ByteReader in, int count) {
+    public void restore(ByteReader in, int count) {
         clear();
         reserve(count, 0);
         byte[] source = in.array();

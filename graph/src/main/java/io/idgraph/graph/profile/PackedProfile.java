@@ -12,10 +12,10 @@ import io.idgraph.wire.LittleEndian;
  * set of members is a long with one bit for each.
  */
 public final class PackedProfile {
-    public static final int MAX_MEMBERS = Long.SIZE;
+    public static final int MEMBERS_MAX = Long.SIZE;
 
-    private static final int MAX_EDGES = 255;
-    private static final int MAX_CONTENT_BYTES = 12 * 1024;
+    private static final int EDGES_MAX = 255;
+    private static final int CONTENT_BYTES_MAX = 12 * 1024;
     private static final int EDGES_START = 2;
     private static final int MARK_SHIFT = 2 * Byte.SIZE;
     private static final long PACKED_NO_MARK = Long.MIN_VALUE >> MARK_SHIFT;
@@ -29,10 +29,10 @@ public final class PackedProfile {
     /** Whether the profile is stored as bytes, rather than kept as an object. */
     public static boolean fits(Profile profile) {
         Edges edges = profile.edges();
-        if (profile.size() > MAX_MEMBERS
+        if (profile.size() > MEMBERS_MAX
                 || profile.twins() != null
-                || edges.size() > MAX_EDGES
-                || profile.members().byteSize() + profile.holds().contentBytes() > MAX_CONTENT_BYTES) {
+                || edges.size() > EDGES_MAX
+                || profile.members().byteSize() + profile.holds().contentBytes() > CONTENT_BYTES_MAX) {
             return false;
         }
         for (int edge = 0; edge < edges.slots(); edge++) {

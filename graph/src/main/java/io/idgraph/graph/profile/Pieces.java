@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 /** Finds the pieces into which a profile has fallen after losing edges, and moves them out. Long work comes in steps. */
 public final class Pieces {
     /** With more loose ends than this, one pass over the whole profile is cheaper than a search for each. */
-    private static final int MAX_PAIRWISE_ENDS = 4;
+    private static final int PAIRWISE_ENDS_MAX = 4;
 
     private static final int EDGES_PER_TURN = 16;
 
@@ -48,7 +48,7 @@ public final class Pieces {
 
     /** Searches a little further, and returns whether all pieces have been found. */
     public boolean search() {
-        if (connectedEnds.size() > MAX_PAIRWISE_ENDS) {
+        if (connectedEnds.size() > PAIRWISE_ENDS_MAX) {
             return searchFromEachEnd();
         }
         if (moving == null || waiting == null) {

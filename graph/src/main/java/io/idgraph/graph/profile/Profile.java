@@ -228,20 +228,9 @@ public final class Profile implements LargeRecord, Tally {
                 numbers[member] = addCopy(other, member);
             }
         }
-        Edges source = other.edges;
-        edges.reserve(source.size());
-        for (int edge = 0; edge < source.slots(); edge++) {
-            if (!source.isHole(edge)) {
-                int low = source.low(edge);
-                int high = source.high(edge);
-                edges.add(
-                        numbers == null ? base + low : numbers[low],
-                        numbers == null ? base + high : numbers[high],
-                        source.mark(edge));
-            }
-        }
+        edges.addAll(other.edges, base, numbers);
         if (twins != null) {
-            twins.notePairs(this, source.size());
+            twins.notePairs(this, other.edges.size());
         }
     }
 

@@ -38,20 +38,20 @@ public final class ProfileRecord {
                 readTwins(in, profile);
                 return;
             }
-            profile.edges().read(in, in.count(), members);
-        } else if (members <= PackedProfile.MAX_MEMBERS) {
+            profile.edges().restore(in, in.count(), members);
+        } else if (members <= PackedProfile.MEMBERS_MAX) {
             PackedProfile.readEdges(in, profile.edges());
         } else {
             throw new MalformedException("unknown form of profile record: " + members);
         }
-        profile.members().read(in, members);
+        profile.members().restore(in, members);
         profile.setId(in.varint());
         profile.setVersion(in.varint());
         profile.setSplitAt(in.varint());
         for (int member = 0; member < members; member++) {
             profile.enrol(member, in.varint());
         }
-        profile.holds().read(in, members);
+        profile.holds().restore(in, members);
     }
 
     /** What users see of a packed record, without its members and without unpacking it. */

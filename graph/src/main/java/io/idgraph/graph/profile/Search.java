@@ -46,8 +46,8 @@ final class Search {
         return edgesSeen;
     }
 
-    Stop advance(int maxEdges, int rivalVisit) {
-        int allowance = maxEdges;
+    Stop advance(int edgesMax, int rivalVisit) {
+        int allowance = edgesMax;
         for (; expanding < found.size(); expanding++, nextNeighbour = 0) {
             if (expanding == fetched) {
                 fetched = Math.min(found.size(), expanding + MEMBERS_AHEAD);

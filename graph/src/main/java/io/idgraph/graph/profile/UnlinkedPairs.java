@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class UnlinkedPairs {
     /** Room for about 450 partners. A hub's list is dropped when it outgrows this, which keeps its holds cheap. */
-    private static final int MAX_LIST_BYTES = 8192;
+    private static final int LIST_BYTES_MAX = 8192;
 
     private static final int OBJECT_BYTES = 56;
     private static final byte[] NO_LIST = {};
@@ -96,7 +96,7 @@ public final class UnlinkedPairs {
 
     private byte[] listWith(byte[] array, int offset) {
         int length = PackedIdentifier.length(array, offset);
-        if (!isListed() || heldList.length + length > MAX_LIST_BYTES) {
+        if (!isListed() || heldList.length + length > LIST_BYTES_MAX) {
             return NO_LIST;
         }
         byte[] longer = Arrays.copyOf(heldList, heldList.length + length);

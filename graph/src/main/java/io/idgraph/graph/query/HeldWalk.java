@@ -17,7 +17,7 @@ import java.util.TreeMap;
 
 /** One page of held pairs, in the order of their keys, which stays the same however the tenant is spread. */
 final class HeldWalk {
-    private static final int MAX_ROUNDS = 64;
+    private static final int ROUNDS_MAX = 64;
     /** Retracted pairs share the table, so a slice may have to look at many to find a few. */
     private static final int PAIRS_SEEN_PER_QUESTION = 8192;
 
@@ -30,7 +30,7 @@ final class HeldWalk {
     private final int limit;
     private final List<HeldPair> held = new ArrayList<>();
     private long nextKey;
-    private int roundsLeft = MAX_ROUNDS;
+    private int roundsLeft = ROUNDS_MAX;
     private boolean overtaken;
 
     /** Takes the pairs that touch one of the identifiers, or those that touch none. */

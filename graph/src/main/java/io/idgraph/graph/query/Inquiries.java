@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Inquiries {
     /** The most entries in a page of held pairs or blocked identifiers. A higher limit counts as this. */
-    public static final int MAX_PAGE = 10_000;
+    public static final int PAGE_MAX = 10_000;
 
     private final Keys keys;
     private final Placement placement;
@@ -202,6 +202,6 @@ public final class Inquiries {
     }
 
     private static int pageSize(int limit) {
-        return Math.clamp(limit, 1, MAX_PAGE);
+        return Math.clamp(limit, 1, PAGE_MAX);
     }
 }

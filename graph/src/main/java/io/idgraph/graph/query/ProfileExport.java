@@ -24,13 +24,13 @@ import org.jspecify.annotations.Nullable;
  * cursor first puts the old profile aside; a repeated link does not, since it changes no members.
  */
 public final class ProfileExport implements Scan, WriteWatcher {
-    private static final long MAX_BYTES_ASIDE = 64 << 20;
+    private static final long BYTES_ASIDE_MAX = 64 << 20;
     private static final int BYTES_PER_DONE_KEY = 16;
     private static final int PAGE_BYTES = 128 << 10;
     private static final int KEYS_PER_STEP = 1024;
 
     private final Slice slice;
-    private final long maxBytesAside;
+    private final long bytesAsideMax;
     private final ProfileIds ids;
     private final ProfileReader reader = new ProfileReader();
     private final Profile spare;
@@ -46,7 +46,7 @@ public final class ProfileExport implements Scan, WriteWatcher {
     private @Nullable String failure;
 
     public ProfileExport(Slice slice) {
-        this(slice, MAX_BYTES_ASIDE);
+        this(slice, BYTES_ASIDE_MAX);
     }
 
     /** Exports the giants, which no slice has. */
@@ -54,9 +54,9 @@ public final class ProfileExport implements Scan, WriteWatcher {
         this(home.giants());
     }
 
-    ProfileExport(Slice slice, long maxBytesAside) {
+    ProfileExport(Slice slice, long bytesAsideMax) {
         this.slice = slice;
-        this.maxBytesAside = maxBytesAside;
+        this.bytesAsideMax = bytesAsideMax;
         ids = new ProfileIds(slice.keys());
         spare = new Profile(slice.keys());
         slice.watch(this);
@@ -96,7 +96,7 @@ public final class ProfileExport implements Scan, WriteWatcher {
     public void beforeWrite(Table table, long key) {
         if (table == Table.PROFILES && key >= cursor && doneAhead.add(key)) {
             add(key);
-            if (bytesInPages + (long) BYTES_PER_DONE_KEY * doneAhead.size() > maxBytesAside) {
+            if (bytesInPages + (long) BYTES_PER_DONE_KEY * doneAhead.size() > bytesAsideMax) {
                 fail("the export was read too slowly for the rate at which profiles change");
             }
         }

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param truncated whether the profile has more pairs than are listed
  */
 public record ProfileLinks(long asOf, @Nullable ProfileView profile, List<Link> links, boolean truncated) {
-    public static final int MAX_LINKS = 2000;
+    public static final int LINKS_MAX = 2000;
 
     public static ProfileLinks read(ByteReader in) {
         return new ProfileLinks(in.varint(), in.optional(ProfileView::read), in.list(Link::read), in.bool());

@@ -18,9 +18,9 @@ import org.jspecify.annotations.Nullable;
 /** Answers the {@link Question#PROFILE} questions of one message. */
 final class ProfileQuestions {
     /** Above the largest size a profile may have, so one profile can always be listed. */
-    static final int MAX_MEMBERS_LISTED = 300_000;
+    static final int MEMBERS_LISTED_MAX = 300_000;
 
-    private static final int MAX_HELD_PAIRS_LISTED = 512;
+    private static final int HELD_PAIRS_LISTED_MAX = 512;
     private static final Detail[] DETAILS = Detail.values();
 
     private final Slice slice;
@@ -85,8 +85,8 @@ final class ProfileQuestions {
             case VIEW -> writeView(profile, false, out.bool(true));
             case VIEW_WITH_MEMBERS -> {
                 membersListed += profile.size();
-                out.bool(membersListed <= MAX_MEMBERS_LISTED);
-                if (membersListed <= MAX_MEMBERS_LISTED) {
+                out.bool(membersListed <= MEMBERS_LISTED_MAX);
+                if (membersListed <= MEMBERS_LISTED_MAX) {
                     writeView(profile, true, out);
                 }
             }
@@ -99,7 +99,7 @@ final class ProfileQuestions {
             }
             case LINKS -> {
                 writeView(profile, false, out);
-                List<Link> links = Links.nearest(profile, member, ProfileLinks.MAX_LINKS);
+                List<Link> links = Links.nearest(profile, member, ProfileLinks.LINKS_MAX);
                 out.list(links, Link::writeTo).bool(links.size() < profile.linkedPairs());
             }
             case HELD_PARTNERS -> writeIfListed(heldPartners(profile, member), out);
@@ -123,7 +123,7 @@ final class ProfileQuestions {
 
     /** The two ends of each held pair that touches the profile, or null if there are too many. */
     private static @Nullable List<Identifier> endsOfHeldPairs(Profile profile) {
-        if (profile.heldEnds() > MAX_HELD_PAIRS_LISTED) {
+        if (profile.heldEnds() > HELD_PAIRS_LISTED_MAX) {
             return null;
         }
         List<Identifier> ends = new ArrayList<>();

@@ -49,7 +49,7 @@ public final class WholeResolution {
     private boolean fetchProfileOf(byte[] identifier, long key) {
         for (int i = 0, count = slice.candidates(key); i < count; i++) {
             long handle = slice.candidate(i);
-            if (reader.fetch(Slice.isGiant(handle) ? home.giants() : slice, handle)
+            if (reader.fetch(home.giantsOr(slice, handle), handle)
                     && reader.indexOf(identifier, 0, identifier.length) != IdentifierList.ABSENT) {
                 return true;
             }

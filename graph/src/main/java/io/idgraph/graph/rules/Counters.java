@@ -43,7 +43,7 @@ final class Counters {
         out.varint(lastId).varint(lastHandle);
     }
 
-    void read(ByteReader in) {
+    void restore(ByteReader in) {
         position = in.varint();
         identifiers = in.varint();
         profiles = in.varint();

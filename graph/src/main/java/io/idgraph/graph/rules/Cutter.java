@@ -75,7 +75,7 @@ final class Cutter {
     }
 
     private void retract(End a, End b, long ts) {
-        int edge = a.sharesProfileWith(b) ? a.profile().edges().find(a.member, b.member) : Edges.ABSENT;
+        int edge = a.edgeTo(b);
         if (edge == Edges.ABSENT) {
             PairRecord before = pairs.read(a, b);
             Standing standing = before.standing() == Standing.NONE ? Standing.NONE : Standing.FORMER;

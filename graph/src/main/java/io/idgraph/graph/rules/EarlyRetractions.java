@@ -35,7 +35,7 @@ final class EarlyRetractions {
         out.blob(keys.toByteArray());
     }
 
-    void read(ByteReader in) {
+    void restore(ByteReader in) {
         keys = BitSet.valueOf(in.blob());
     }
 }

@@ -36,7 +36,7 @@ public record Effects(long firstPosition, long lastPosition, byte[] content) {
         long work = in.varint();
         Outcomes outcomes = Outcomes.read(in);
         byte[] changes = in.blob();
-        home.counters.read(in);
+        home.counters.restore(in);
         home.largestProfiles().edit(in.nested());
         home.busiestHubs().edit(in.nested());
         Recording.apply(in, slice);

@@ -3,6 +3,7 @@ package io.idgraph.graph.rules;
 import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.identifier.Kind;
 import io.idgraph.graph.identifier.PackedIdentifier;
+import io.idgraph.graph.profile.Edges;
 import io.idgraph.graph.profile.Profile;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +43,11 @@ final class End {
 
     boolean sharesProfileWith(End other) {
         return draft != null && draft.equals(other.draft);
+    }
+
+    /** The number of the edge that links the two, or {@link Edges#ABSENT}. */
+    int edgeTo(End other) {
+        return sharesProfileWith(other) ? profile().edges().find(member, other.member) : Edges.ABSENT;
     }
 
     /** For an end that {@link #exists}. */

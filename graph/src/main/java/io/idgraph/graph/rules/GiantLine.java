@@ -23,7 +23,7 @@ public final class GiantLine {
         return isSet() ? size : Profile.GIANT_ABOVE;
     }
 
-    /** Until it is, cuts make no twins: a log of release 0.1.0, which had none, must give the same handles again. */
+    /** Until it is, cuts make no twins: a log of version 1, which had none, must give the same handles again. */
     public boolean isSet() {
         return size != UNSET;
     }
@@ -34,8 +34,8 @@ public final class GiantLine {
     }
 
     /** The mean size of the profiles written to slices since the last call, or 0 if they had fewer members in all. */
-    public long takeMeanSizeSent(long fewestMembers) {
-        long mean = membersSent < fewestMembers ? 0 : membersSent / profilesSent;
+    public long takeMeanSizeSent(long membersMin) {
+        long mean = membersSent < membersMin ? 0 : membersSent / profilesSent;
         profilesSent = 0;
         membersSent = 0;
         return mean;
@@ -49,7 +49,7 @@ public final class GiantLine {
         out.varint(size);
     }
 
-    void read(ByteReader in) {
+    void restore(ByteReader in) {
         size = in.smallVarint();
     }
 

@@ -138,6 +138,11 @@ public final class Home implements AutoCloseable {
         return giants;
     }
 
+    /** Where the profile with this handle is kept. */
+    public Slice giantsOr(Slice slice, long handle) {
+        return Slice.isGiant(handle) ? giants : slice;
+    }
+
     /** The state at this moment, in chunks that must reach {@link #restore} of an empty home in the same order. */
     public Scan scan() {
         if (isMidEvent()) {
@@ -219,13 +224,13 @@ public final class Home implements AutoCloseable {
 
     private void readSummary(ByteReader in) {
         setPolicy(Policy.read(in));
-        counters.read(in);
-        earlyRetractions.read(in);
-        repairs.read(in);
-        largestProfiles.read(in);
-        busiestHubs.read(in);
+        counters.restore(in);
+        earlyRetractions.restore(in);
+        repairs.restore(in);
+        largestProfiles.restore(in);
+        busiestHubs.restore(in);
         if (in.hasMore()) { // Version 1 ends here.
-            giantLine.read(in);
+            giantLine.restore(in);
         }
     }
 }

@@ -54,7 +54,7 @@ final class Linker {
     }
 
     private Status applyToPair(Op op, long ts, End a, End b) {
-        int edge = a.sharesProfileWith(b) ? a.profile().edges().find(a.member, b.member) : Edges.ABSENT;
+        int edge = a.edgeTo(b);
         if (edge != Edges.ABSENT) {
             if (op == Op.LINK && ts > a.profile().edges().mark(edge)) {
                 profiles.willChange(a.draft());

@@ -14,11 +14,11 @@ import org.jspecify.annotations.Nullable;
  * misses are waited for at once. It never changes a result.
  *
  * <p>It starts from each event's weakest identifier. If that is known, the event is most likely a repeat, which needs
- * nothing but the profile. If it is new, the rest of what the event needs is fetched too. While many
- * links are being held, so are the records of its pairs.
+ * nothing but the profile. If it is new, the rest of what the event needs is fetched too. While many links are being
+ * held, so are the records of its pairs.
  */
 final class LookAhead {
-    private static final int MOST_EVENTS = Slice.TOUCH_KEYS;
+    private static final int EVENTS_MAX = Slice.TOUCH_KEYS;
 
     private final Counters counters;
     private final Home home;
@@ -45,7 +45,7 @@ final class LookAhead {
         this.keys = slice.keys();
         this.settled = settled;
         EventCursor first = batch.cursor(firstEvent);
-        window = new Scouted[Math.clamp(batch.count() - firstEvent, 1, MOST_EVENTS)];
+        window = new Scouted[Math.clamp(batch.count() - firstEvent, 1, EVENTS_MAX)];
         Arrays.setAll(window, i -> new Scouted(i == 0 ? first : first.sibling()));
     }
 
@@ -64,7 +64,7 @@ final class LookAhead {
     }
 
     private void scoutMore() {
-        boolean holding = home.pairsUsed * 4 > MOST_EVENTS;
+        boolean holding = home.pairsUsed * 4 > EVENTS_MAX;
         home.pairsUsed /= 2;
         boolean everything = holding || fullEvents * 2 > unsettled;
         next = 0;

@@ -87,8 +87,8 @@ public final class Outcomes {
         while (holds.hasMore()) {
             int places = holds.u8();
             pairs.add(new HeldPair(
-                    ends.get(places / Event.MAX_IDENTIFIERS),
-                    ends.get(places % Event.MAX_IDENTIFIERS),
+                    ends.get(places / Event.IDENTIFIERS_MAX),
+                    ends.get(places % Event.IDENTIFIERS_MAX),
                     holds.constant(REASONS)));
         }
         return pairs;
@@ -136,7 +136,7 @@ public final class Outcomes {
         /** Notes a held pair for the event that is added next. */
         void noteHeld(byte[] array, int a, int lengthA, int b, int lengthB, HoldReason reason) {
             heldPairs
-                    .u8(placeOf(array, a, lengthA) * Event.MAX_IDENTIFIERS + placeOf(array, b, lengthB))
+                    .u8(placeOf(array, a, lengthA) * Event.IDENTIFIERS_MAX + placeOf(array, b, lengthB))
                     .constant(reason);
         }
 

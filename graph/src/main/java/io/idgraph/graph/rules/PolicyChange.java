@@ -29,17 +29,17 @@ public record PolicyChange(
 
     public static final PolicyChange NONE = new PolicyChange(null, null, null, null, null, null);
     public static final String NO_REGION = "";
-    public static final int MAX_PROFILE_SIZE = 250_000;
-    public static final int MAX_PARTITIONS = 1024;
+    public static final int PROFILE_SIZE_MAX = 250_000;
+    public static final int PARTITIONS_MAX = 1024;
     /** The most types in {@code limits}, and in {@code weak_types}. */
-    public static final int MAX_TYPES = 64;
+    public static final int TYPES_MAX = 64;
 
     private static final Pattern TYPE = Pattern.compile("[a-z][a-z0-9_]{0,31}");
     private static final int REMOVED = 0;
 
     public PolicyChange {
-        checkRange("max_profile_size", maxProfileSize, MAX_PROFILE_SIZE);
-        checkRange("partitions", partitions, MAX_PARTITIONS);
+        checkRange("max_profile_size", maxProfileSize, PROFILE_SIZE_MAX);
+        checkRange("partitions", partitions, PARTITIONS_MAX);
         if (limits != null) {
             limits = checkedLimits(limits);
         }
@@ -53,7 +53,7 @@ public record PolicyChange(
 
     /** Why this change does not fit that policy, in words for the user, or null if it does. */
     public @Nullable String objectionGiven(Policy old) {
-        return applyTo(old).limits().size() > MAX_TYPES ? "a tenant may limit at most " + MAX_TYPES + " types" : null;
+        return applyTo(old).limits().size() > TYPES_MAX ? "a tenant may limit at most " + TYPES_MAX + " types" : null;
     }
 
     public Policy applyTo(Policy old) {
@@ -110,7 +110,7 @@ public record PolicyChange(
     }
 
     private static Map<String, @Nullable Integer> checkedLimits(Map<String, @Nullable Integer> limits) {
-        check(limits.size() <= MAX_TYPES, "limits may name at most " + MAX_TYPES + " types");
+        check(limits.size() <= TYPES_MAX, "limits may name at most " + TYPES_MAX + " types");
         Map<String, @Nullable Integer> checked = new TreeMap<>();
         limits.forEach((type, limit) -> {
             String name = checkedType("limits", type);
@@ -121,7 +121,7 @@ public record PolicyChange(
     }
 
     private static List<String> checkedWeakTypes(List<String> types) {
-        check(types.size() <= MAX_TYPES, "weak_types may name at most " + MAX_TYPES + " types");
+        check(types.size() <= TYPES_MAX, "weak_types may name at most " + TYPES_MAX + " types");
         return types.stream()
                 .map(type -> checkedType("weak_types", type))
                 .distinct()

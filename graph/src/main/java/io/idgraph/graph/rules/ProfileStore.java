@@ -24,12 +24,8 @@ final class ProfileStore {
         this.work = work;
     }
 
-    static Slice sliceOf(Home home, Slice slice, long handle) {
-        return Slice.isGiant(handle) ? home.giants() : slice;
-    }
-
     Slice sliceOf(long handle) {
-        return sliceOf(home, slice, handle);
+        return home.giantsOr(slice, handle);
     }
 
     void beginEvent() {

@@ -45,7 +45,7 @@ public final class RepairQueue {
     }
 
     /** About 50,000 pieces, which is what fifty hubs can leave under the default policy. A sweep is far slower. */
-    private static final int MAX_NAME_BYTES = 1 << 20;
+    private static final int NAME_BYTES_MAX = 1 << 20;
 
     private static final int BYTES_PER_PIECE = 100;
     private static final int SPLITS_IN_A_ROW = 64;
@@ -84,7 +84,7 @@ public final class RepairQueue {
 
     void add(Piece piece) {
         edits++;
-        if (nameBytes < MAX_NAME_BYTES) {
+        if (nameBytes < NAME_BYTES_MAX) {
             pieces.add(piece);
             nameBytes += piece.member.packed().length;
         } else {
@@ -123,7 +123,7 @@ public final class RepairQueue {
         sweep.writeTo(out);
     }
 
-    void read(ByteReader in) {
+    void restore(ByteReader in) {
         piecesDone = in.varint();
         nextSweepFrom = in.varint();
         nextSweepTo = in.varint();
@@ -133,8 +133,10 @@ public final class RepairQueue {
         sweep = Sweep.read(in);
     }
 
-    /** A sweep that has begun may have passed this split's pairs already, so the split waits for the next. Splits
-     * that come in a row, as when several hubs are blocked together, share one. Its new number voids any step under way. */
+    /**
+     * A sweep that has begun may have passed this split's pairs already, so the split waits for the next. Splits that
+     * come in a row, as when several hubs are blocked together, share one. Its new number voids any step under way.
+     */
     private void callForSweep(long position) {
         if (sweep.nextKey == 0 && position >= sweep.splitFrom && position < sweep.splitFrom + SPLITS_IN_A_ROW) {
             sweep = new Sweep(sweep.number + 1, sweep.splitFrom, Math.max(sweep.splitTo, position), 0);

@@ -16,7 +16,7 @@ import io.idgraph.wire.ByteWriter;
  */
 public final class Repeats {
     private final ProfileReader reader = new ProfileReader();
-    private final int[] members = new int[Event.MAX_IDENTIFIERS];
+    private final int[] members = new int[Event.IDENTIFIERS_MAX];
     private long packedMembers;
     private boolean marksRise;
 

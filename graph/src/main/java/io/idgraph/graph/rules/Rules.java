@@ -44,8 +44,8 @@ public final class Rules {
 
     /**
      * Applies events, at consecutive positions, from {@code firstEvent} until the batch ends or the budget is spent.
-     * There is always progress, but an event that cuts, or meets twins, may pause. Then no event is reported, the home {@link
-     * Home#isMidEvent}, and nothing may read the tenant until calls with the same arguments have finished it.
+     * There is always progress, but an event that cuts, or meets twins, may pause. Then no event is reported, the home
+     * {@link Home#isMidEvent}, and nothing may read the tenant until calls with the same arguments have finished it.
      *
      * @param settledRepeats the links, by their place in the batch, that are known to be repeats and whose marks are
      *     raised by other means. They only take a position
@@ -126,7 +126,7 @@ public final class Rules {
     private boolean applyRepeat(EventCursor event, long handle) {
         return event.op() == Op.LINK
                 && handle != Slice.NO_HANDLE
-                && repeats.apply(ProfileStore.sliceOf(home, slice, handle), handle, event);
+                && repeats.apply(home.giantsOr(slice, handle), handle, event);
     }
 
     private void applyInFull(EventCursor event, long[] identifierKeys) {

@@ -16,7 +16,7 @@ final class Scouted {
     long likelyProfile;
 
     /** The key of each identifier, though at first only the weakest's. */
-    private final long[] keys = new long[Event.MAX_IDENTIFIERS];
+    private final long[] keys = new long[Event.IDENTIFIERS_MAX];
 
     private boolean hashed;
 

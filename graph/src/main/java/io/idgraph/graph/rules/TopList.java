@@ -101,7 +101,7 @@ public final class TopList {
                 entries, (entry, _) -> out.varint(entry.key).varint(entry.count).raw(entry.identifier.packed()));
     }
 
-    void read(ByteReader in) {
+    void restore(ByteReader in) {
         entries.addAll(in.list(_ -> new Entry(in.varint(), in.varint(), Identifier.read(in))));
         updateFloor();
     }

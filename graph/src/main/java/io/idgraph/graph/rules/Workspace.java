@@ -15,7 +15,7 @@ final class Workspace {
     private final Slice slice;
     private final ProfileStore store;
     private final ProfileReader reader = new ProfileReader();
-    private final End[] ends = new End[Event.MAX_IDENTIFIERS];
+    private final End[] ends = new End[Event.IDENTIFIERS_MAX];
     /** The first {@link #draftCount} are in use. */
     private final List<Draft> drafts = new ArrayList<>();
 

@@ -57,7 +57,7 @@ final class IndexChanges {
         }
     }
 
-    void read(ByteReader in) {
+    void restore(ByteReader in) {
         recentRemovals = in.smallVarint();
         for (int left = in.count(); left > 0; left--) {
             changes.add(in.i64(), in.varint());

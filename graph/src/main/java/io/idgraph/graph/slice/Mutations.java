@@ -14,14 +14,11 @@ import org.jspecify.annotations.Nullable;
 public final class Mutations {
     private static final int KEY_BYTES = 6;
     private static final int TABLE_BITS = 3;
-    /** Far more than a scan announces at once. The records come later, so their bytes cannot vouch for the count. */
-    private static final int EXPECTED_MAX = 1 << 18;
-
     private static final Kind[] KINDS = Kind.values();
     private static final Table[] TABLES = Table.values();
 
     /** The order is part of the stored format. */
-    private enum Kind {
+    enum Kind {
         ADD_TO_INDEX,
         REMOVE_FROM_INDEX,
         PUT,
@@ -37,7 +34,7 @@ public final class Mutations {
     }
 
     /** What a mutation can mean to an epoch that was planned without it. */
-    public enum Effect {
+    public enum Meaning {
         POINTS_AT_HANDLE,
         SETS_ENTRY,
         RAISES_MARKS,
@@ -45,9 +42,9 @@ public final class Mutations {
         RESHAPES_PROFILE
     }
 
-    /** The value is the handle if the effect has one, and else where in its array the mutation starts. */
+    /** The value is the handle if the meaning has one, and else where in its array the mutation starts. */
     public interface Visitor {
-        void visit(Effect effect, long key, long value);
+        void visit(Meaning meaning, long key, long value);
     }
 
     private Mutations() {}
@@ -142,7 +139,7 @@ public final class Mutations {
         }
     }
 
-    /** Visits the mutations that have an {@link Effect}, and leaves the reader where it is. */
+    /** Visits the mutations that have a {@link Meaning}, and leaves the reader where it is. */
     public static void forEach(ByteReader mutations, Visitor visitor) {
         ByteReader in = mutations.fork();
         while (in.hasMore()) {
@@ -154,19 +151,19 @@ public final class Mutations {
                 in.varint(); // The old handle.
             }
             if (kind == Kind.ADD_TO_INDEX || kind == Kind.MOVE_IN_INDEX) {
-                visitor.visit(Effect.POINTS_AT_HANDLE, key, in.varint());
+                visitor.visit(Meaning.POINTS_AT_HANDLE, key, in.varint());
                 continue;
             }
             skipBody(kind, in);
-            Effect effect = switch (kind) {
-                case PUT, DELETE -> tableOf(head) == Table.PROFILES ? Effect.RESHAPES_PROFILE : null;
-                case PUT_MARKED -> Effect.REPLACES_MARKS;
-                case PUT_ENTRY, DELETE_ENTRY -> Effect.SETS_ENTRY;
-                case RAISE_MARKS -> Effect.RAISES_MARKS;
+            Meaning meaning = switch (kind) {
+                case PUT, DELETE -> tableOf(head) == Table.PROFILES ? Meaning.RESHAPES_PROFILE : null;
+                case PUT_MARKED -> Meaning.REPLACES_MARKS;
+                case PUT_ENTRY, DELETE_ENTRY -> Meaning.SETS_ENTRY;
+                case RAISE_MARKS -> Meaning.RAISES_MARKS;
                 case ADD_TO_INDEX, MOVE_IN_INDEX, REMOVE_FROM_INDEX, DROP_RANGE, EXPECT -> null;
             };
-            if (effect != null) {
-                visitor.visit(effect, key, start);
+            if (meaning != null) {
+                visitor.visit(meaning, key, start);
             }
         }
     }
@@ -188,71 +185,7 @@ public final class Mutations {
         return kind == Kind.DELETE ? new ByteReader(mutations, start, 0) : in.nested();
     }
 
-    static void applyApartFromProfiles(ByteReader in, Store store, ScratchProfiles profiles) {
-        while (in.hasMore()) {
-            int start = in.position();
-            if (tableOf(in.array()[start]) != Table.PROFILES) {
-                applyOne(in, store);
-                continue;
-            }
-            Kind kind = kindOf(in.u8());
-            long key = readKey(in);
-            switch (kind) {
-                case PUT, PUT_MARKED -> profiles.load(key, in.nested());
-                case DELETE -> profiles.load(key, new ByteReader(in.array(), start, 0));
-                case RAISE_MARKS -> profiles.loadMarks(key, in.nested());
-                default -> skipBody(kind, in);
-            }
-        }
-    }
-
-    /** Stops at the end, or soon after {@code aboutBytes}. */
-    static void apply(ByteReader in, Store store, long aboutBytes) {
-        ByteReader ahead = new ByteReader(in.array(), in.position(), in.remaining());
-        int start = in.position();
-        while (in.hasMore() && in.position() - start < aboutBytes) {
-            for (int left = touchRun(ahead, store); left > 0; left--) {
-                applyOne(in, store);
-            }
-        }
-    }
-
-    /** Passes over a run of mutations to one table, loads what they will change into the cache, and counts them. */
-    private static int touchRun(ByteReader ahead, Store store) {
-        long[] keys = store.keysToTouch();
-        Table table = tableOf(ahead.array()[ahead.position()]);
-        int count = 0;
-        while (count < keys.length && ahead.hasMore() && tableOf(ahead.array()[ahead.position()]) == table) {
-            Kind kind = kindOf(ahead.u8());
-            keys[count++] = readKey(ahead);
-            skipBody(kind, ahead);
-        }
-        store.touch(table, keys, count);
-        return count;
-    }
-
-    private static void applyOne(ByteReader in, Store store) {
-        int head = in.u8();
-        Table table = tableOf(head);
-        long key = readKey(in);
-        switch (kindOf(head)) {
-            case ADD_TO_INDEX -> store.addToIndex(key, in.varint());
-            case REMOVE_FROM_INDEX -> store.removeFromIndex(key, in.varint());
-            case MOVE_IN_INDEX -> store.moveInIndex(key, in.varint(), in.varint());
-            case PUT, PUT_MARKED -> {
-                int length = in.count();
-                store.put(table, key, in.array(), in.skip(length), length);
-            }
-            case DELETE -> store.delete(table, key);
-            case PUT_ENTRY -> store.setEntry(table, key, in.blob(), in.blob());
-            case DELETE_ENTRY -> store.setEntry(table, key, in.blob(), null);
-            case DROP_RANGE -> store.dropRange(key, in.varint());
-            case RAISE_MARKS -> store.raiseMarks(key, in.nested());
-            case EXPECT -> store.expect(table, key, in.varint(), Math.min(in.smallVarint(), EXPECTED_MAX));
-        }
-    }
-
-    private static void skipBody(Kind kind, ByteReader in) {
+    static void skipBody(Kind kind, ByteReader in) {
         switch (kind) {
             case ADD_TO_INDEX, REMOVE_FROM_INDEX, DROP_RANGE -> in.varint();
             case PUT, PUT_MARKED, DELETE_ENTRY, RAISE_MARKS -> in.skip(in.count());
@@ -268,7 +201,7 @@ public final class Mutations {
         }
     }
 
-    private static Kind kindOf(int head) {
+    static Kind kindOf(int head) {
         return constant(KINDS, head >>> TABLE_BITS);
     }
 

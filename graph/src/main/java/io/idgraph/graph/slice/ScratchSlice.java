@@ -40,19 +40,13 @@ public final class ScratchSlice extends Slice {
 
     /** Takes in part of the read set, which is not recorded. The array is kept. */
     public void load(ByteReader mutations) {
-        Mutations.applyApartFromProfiles(mutations, store, profiles);
+        MutationRunner.applyApartFromProfiles(mutations, store, profiles);
     }
 
     @Override
     public void addToIndex(long key, long handle) {
         super.addToIndex(key, handle);
         indexChanges.add(key, handle);
-    }
-
-    @Override
-    public void removeFromIndex(long key, long handle) {
-        super.removeFromIndex(key, handle);
-        indexChanges.remove(key, handle);
     }
 
     @Override
@@ -120,8 +114,8 @@ public final class ScratchSlice extends Slice {
         entryChanges.take(key, mutation);
     }
 
-    /** About as much as the {@link #effects} come to. */
-    public long effectBytes() {
+    /** About as much as the {@link #writeSetSteps} write. */
+    public long writeSetBytes() {
         return (long) indexChanges.size() * BYTES_PER_INDEX_CHANGE
                 + profiles.changed().stream()
                         .mapToLong(ScratchProfiles.Slot::mutationBytes)
@@ -130,8 +124,8 @@ public final class ScratchSlice extends Slice {
                 + entryChanges.bytes.size();
     }
 
-    /** Steps that, run in order, write the effect of all writes, each mutation to the stream that its key belongs in. */
-    public List<Runnable> effects(LongFunction<ByteWriter> streamOfKey) {
+    /** Steps that, run in order, put the outcome of all writes as mutations, each in the stream of its key. */
+    public List<Runnable> writeSetSteps(LongFunction<ByteWriter> streamOfKey) {
         List<Runnable> steps = new ArrayList<>();
         addSteps(steps, indexChanges.size(), i -> indexChanges.writeMutation(i, streamOfKey));
         List<ScratchProfiles.Slot> changed = profiles.changed();
@@ -176,7 +170,7 @@ public final class ScratchSlice extends Slice {
             slice.copyTo(slice.mutation, Table.IDS, key);
             slice.idChanges.take(key, slice.mutation);
         }
-        slice.indexChanges.read(in);
+        slice.indexChanges.restore(in);
         for (ByteReader changes = in.nested(); changes.hasMore(); ) {
             long key = changes.i64();
             byte[] change = changes.blob();
@@ -186,7 +180,7 @@ public final class ScratchSlice extends Slice {
         return slice;
     }
 
-    /** What decides the form of the effects, and not their meaning. Version 1 did not save it. */
+    /** What decides the form of the write sets, and not their meaning. Version 1 did not save it. */
     public void writeForm(ByteWriter out) {
         profiles.changed().forEach(slot -> out.bool(slot.isReshaped));
         indexChanges.writeRuns(out);

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 /** One tenant's records on one shard. */
 public class Slice implements AutoCloseable {
     /** The most keys that {@link #touch} takes. */
-    public static final int TOUCH_KEYS = Prefetch.MOST_KEYS;
+    public static final int TOUCH_KEYS = Prefetch.KEYS_MAX;
 
     public static final long NO_HANDLE = SlotTable.ABSENT;
 
@@ -76,10 +76,6 @@ public class Slice implements AutoCloseable {
     /** Call once for each member, even if two members of a profile have the same key. */
     public void addToIndex(long key, long handle) {
         store.addToIndex(key, handle);
-    }
-
-    public void removeFromIndex(long key, long handle) {
-        store.removeFromIndex(key, handle);
     }
 
     public void moveInIndex(long key, long fromHandle, long toHandle) {
@@ -248,7 +244,7 @@ public class Slice implements AutoCloseable {
 
     /** Applies whole mutations of about this many bytes, and leaves the reader at the next. */
     public void applySome(ByteReader mutations, long aboutBytes) {
-        Mutations.apply(mutations, store, aboutBytes);
+        MutationRunner.apply(mutations, store, aboutBytes);
     }
 
     /** Gives mutations that {@link #apply} turns into this slice as it is now. */

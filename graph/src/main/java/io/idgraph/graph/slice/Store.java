@@ -31,7 +31,7 @@ final class Store {
     Recording recording;
 
     private final Keys keys;
-    private final long[] keysToTouch = new long[Prefetch.MOST_KEYS];
+    private final long[] keysToTouch = new long[Prefetch.KEYS_MAX];
     private final RecordTable[] records = new RecordTable[Table.values().length - 1];
     private final LongArrayList handles = new LongArrayList(2);
     private final ByteWriter bucket = new ByteWriter(0);
@@ -240,7 +240,7 @@ final class Store {
     }
 
     /** Call before using each entry, in order. */
-    void touchNext(Table table, Entries entries, int next) {
+    private void touchNext(Table table, Entries entries, int next) {
         if (next % keysToTouch.length == 0) {
             int count = Math.min(keysToTouch.length, entries.size() - next);
             for (int i = 0; i < count; i++) {

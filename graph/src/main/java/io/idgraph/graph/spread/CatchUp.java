@@ -42,8 +42,8 @@ final class CatchUp {
 
     EpochPlan run() {
         EpochPlan plan = draft.plan();
-        plan.readSet.forEach(part -> Mutations.forEach(part, (effect, key, _) -> {
-            if (effect == Mutations.Effect.RESHAPES_PROFILE) {
+        plan.readSet.forEach(part -> Mutations.forEach(part, (meaning, key, _) -> {
+            if (meaning == Mutations.Meaning.RESHAPES_PROFILE) {
                 profilesRead.add(key);
             }
         }));

@@ -34,7 +34,7 @@ import java.util.function.ObjLongConsumer;
  * any order.
  */
 public final class EpochPlanner implements Inquiry<Optional<EpochDraft>> {
-    static final int READ_SET_BYTES = 16 << 20;
+    static final int READ_SET_BYTES_MAX = 16 << 20;
 
     /** One slice may send this many times its even share of the read set. */
     private static final int UNEVENNESS = 4;
@@ -49,7 +49,7 @@ public final class EpochPlanner implements Inquiry<Optional<EpochDraft>> {
     private final Keys keys;
     private final Placement placement;
     private final List<EventBatch> batches;
-    private final int mostReadSetBytes;
+    private final int readSetBytesMax;
     private final Probe[] probes;
     private final Fetch[] fetches;
 
@@ -68,15 +68,15 @@ public final class EpochPlanner implements Inquiry<Optional<EpochDraft>> {
     private Stage stage = Stage.NEW;
 
     public EpochPlanner(Keys keys, Placement placement, List<EventBatch> batches) {
-        this(keys, placement, batches, READ_SET_BYTES);
+        this(keys, placement, batches, READ_SET_BYTES_MAX);
     }
 
-    public EpochPlanner(Keys keys, Placement placement, List<EventBatch> batches, int mostReadSetBytes) {
+    public EpochPlanner(Keys keys, Placement placement, List<EventBatch> batches, int readSetBytesMax) {
         int events = batches.stream().mapToInt(EventBatch::count).sum();
         this.keys = keys;
         this.placement = placement;
         this.batches = List.copyOf(batches);
-        this.mostReadSetBytes = events > 1 ? mostReadSetBytes : Integer.MAX_VALUE;
+        this.readSetBytesMax = events > 1 ? readSetBytesMax : Integer.MAX_VALUE;
         identifierKeys = new LongArrayList(events * 3);
         firstIdentifiers = new IntArrayList(events + 1);
         probes = new Probe[placement.shards().size()];
@@ -85,9 +85,9 @@ public final class EpochPlanner implements Inquiry<Optional<EpochDraft>> {
         Arrays.setAll(fetches, _ -> new Fetch());
     }
 
-    /** Plans a move, or as much of its start as comes to about {@code mostBytes}. */
-    public static Inquiry<EpochPlan> move(RangeMove move, int mostBytes) {
-        return new MovePlanner(move, mostBytes);
+    /** Plans a move, or as much of its start as comes to about {@code bytesMax}. */
+    public static Inquiry<EpochPlan> move(RangeMove move, int bytesMax) {
+        return new MovePlanner(move, bytesMax);
     }
 
     @Override
@@ -133,13 +133,13 @@ public final class EpochPlanner implements Inquiry<Optional<EpochDraft>> {
         readSet.add(indexEntriesOfUnsettledEvents());
         readSet.removeIf(part -> !part.hasMore());
         long readSetBytes = readSet.stream().mapToLong(ByteReader::remaining).sum();
-        if (tooLarge || readSetBytes > mostReadSetBytes) {
+        if (tooLarge || readSetBytes > readSetBytesMax) {
             return Optional.empty();
         }
         EpochPlan plan = EpochPlan.ofEvents(batches, settled, settledRepeats(), readSet);
         // Events of many identifiers have so many pairs that their footprint counts too.
         return Optional.of(new EpochDraft(plan, Footprint.of(keys, plan)))
-                .filter(draft -> readSetBytes + draft.footprint().byteSize() <= mostReadSetBytes);
+                .filter(draft -> readSetBytes + draft.footprint().byteSize() <= readSetBytesMax);
     }
 
     private void askProbes(SortedMap<Integer, byte[]> questions) {
@@ -182,7 +182,7 @@ public final class EpochPlanner implements Inquiry<Optional<EpochDraft>> {
                 fetch(number, event);
             }
         }
-        int share = (int) Math.min(mostReadSetBytes, (long) mostReadSetBytes * UNEVENNESS / fetches.length);
+        int share = (int) Math.min(readSetBytesMax, (long) readSetBytesMax * UNEVENNESS / fetches.length);
         for (int slice = 0; slice < fetches.length; slice++) {
             if (!fetches[slice].isEmpty()) {
                 questions.put(placement.shards().get(slice), fetches[slice].question(share));

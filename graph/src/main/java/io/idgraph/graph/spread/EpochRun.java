@@ -34,16 +34,16 @@ public final class EpochRun implements AutoCloseable {
 
     /** Hears the result of each run of events, in order. A run is empty if its last event has paused. */
     public interface Listener {
-        void decided(int batchIndex, EventBatch batch, int firstEvent, Decided decided);
+        void decided(EventBatch batch, int firstEvent, Decided decided);
     }
 
     private final Home home;
     private final Placement before;
     private final EpochPlan plan;
     private final ScratchSlice scratch;
-    // Not saved: a restored run writes its effects from the start.
+    // Not saved: a restored run makes its write sets from the start.
     private final ByteWriter[] streams;
-    private @Nullable Iterator<Runnable> effects;
+    private @Nullable Iterator<Runnable> writeSetSteps;
 
     private int loadedParts;
     private int batchIndex;
@@ -68,13 +68,12 @@ public final class EpochRun implements AutoCloseable {
         while (left > 0 && !allDecided()) {
             left -= loadedParts < plan.readSet.size() ? loadPart() : decide(left, listener);
         }
-        if (allDecided() && effects == null) {
-            effects = beginEffects();
+        if (allDecided() && writeSetSteps == null) {
+            writeSetSteps = beginWriteSets();
         }
-        for (;
-                left > 0 && effects != null && effects.hasNext();
-                left -= ScratchSlice.MUTATIONS_PER_STEP / MUTATIONS_PER_WORK) {
-            effects.next().run();
+        while (left > 0 && writeSetSteps != null && writeSetSteps.hasNext()) {
+            writeSetSteps.next().run();
+            left -= ScratchSlice.MUTATIONS_PER_STEP / MUTATIONS_PER_WORK;
         }
         return isDone();
     }
@@ -123,7 +122,7 @@ public final class EpochRun implements AutoCloseable {
     }
 
     private boolean isDone() {
-        return effects != null && !effects.hasNext();
+        return writeSetSteps != null && !writeSetSteps.hasNext();
     }
 
     private boolean allDecided() {
@@ -142,7 +141,7 @@ public final class EpochRun implements AutoCloseable {
         if (batch.count() > 0) {
             BitSet settled = plan.settled.get(eventsBeforeBatch, eventsBeforeBatch + batch.count());
             Decided decided = Rules.decide(home, scratch, batch, nextEvent, settled, workBudget);
-            listener.decided(batchIndex, batch, nextEvent, decided);
+            listener.decided(batch, nextEvent, decided);
             nextEvent += decided.eventCount();
             work = Math.max(1, decided.work());
         }
@@ -154,8 +153,8 @@ public final class EpochRun implements AutoCloseable {
         return work;
     }
 
-    private Iterator<Runnable> beginEffects() {
-        long bytes = scratch.effectBytes() + (long) plan.settledRepeats() * BYTES_PER_RAISE;
+    private Iterator<Runnable> beginWriteSets() {
+        long bytes = scratch.writeSetBytes() + (long) plan.settledRepeats() * BYTES_PER_RAISE;
         // A little over an even share, so that few have to grow.
         Arrays.setAll(streams, _ -> new ByteWriter((int) (bytes * 9 / 8 / streams.length)));
         for (EpochPlan.ShardMarks marks : plan.marks) {
@@ -171,7 +170,7 @@ public final class EpochRun implements AutoCloseable {
                 events += batch.count();
             }
         }
-        steps.addAll(scratch.effects(this::streamOf));
+        steps.addAll(scratch.writeSetSteps(this::streamOf));
         return steps.iterator();
     }
 

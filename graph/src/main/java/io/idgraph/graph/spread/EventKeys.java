@@ -11,7 +11,7 @@ import java.util.function.ObjLongConsumer;
 /** The keys that the rules may look up for an event, before they come to its profiles. */
 final class EventKeys {
     private final Keys keys;
-    private final long[] identifiers = new long[Event.MAX_IDENTIFIERS];
+    private final long[] identifiers = new long[Event.IDENTIFIERS_MAX];
 
     EventKeys(Keys keys) {
         this.keys = keys;

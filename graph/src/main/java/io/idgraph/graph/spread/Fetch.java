@@ -34,10 +34,10 @@ final class Fetch {
         return wanted.size() + links.count() == 0;
     }
 
-    byte[] question(int mostProfileBytes) {
+    byte[] question(int profileBytesMax) {
         EventBatch batch = links.build();
         ByteWriter out = new ByteWriter(batch.byteSize() + linkHandles.size() + wanted.size() + 48);
-        batch.writeTo(out.constant(PlannerQuestion.FETCH).varint(mostProfileBytes));
+        batch.writeTo(out.constant(PlannerQuestion.FETCH).varint(profileBytesMax));
         return out.blob(linkHandles.toBytes()).blob(wanted.toBytes()).toBytes();
     }
 

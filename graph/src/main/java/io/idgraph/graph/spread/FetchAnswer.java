@@ -33,13 +33,13 @@ final class FetchAnswer {
     }
 
     static byte[] to(ByteReader question, Slice slice) {
-        int mostProfileBytes = question.smallVarint();
+        int profileBytesMax = question.smallVarint();
         FetchAnswer answer = new FetchAnswer(slice, EventBatch.of(question));
         answer.checkLinks(question.nested());
         for (ByteReader wanted = question.nested(); wanted.hasMore(); ) {
             answer.keysToSend.add(slice.keys().profile(wanted.varint()));
         }
-        return answer.reply(mostProfileBytes);
+        return answer.reply(profileBytesMax);
     }
 
     private void checkLinks(ByteReader linkHandles) {
@@ -59,13 +59,13 @@ final class FetchAnswer {
         }
     }
 
-    private byte[] reply(int mostProfileBytes) {
+    private byte[] reply(int profileBytesMax) {
         ByteWriter profiles = new ByteWriter();
         long[] keys = keysToSend.toLongArray();
         for (int i = 0; i < keys.length; i++) {
             touchNext(keys, i);
             slice.copyTo(profiles, Table.PROFILES, keys[i]);
-            if (profiles.size() > mostProfileBytes) {
+            if (profiles.size() > profileBytesMax) {
                 return new ByteWriter().bool(false).toBytes();
             }
         }

@@ -107,10 +107,10 @@ public final class Footprint {
     private static boolean forEachMember(Keys keys, ByteReader readSetPart, LongConsumer action) {
         Profile profile = new Profile(keys);
         boolean[] giants = {false};
-        Mutations.forEach(readSetPart, (effect, _, value) -> {
-            if (effect == Mutations.Effect.POINTS_AT_HANDLE) {
+        Mutations.forEach(readSetPart, (meaning, _, value) -> {
+            if (meaning == Mutations.Meaning.POINTS_AT_HANDLE) {
                 giants[0] |= Slice.isGiant(value);
-            } else if (effect == Mutations.Effect.RESHAPES_PROFILE || effect == Mutations.Effect.REPLACES_MARKS) {
+            } else if (meaning == Mutations.Meaning.RESHAPES_PROFILE || meaning == Mutations.Meaning.REPLACES_MARKS) {
                 ByteReader record = Mutations.recordAt(readSetPart.array(), (int) value);
                 if (record.hasMore()) {
                     ProfileRecord.read(record, profile);

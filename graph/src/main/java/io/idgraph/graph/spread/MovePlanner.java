@@ -11,17 +11,17 @@ import org.jspecify.annotations.Nullable;
 /** Plans an epoch that moves the start of a range, by asking the shard that holds it for its content. */
 final class MovePlanner implements Inquiry<EpochPlan> {
     /** The first step assumes that the slice's records are crowded into this fraction of all points. */
-    private static final int MOST_CROWDING = 1024;
+    private static final int CROWDING_MAX = 1024;
 
-    private static final int FEWEST_STEPS = 8;
+    private static final int STEPS_MIN = 8;
 
     private final RangeMove wanted;
-    private final int mostBytes;
+    private final int bytesMax;
     private @Nullable EpochPlan plan;
 
-    MovePlanner(RangeMove wanted, int mostBytes) {
+    MovePlanner(RangeMove wanted, int bytesMax) {
         this.wanted = wanted;
-        this.mostBytes = mostBytes;
+        this.bytesMax = bytesMax;
     }
 
     @Override
@@ -29,7 +29,7 @@ final class MovePlanner implements Inquiry<EpochPlan> {
         SortedMap<Integer, byte[]> questions = new TreeMap<>();
         if (plan == null) {
             ByteWriter question =
-                    new ByteWriter().constant(PlannerQuestion.COPY_RANGE).varint(mostBytes);
+                    new ByteWriter().constant(PlannerQuestion.COPY_RANGE).varint(bytesMax);
             wanted.writeTo(question);
             questions.put(wanted.from(), question.toBytes());
         }
@@ -53,20 +53,20 @@ final class MovePlanner implements Inquiry<EpochPlan> {
 
     /** Copies in steps that widen until each brings a fair part of what is wanted. Always takes at least one point. */
     static byte[] answer(Slice slice, ByteReader question) {
-        int mostBytes = question.smallVarint();
+        int bytesMax = question.smallVarint();
         RangeMove move = RangeMove.read(question);
         ByteWriter content = new ByteWriter();
-        long width = Math.max(1, Keys.POINTS / MOST_CROWDING * mostBytes / (slice.bytes() + mostBytes + 1));
+        long width = Math.max(1, Keys.POINTS / CROWDING_MAX * bytesMax / (slice.bytes() + bytesMax + 1));
         long point = move.firstPoint();
         do {
             long end = Math.min(move.endPoint(), point + width);
             int before = content.size();
             slice.copyRangeTo(content, Keys.firstKeyOf(point), Keys.firstKeyOf(end));
-            if (content.size() - before <= mostBytes / FEWEST_STEPS) {
+            if (content.size() - before <= bytesMax / STEPS_MIN) {
                 width *= 2;
             }
             point = end;
-        } while (point < move.endPoint() && content.size() < mostBytes);
+        } while (point < move.endPoint() && content.size() < bytesMax);
         return new ByteWriter(content.size() + 32)
                 .varint(point)
                 .nested(content.reader())

@@ -31,8 +31,8 @@ public final class Written {
         records.defaultReturnValue(NOWHERE);
         for (int i = 0; i < writeSets.size(); i++) {
             long writeSet = (long) i << Integer.SIZE;
-            Mutations.forEach(writeSets.get(i), (effect, key, value) -> {
-                switch (effect) {
+            Mutations.forEach(writeSets.get(i), (meaning, key, value) -> {
+                switch (meaning) {
                     case POINTS_AT_HANDLE -> additions.add(key, value);
                     case SETS_ENTRY -> entries.add(key, writeSet | value);
                     case RAISES_MARKS -> marks.add(key, writeSet | value);

@@ -13,7 +13,7 @@ final class Cells {
     private static final int STEP_BITS = 4;
 
     /** Most holes are taken again soon, which saves a move and the cache miss of finding the moved record's slot. */
-    private static final int MOST_HOLES = 16;
+    private static final int HOLES_MAX = 16;
 
     interface MoveListener {
         void moved(long from, long to);
@@ -59,7 +59,7 @@ final class Cells {
 
     void free(long cell, MoveListener listener) {
         holes.add(cell);
-        if (holes.size() <= MOST_HOLES) {
+        if (holes.size() <= HOLES_MAX) {
             return;
         }
         long top = top();

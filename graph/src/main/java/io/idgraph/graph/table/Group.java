@@ -29,7 +29,7 @@ final class Group {
     private static final int SIZE_SHIFT = ENTRIES * Byte.SIZE;
     private static final int SIZE_BITS = 3;
     private static final int OVERFLOW_BITS = 5;
-    private static final int MOST_OVERFLOWS = (1 << OVERFLOW_BITS) - 1;
+    private static final int OVERFLOWS_MAX = (1 << OVERFLOW_BITS) - 1;
 
     private Group() {}
 
@@ -69,7 +69,7 @@ final class Group {
 
     static void countOverflow(long group, long key, long change) {
         long header = header(group);
-        if (overflows(header, key) != MOST_OVERFLOWS) {
+        if (overflows(header, key) != OVERFLOWS_MAX) {
             Native.putLong(group, header + (change << overflowShift(key)));
         }
     }
@@ -123,7 +123,7 @@ final class Group {
     }
 
     private static int overflows(long header, long key) {
-        return (int) (header >>> overflowShift(key)) & MOST_OVERFLOWS;
+        return (int) (header >>> overflowShift(key)) & OVERFLOWS_MAX;
     }
 
     private static int overflowShift(long key) {

@@ -5,13 +5,13 @@ package io.idgraph.graph.table;
  * loop that does nothing else.
  */
 public final class Prefetch {
-    public static final int MOST_KEYS = 64;
+    public static final int KEYS_MAX = 64;
 
     /** How far past an address a load may reach. {@link Memory} leaves this much spare after its last page. */
     static final int REACH_BYTES = 4 * Native.CACHE_LINE_BYTES;
 
     /** What to load. Whoever fills it uses it at once. */
-    final long[] addresses = new long[MOST_KEYS];
+    final long[] addresses = new long[KEYS_MAX];
 
     @SuppressWarnings("UnusedVariable") // Keeps the compiler from dropping the loads.
     private int sum;

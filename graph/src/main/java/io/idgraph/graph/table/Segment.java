@@ -22,7 +22,7 @@ final class Segment {
 
     private final long[] blocks;
     private final int groups;
-    private final int mostEntries;
+    private final int entriesMax;
     private int size;
 
     /** An empty segment with room for this many entries and some more. */
@@ -32,7 +32,7 @@ final class Segment {
         int blockBytes = Memory.blockBytesFor((long) wantedGroups * Group.BYTES);
         blocks = new long[Math.ceilDiv(wantedGroups, PAGE_GROUPS)];
         groups = blocks.length * blockBytes / Group.BYTES;
-        mostEntries = (int) (groups * Group.ENTRIES * FULLEST);
+        entriesMax = (int) (groups * Group.ENTRIES * FULLEST);
         for (int i = 0; i < blocks.length; i++) {
             blocks[i] = memory.allocate(blockBytes);
         }
@@ -50,7 +50,7 @@ final class Segment {
     }
 
     boolean hasRoomFor(int more) {
-        return size + more <= mostEntries;
+        return size + more <= entriesMax;
     }
 
     boolean isSparse() {

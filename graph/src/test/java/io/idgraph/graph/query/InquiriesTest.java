@@ -78,7 +78,7 @@ class InquiriesTest {
 
     @Test
     void answersAboutGiantsAreBounded() {
-        int size = ProfileQuestions.MAX_MEMBERS_LISTED / 2 + 1;
+        int size = ProfileQuestions.MEMBERS_LISTED_MAX / 2 + 1;
         tenant.home.changePolicy(LocalTenant.maxProfileSize(size));
         buildChain("a", size);
         buildChain("b", size);
@@ -97,7 +97,7 @@ class InquiriesTest {
                         .getLast()
                         .size())
                 .isEqualTo(size);
-        assertThat(links.links()).hasSize(ProfileLinks.MAX_LINKS);
+        assertThat(links.links()).hasSize(ProfileLinks.LINKS_MAX);
         assertThat(links.truncated()).isTrue();
         assertThatThrownBy(() -> tenant.read(reads -> reads.resolve(inBoth, true)))
                 .isInstanceOf(AnswerTooLargeException.class);

@@ -84,7 +84,7 @@ class RulesAgainstModelTest {
     @Test
     void profilesThatOutgrowThePackedFormAndShrinkBack() {
         for (int seed = 0; seed < SEEDS / 5; seed++) {
-            cutAndJoin(start(seed, 8), PackedProfile.MAX_MEMBERS * 3, 150);
+            cutAndJoin(start(seed, 8), PackedProfile.MEMBERS_MAX * 3, 150);
         }
     }
 

@@ -108,7 +108,7 @@ class SliceTest {
             }
         }
         ByteWriter effects = new ByteWriter();
-        scratch.effects(key -> effects).forEach(Runnable::run);
+        scratch.writeSetSteps(key -> effects).forEach(Runnable::run);
         slice.apply(effects.toBytes());
 
         assertThat(SliceContent.of(slice)).isEqualTo(SliceContent.of(direct));
@@ -123,7 +123,7 @@ class SliceTest {
             scratch.moveInIndex(1, handle, handle + 1);
         }
         ByteWriter effects = new ByteWriter();
-        scratch.effects(key -> effects).forEach(Runnable::run);
+        scratch.writeSetSteps(key -> effects).forEach(Runnable::run);
         slice.apply(effects.toBytes());
 
         assertThat(slice.size(Table.INDEX)).isOne();
@@ -190,8 +190,7 @@ class SliceTest {
             byte[] name = {(byte) random.nextInt(3)};
             switch (random.nextInt(12)) {
                 case 0, 1, 2 -> target.addToIndex(key, random.nextInt(3));
-                case 3 -> target.removeFromIndex(key, random.nextInt(3));
-                case 4 -> target.moveInIndex(key, random.nextInt(3), random.nextInt(3));
+                case 3, 4 -> target.moveInIndex(key, random.nextInt(3), random.nextInt(3));
                 case 5 -> target.putProfile(n, bytes, 0, bytes.length);
                 case 6 -> target.deleteProfile(n);
                 case 7 -> {

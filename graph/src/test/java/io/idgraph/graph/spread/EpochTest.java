@@ -58,7 +58,7 @@ class EpochTest {
         int runsRestored = 0;
         for (int seed = 0; seed < SEEDS; seed++) {
             start(seed, seed % 3 == 0 ? Keys.colliding(seed, 2 + seed % 5) : new Keys(seed));
-            spread.mostReadSetBytes = seed % 4 == 0 ? 300 : spread.mostReadSetBytes;
+            spread.readSetBytesMax = seed % 4 == 0 ? 300 : spread.readSetBytesMax;
             int identifiers = 6 + random.nextInt(seed % 2 == 0 ? 10 : 80);
             List<Event> sent = new ArrayList<>();
             for (int epoch = 0; epoch < 60; epoch++) {
@@ -172,7 +172,7 @@ class EpochTest {
 
         var saved = new ByteReader(Base64.getMimeDecoder().decode(HALF_RUN_IN_VERSION_1));
         try (EpochRun run = EpochRun.read(saved, spread.home, spread.memory)) {
-            assertThat(run.step(Long.MAX_VALUE, (_, _, _, _) -> {})).isTrue();
+            assertThat(run.step(Long.MAX_VALUE, (_, _, _) -> {})).isTrue();
             run.writeSets().values().forEach(slice::apply);
         }
 

@@ -34,7 +34,7 @@ final class SpreadTenant {
     final Transcript transcript = new Transcript();
     Home home;
     Placement placement = Placement.single(1);
-    int mostReadSetBytes = EpochPlanner.READ_SET_BYTES;
+    int readSetBytesMax = EpochPlanner.READ_SET_BYTES_MAX;
     int settledRepeats;
     int repeatsUnsettled;
     int plansTooLarge;
@@ -56,7 +56,7 @@ final class SpreadTenant {
     void submitOverlapping(List<List<EventBatch>> epochs) {
         List<Asking<Optional<EpochDraft>>> drafts = new ArrayList<>();
         epochs.forEach(
-                batches -> drafts.add(new Asking<>(new EpochPlanner(keys, placement, batches, mostReadSetBytes))));
+                batches -> drafts.add(new Asking<>(new EpochPlanner(keys, placement, batches, readSetBytesMax))));
         written.clear();
         for (int i = 0; i < epochs.size(); i++) {
             drafts.subList(i, epochs.size())
@@ -81,7 +81,7 @@ final class SpreadTenant {
 
     void submit(List<EventBatch> batches) {
         runOrSplit(
-                new Asking<>(new EpochPlanner(keys, placement, batches, mostReadSetBytes))
+                new Asking<>(new EpochPlanner(keys, placement, batches, readSetBytesMax))
                         .finish()
                         .map(EpochDraft::plan)
                         .orElse(null),
@@ -142,12 +142,12 @@ final class SpreadTenant {
     }
 
     /** Returns the size of the plan, or 0 if there was nothing left to move. */
-    int moveTowards(List<Integer> shards, int mostBytes) {
+    int moveTowards(List<Integer> shards, int bytesMax) {
         RangeMove move = placement.nextMove(shards);
         if (move == null) {
             return 0;
         }
-        EpochPlan plan = new Asking<>(EpochPlanner.move(move, mostBytes)).finish();
+        EpochPlan plan = new Asking<>(EpochPlanner.move(move, bytesMax)).finish();
         run(plan);
         return plan.byteSize();
     }
@@ -189,7 +189,7 @@ final class SpreadTenant {
         Map<Integer, String> ofAnotherReplica = writeSetsOfUnbrokenRun(entry);
         EpochRun run = new EpochRun(home, placement, memory, EpochPlan.read(entry.reader()));
         int restartsLeft = 3;
-        while (!run.step(1L << random.nextInt(12), (index, batch, first, decided) -> transcript.add(decided))) {
+        while (!run.step(1L << random.nextInt(12), (_, _, decided) -> transcript.add(decided))) {
             if (!home.isMidEvent() && random.nextInt(8) == 0 && restartsLeft-- > 0) {
                 run = restartHome(run);
             }
@@ -205,7 +205,7 @@ final class SpreadTenant {
         try (Home other = new Home(keys, memory)) {
             copy(home.scan(), other::restore);
             try (EpochRun run = new EpochRun(other, placement, memory, EpochPlan.read(entry.reader()))) {
-                run.step(Long.MAX_VALUE, (_, _, _, _) -> {});
+                run.step(Long.MAX_VALUE, (_, _, _) -> {});
                 return inHex(run.writeSets());
             }
         }

@@ -77,7 +77,7 @@ final class SubmissionBuilder {
             idInvalid = first != 'n';
             return;
         }
-        idInvalid = json.textLength() > PackedText.MAX_BYTES
+        idInvalid = json.textLength() > PackedText.BYTES_MAX
                 || !Utf8.isValid(json.text(), json.textStart(), json.textEnd());
         if (!idInvalid) {
             id.raw(json.text(), json.textStart(), json.textLength());
@@ -156,7 +156,7 @@ final class SubmissionBuilder {
 
     /** Invalid identifiers are limited too, or an answer could be many times the size of its request. */
     private boolean isOverfull() {
-        return identifiers.overflowed() || ignored.size() > Event.MAX_IDENTIFIERS;
+        return identifiers.overflowed() || ignored.size() > Event.IDENTIFIERS_MAX;
     }
 
     private @Nullable RefusalReason judge(Op op, long ts) {

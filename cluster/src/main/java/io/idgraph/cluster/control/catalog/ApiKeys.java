@@ -53,13 +53,13 @@ public final class ApiKeys {
         }
     }
 
-    void read(ByteReader in) {
+    void restore(ByteReader in) {
         in.list(KeyEntry::read).forEach(this::add);
         revoked.addAll(in.list(KeyHash::read));
     }
 
-    void write(ByteWriter out) {
-        out.list(byTenant.values().stream().flatMap(List::stream).toList(), KeyEntry::write);
-        out.list(revoked, KeyHash::write);
+    void writeTo(ByteWriter out) {
+        out.list(byTenant.values().stream().flatMap(List::stream).toList(), KeyEntry::writeTo);
+        out.list(revoked, KeyHash::writeTo);
     }
 }

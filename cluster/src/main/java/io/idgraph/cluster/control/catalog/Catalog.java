@@ -47,16 +47,16 @@ public final class Catalog {
         in.list(NodeEntry::read).forEach(node -> catalog.nodes.put(node.id(), node));
         in.list(ShardEntry::read).forEach(shard -> catalog.groups.put(shard.id(), shard));
         in.list(TenantRecord::read).forEach(catalog::put);
-        catalog.keys.read(in);
+        catalog.keys.restore(in);
         return catalog;
     }
 
-    public ByteWriter write(ByteWriter out) {
+    public ByteWriter writeTo(ByteWriter out) {
         out.u8(FORMAT).varint(version);
-        out.list(nodes.values(), NodeEntry::write);
-        out.list(groups.values(), ShardEntry::write);
-        out.list(tenants.values(), TenantRecord::write);
-        keys.write(out);
+        out.list(nodes.values(), NodeEntry::writeTo);
+        out.list(groups.values(), ShardEntry::writeTo);
+        out.list(tenants.values(), TenantRecord::writeTo);
+        keys.writeTo(out);
         return out;
     }
 

@@ -56,15 +56,15 @@ public sealed interface Change {
         };
     }
 
-    default void write(ByteWriter out) {
+    default void writeTo(ByteWriter out) {
         switch (this) {
             case NodeJoined(var info, long incarnation) -> {
-                info.write(out.u8(0));
+                info.writeTo(out.u8(0));
                 out.i64(incarnation);
             }
             case NodeDraining(var node) -> out.u8(1).string(node);
             case NodeRetired(var node) -> out.u8(2).string(node);
-            case ShardCreated(var shard) -> shard.write(out.u8(3));
+            case ShardCreated(var shard) -> shard.writeTo(out.u8(3));
             case ReplicasSeen(int shard, var nodes) ->
                 Lists.writeNodes(nodes, out.u8(4).varint(shard));
             case ReplicasWanted(int shard, var nodes) ->
@@ -75,8 +75,8 @@ public sealed interface Change {
                 out.u8(7).varint(tenant).varint(home).varint(moves);
             case PlacementWanted(int tenant, int home, var shards) ->
                 Lists.writeShards(shards, out.u8(8).varint(tenant).varint(home));
-            case KeyCreated(var key) -> key.write(out.u8(9));
-            case KeyRevoked(var hash) -> hash.write(out.u8(10));
+            case KeyCreated(var key) -> key.writeTo(out.u8(9));
+            case KeyRevoked(var hash) -> hash.writeTo(out.u8(10));
         }
     }
 }

@@ -19,8 +19,8 @@ public record NodeEntry(NodeInfo info, long incarnation, Standing standing) {
         return new NodeEntry(NodeInfo.read(in), in.i64(), in.constant(Standing.values()));
     }
 
-    void write(ByteWriter out) {
-        info.write(out);
+    void writeTo(ByteWriter out) {
+        info.writeTo(out);
         out.i64(incarnation).constant(standing);
     }
 

@@ -35,7 +35,7 @@ public record ShardEntry(int id, List<Member> founders, boolean open, List<Strin
                 Lists.readNodes(in));
     }
 
-    void write(ByteWriter out) {
+    void writeTo(ByteWriter out) {
         out.varint(id)
                 .list(founders, (founder, item) -> item.string(founder.node()).i64(founder.incarnation()))
                 .bool(open);

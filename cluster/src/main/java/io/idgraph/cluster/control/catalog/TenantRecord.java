@@ -18,7 +18,7 @@ public record TenantRecord(TenantEntry entry, int partitions, int homeMoves) {
         return new TenantRecord(entry, in.smallVarint(), in.smallVarint());
     }
 
-    void write(ByteWriter out) {
+    void writeTo(ByteWriter out) {
         out.varint(entry.id()).string(entry.name()).i64(entry.seed());
         out.varint(entry.home()).varint(entry.wantedHome());
         Lists.writeShards(entry.wantedShards(), out);

@@ -13,7 +13,7 @@ public sealed interface Update {
     static ByteWriter write(Catalog catalog, long knownVersion) {
         List<Change> changes = catalog.changesAfter(knownVersion);
         var out = new ByteWriter().bool(changes != null);
-        return changes == null ? catalog.write(out) : out.varint(knownVersion).list(changes, Change::write);
+        return changes == null ? catalog.writeTo(out) : out.varint(knownVersion).list(changes, Change::writeTo);
     }
 
     static Update read(ByteReader in) {

@@ -36,7 +36,7 @@ public final class ControlMachine implements StateMachine {
     static byte[] entryOf(List<Change> changes) {
         return new ByteWriter()
                 .u8(ENTRY_FORMAT_VERSION)
-                .list(changes, Change::write)
+                .list(changes, Change::writeTo)
                 .toBytes();
     }
 
@@ -50,7 +50,7 @@ public final class ControlMachine implements StateMachine {
 
     @Override
     public Snapshot snapshot() {
-        var rest = new ByteReader(catalog.write(new ByteWriter()).toBytes());
+        var rest = new ByteReader(catalog.writeTo(new ByteWriter()).toBytes());
         return new Snapshot() {
             @Override
             public byte @Nullable [] next() {

@@ -40,7 +40,7 @@ public final class LeaderRequests {
         Supplier<ByteWriter> update = () -> Update.write(catalog, knownVersion);
         if (ask == Ask.HEARTBEAT) {
             List<LeaderTransfer> handovers = coordinator.hear(Report.read(in));
-            return coordinator.whenCaughtUp().thenApply(_ -> update.get().list(handovers, LeaderTransfer::write));
+            return coordinator.whenCaughtUp().thenApply(_ -> update.get().list(handovers, LeaderTransfer::writeTo));
         }
         return coordinator
                 .barrier()

@@ -9,7 +9,7 @@ public record LeaderTransfer(int shard, String to) {
         return new LeaderTransfer(in.smallVarint(), in.string());
     }
 
-    public void write(ByteWriter out) {
+    public void writeTo(ByteWriter out) {
         out.varint(shard).string(to);
     }
 }

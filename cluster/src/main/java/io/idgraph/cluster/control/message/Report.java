@@ -30,8 +30,8 @@ public record Report(
                 in.list(load -> new ShardLoad(load.smallVarint(), load.varint(), load.list(Report::readTenant))));
     }
 
-    public void write(ByteWriter out) {
-        info.write(out);
+    public void writeTo(ByteWriter out) {
+        info.writeTo(out);
         out.bool(incarnation.isPresent());
         incarnation.ifPresent(out::i64);
         out.bool(healthy);

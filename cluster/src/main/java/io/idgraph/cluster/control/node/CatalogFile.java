@@ -37,7 +37,7 @@ final class CatalogFile {
 
     /** One at a time. */
     CompletableFuture<Void> save(Catalog catalog) {
-        byte[] body = catalog.write(new ByteWriter()).toBytes();
+        byte[] body = catalog.writeTo(new ByteWriter()).toBytes();
         ByteWriter content =
                 new ByteWriter().i32(Checksum.of(body, 0, body.length)).raw(body);
         try {

@@ -82,7 +82,7 @@ public final class Heartbeats {
         }
         calling = true;
         // Taken as a task of its own, so that a future cannot swallow a failure.
-        link.askLeader(Ask.HEARTBEAT, sent::write, loop.millis() + CALL_MILLIS)
+        link.askLeader(Ask.HEARTBEAT, sent::writeTo, loop.millis() + CALL_MILLIS)
                 .whenComplete((reply, thrown) -> loop.execute(() -> {
                     calling = false;
                     if (thrown != null) {

@@ -70,7 +70,7 @@ public final class LocalAdministration implements Administration {
     @Override
     public CompletableFuture<KeyEntry> createKey(String tenant, KeyHash hash, KeyScope scope) {
         var key = new KeyEntry(hash, tenant, scope, loop.wallMillis());
-        return link.askLeader(Ask.CREATE_KEY, key::write, deadline()).thenApply(_ -> key);
+        return link.askLeader(Ask.CREATE_KEY, key::writeTo, deadline()).thenApply(_ -> key);
     }
 
     @Override
@@ -88,7 +88,7 @@ public final class LocalAdministration implements Administration {
                         .filter(key -> key.id().equals(keyId))
                         .findFirst()
                         .orElseThrow(LocalAdministration::noSuchKey))
-                .thenCompose(key -> link.askLeader(Ask.REVOKE_KEY, key.hash()::write, deadline))
+                .thenCompose(key -> link.askLeader(Ask.REVOKE_KEY, key.hash()::writeTo, deadline))
                 .thenCompose(_ -> link.spreadToAll());
     }
 

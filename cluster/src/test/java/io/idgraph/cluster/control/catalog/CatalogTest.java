@@ -84,7 +84,7 @@ class CatalogTest {
         EVERY_KIND.forEach(catalog::apply);
         List<byte[]> samples = List.of(
                 Update.write(catalog, 0).toBytes(),
-                catalog.write(new ByteWriter().bool(false)).toBytes());
+                catalog.writeTo(new ByteWriter().bool(false)).toBytes());
         var mutator = new Mutator(new SplittableRandom(1));
         int refused = 0;
         for (int i = 0; i < 5_000 * Mutator.EFFORT; i++) {

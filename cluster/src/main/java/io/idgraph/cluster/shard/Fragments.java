@@ -7,16 +7,16 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Carries byte arrays of any size, such as a giant profile, through messages and log entries of bounded size. */
-public final class Pieces {
-    private Pieces() {}
+public final class Fragments {
+    private Fragments() {}
 
     /** Gives null after the last array. */
     public interface Source {
         byte @Nullable [] next();
     }
 
-    /** Unless it ends its array, the next piece continues that. */
-    public record Piece(byte[] bytes, boolean endsArray) {}
+    /** Unless it ends its array, the next fragment continues that. */
+    public record Fragment(byte[] bytes, boolean endsArray) {}
 
     /** Hands out a source's arrays in order, cutting those that are too large. */
     public static final class Cutter {
@@ -29,17 +29,17 @@ public final class Pieces {
             this.bytesMax = bytesMax;
         }
 
-        /** Null after the last piece. */
-        public @Nullable Piece next() {
+        /** Null after the last fragment. */
+        public @Nullable Fragment next() {
             if (!isMidArray()) {
                 byte[] array = arrays.next();
                 if (array == null || array.length <= bytesMax) {
-                    return array == null ? null : new Piece(array, true);
+                    return array == null ? null : new Fragment(array, true);
                 }
                 rest = new ByteReader(array);
             }
             byte[] bytes = rest.raw(Math.min(bytesMax, rest.remaining()));
-            return new Piece(bytes, !isMidArray());
+            return new Fragment(bytes, !isMidArray());
         }
 
         boolean isMidArray() {
@@ -51,9 +51,9 @@ public final class Pieces {
     static final class Joiner {
         private final List<byte[]> begun = new ArrayList<>(0);
 
-        /** The whole array if this piece ends it, and else null. */
-        byte @Nullable [] add(byte[] piece, boolean endsArray) {
-            begun.add(piece);
+        /** The whole array if this fragment ends it, and else null. */
+        byte @Nullable [] add(byte[] fragment, boolean endsArray) {
+            begun.add(fragment);
             if (!endsArray) {
                 return null;
             }
@@ -79,7 +79,7 @@ public final class Pieces {
                 return begun.getFirst();
             }
             var whole = new ByteWriter(
-                    begun.stream().mapToInt(piece -> piece.length).sum());
+                    begun.stream().mapToInt(fragment -> fragment.length).sum());
             begun.forEach(whole::raw);
             return whole.array();
         }
