@@ -8,7 +8,7 @@ Yet B and C must serve if B has merely restarted.
 
 ## What to do about a disk in doubt
 
-**The plan: come back as a new member.** The disk gets a new identity, joins as a learner and replaces its old self. We
+**First idea: come back as a new member.** The disk gets a new identity, joins as a learner and replaces its old self. We
 did not build it, because of three cases that fail on paper:
 
 - Three directories restored from backup are three strangers, and nobody is left to let them in.

@@ -18,7 +18,7 @@ by kind. This is async-profiler over three nodes, for a million events in batche
 The threads were woken 36,000 times for 2,000 batches. At this load there is little to share a wake-up with, so each
 message or hand-off is paid in full, in the kernel and in cold caches.
 
-Unless marked *quiet*, figures are from a 32-core virtual machine whose speed changed by half with its other users.
+Unless marked *quiet*, figures are from a 32-core virtual machine whose speed changed by half with its load.
 Variants ran at the same time, or were compared by their ratio to the time spent parsing.
 
 ## One follower at once, the other in lumps

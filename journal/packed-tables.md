@@ -25,7 +25,7 @@ took 200 ns there, and the same run varied by about 20%.
 
 ## What was tried
 
-The first multimap was linear probing in hash order, 78–88% full. It was compact, and I expected it to be fast because
+The first multimap was linear probing in hash order, 78–88% full. It was compact, and we expected it to be fast because
 a search touches one or two cache lines. It was not: about half of a backfill went on mispredicted loops and shifting
 entries along. It was replaced by groups of five entries in one cache line, compared without a branch, 58–72% full.
 [Speed](speed.md#the-rules) has the later change to tags, and to 78%.
@@ -42,7 +42,7 @@ entries along. It was replaced by groups of five entries in one cache line, comp
 - **A restore took 4,200 ns an identifier.** A scan gave out entries in slot order, so they all landed at the start of
   the new table while it was small, in one long run. Shuffling each step brought that to 700 ns, groups to about 350,
   and announcing each step's size, so that the table grows once, to 110–230.
-- **I suspected the bounds checks of `MemorySegment`.** A copy of the code on `Unsafe` found an entry in 20 ns instead
+- **We suspected the bounds checks of `MemorySegment`.** A copy of the code on `Unsafe` found an entry in 20 ns instead
   of 24, and whole runs did not differ. The checked form stays.
 - **Touching ahead.** Java has no prefetch instruction, so a tight loop loads one word from each place that the next 32
   events will need. Alternating variants batch by batch in one process, one or two lines a group, three or four a

@@ -22,7 +22,7 @@ side; switches in the product were ruled out, and lying disks alone cannot expre
 | A founder that was cut off, and then marked for a move, never founded its replica. One wiped disk then left the shard shut | 1 of 20,000 | A node founds every group that still lists it |
 | A deposed leader kept a freshness bound at an entry that was later cut off, and in an idle group refused `at_least` reads for ever | 1 seed in three sweeps | A newer bound replaces higher older ones |
 | On a slow disk a fetched checkpoint became durable before the group's first log record. After a power loss that looked like a lost disk, and one real loss then stopped the shard | 1 of 20,000 | A sound log with no record of a group discards its checkpoint |
-| After three disk losses on its leader's node, a follower never caught up | 1 of 5,000 | Cause not found. Replication changed that hour, and it has not come back, though every run now checks each replica's lag |
+| After three disk losses on its leader's node, a follower never caught up | 1 of 5,000 | Cause not found. Replication changed just afterwards, and it has not come back, though every run now checks each replica's lag |
 
 ## What was wrong with the simulator
 

@@ -38,7 +38,7 @@ Packed tables. With three replicas RocksDB's best case is about 20,000 live even
 replication, so 3 million a second would take 150–180 cores for the store alone, against under ten. Beyond memory it
 is slower again, and that is the only case in which it holds more.
 
-I had expected RocksDB to take less room, since it has no empty slots. It took more: each small index entry carries
+We had expected RocksDB to take less room, since it has no empty slots. It took more: each small index entry carries
 its own key and bookkeeping, and old versions wait for compaction. A repeat is its worst kind of work: raising one mark
 writes the whole profile again.
 
