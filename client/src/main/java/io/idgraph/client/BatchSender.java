@@ -7,7 +7,7 @@ import java.util.List;
 
 /** Sends JSON events in as few requests as the API allows, one request after another so that order is kept. */
 final class BatchSender {
-    static final int MAX_EVENTS = 10_000;
+    static final int EVENTS_MAX = 10_000;
 
     /** Far below the API's limit: a larger request saves nothing more, and makes other tenants wait longer. */
     static final int TARGET_BYTES = 1 << 20;
@@ -36,7 +36,7 @@ final class BatchSender {
     }
 
     static boolean isFull(int events, int bytes) {
-        return events >= MAX_EVENTS || bytes >= TARGET_BYTES;
+        return events >= EVENTS_MAX || bytes >= TARGET_BYTES;
     }
 
     private void post(List<byte[]> events, List<Result> results) {

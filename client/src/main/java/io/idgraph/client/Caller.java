@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 /** Repeats a call, on other nodes if need be, until it succeeds, is rejected for good, or has taken too long. */
 final class Caller {
     private static final long FIRST_BACKOFF_MILLIS = 25;
-    private static final long MAX_BACKOFF_MILLIS = 2_000;
+    private static final long BACKOFF_MILLIS_MAX = 2_000;
 
     private final Http http;
     private final Router router;
@@ -27,7 +27,7 @@ final class Caller {
 
     <T> T call(@Nullable String tenant, Request request, BodyHandler<T> handler) {
         long began = System.nanoTime();
-        for (long backoff = FIRST_BACKOFF_MILLIS; ; backoff = Math.min(2 * backoff, MAX_BACKOFF_MILLIS)) {
+        for (long backoff = FIRST_BACKOFF_MILLIS; ; backoff = Math.min(2 * backoff, BACKOFF_MILLIS_MAX)) {
             URI node = router.nodeFor(tenant);
             Http.Answer<T> answer = http.send(node, request, handler);
             IdgraphException failure = answer.failure();

@@ -41,7 +41,7 @@ public record NodeOptions(
     public static final int DEFAULT_PEER_PORT = 8400;
 
     private static final Pattern NODE_ID = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,62}");
-    private static final long LEAST_MEMORY_BYTES = 128 << 20;
+    private static final long MEMORY_BYTES_MIN = 128 << 20;
 
     public NodeOptions {
         checkNode(id, advertisedPeer);
@@ -51,9 +51,7 @@ public record NodeOptions(
                 !seeds.containsKey(id) || seeds.size() == 3,
                 "a node that is among its own seeds is a founder, and needs exactly the three founders as seeds");
         check(advertisedUrl.matches("https?://[^\\s/]+\\S*"), "the advertised URL must start with http:// or https://");
-        check(
-                memoryBytes >= LEAST_MEMORY_BYTES,
-                "a node needs at least " + (LEAST_MEMORY_BYTES >> 20) + " MiB of memory");
+        check(memoryBytes >= MEMORY_BYTES_MIN, "a node needs at least " + (MEMORY_BYTES_MIN >> 20) + " MiB of memory");
         seeds = Map.copyOf(seeds);
     }
 

@@ -78,8 +78,8 @@ public final class LocalCluster implements AutoCloseable {
 
     /** Starts those of the first {@code nodes} that are not running, waits until they serve, and returns them. */
     public List<Integer> up(int nodes) throws IOException {
-        if (nodes < FOUNDERS || nodes > Ports.MAX_NODES) {
-            throw new IllegalArgumentException("a local cluster has " + FOUNDERS + " to " + Ports.MAX_NODES + " nodes");
+        if (nodes < FOUNDERS || nodes > Ports.NODES_MAX) {
+            throw new IllegalArgumentException("a local cluster has " + FOUNDERS + " to " + Ports.NODES_MAX + " nodes");
         }
         Files.createDirectories(directory.path());
         List<Integer> stopped;

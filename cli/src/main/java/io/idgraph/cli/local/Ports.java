@@ -8,7 +8,7 @@ import java.util.stream.IntStream;
 
 /** A local cluster's ports: node i has HTTP on base + i and its peers on base + 500 + i. */
 record Ports(int base) {
-    static final int MAX_NODES = 500;
+    static final int NODES_MAX = 500;
 
     /** Free ports are looked for below the range that Linux gives to outgoing connections. */
     private static final int SEARCH_FROM = 10_000;
@@ -17,8 +17,8 @@ record Ports(int base) {
     private static final int SEARCH_TRIES = 100;
 
     Ports {
-        if (base < 1 || base + 2 * MAX_NODES > 65_536) {
-            throw new IllegalArgumentException("the port must be from 1 to " + (65_536 - 2 * MAX_NODES));
+        if (base < 1 || base + 2 * NODES_MAX > 65_536) {
+            throw new IllegalArgumentException("the port must be from 1 to " + (65_536 - 2 * NODES_MAX));
         }
     }
 
@@ -37,7 +37,7 @@ record Ports(int base) {
     }
 
     int peer(int node) {
-        return base + MAX_NODES + node;
+        return base + NODES_MAX + node;
     }
 
     boolean areFree(int node) {

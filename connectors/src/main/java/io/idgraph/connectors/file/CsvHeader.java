@@ -29,11 +29,11 @@ public record CsvHeader(int line, char delimiter, List<String> names, List<Strin
     private static final Pattern TYPE = Pattern.compile("[a-z][a-z0-9_]{0,31}");
     private static final Set<String> WELL_KNOWN = Set.of("login", "email", "phone", "device", "cookie", TIME);
     private static final List<Character> DELIMITERS = List.of(',', ';', '\t', '|');
-    private static final int MAX_LINE = 20;
+    private static final int HEAD_LINES_MAX = 20;
 
     /** Takes the first row, unless that looks like a title and a later one names a well-known column. */
     static CsvHeader find(String head, CsvOptions options) throws BadFileException {
-        List<String> lines = head.lines().limit(MAX_LINE).toList();
+        List<String> lines = head.lines().limit(HEAD_LINES_MAX).toList();
         List<CsvHeader> candidates = new ArrayList<>();
         for (int i = 0; i < lines.size(); i++) {
             read(i + 1, lines.get(i), options).ifPresent(candidates::add);

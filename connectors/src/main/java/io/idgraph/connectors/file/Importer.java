@@ -11,7 +11,7 @@ import java.util.concurrent.Future;
 /** Sends a file's rows and reports every result, in the order of the file, on the calling thread. */
 public final class Importer {
     /** Bounds the rows that are refused here and wait to be reported. The writer bounds the others. */
-    private static final int MAX_UNREPORTED = 100_000;
+    private static final int UNREPORTED_MAX = 100_000;
 
     /** Is told what became of the row that starts on a line. */
     public interface Listener {
@@ -34,7 +34,7 @@ public final class Importer {
         try {
             for (Row row = rows.next(); row != null; row = rows.next()) {
                 unreported.add(new Sent(row.line(), send(row)));
-                if (unreported.size() >= MAX_UNREPORTED) {
+                if (unreported.size() >= UNREPORTED_MAX) {
                     writer.flush();
                 }
                 reportFinished();

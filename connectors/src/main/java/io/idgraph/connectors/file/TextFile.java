@@ -13,7 +13,7 @@ import org.apache.commons.io.input.BOMInputStream;
 
 /** A file as text, with a bound on the length of a row so that a missing quote cannot fill the memory. */
 public final class TextFile {
-    static final int MAX_ROW_CHARS = 1 << 20;
+    static final int ROW_CHARS_MAX = 1 << 20;
     static final String WRONG_ENCODING = "the text is not in the expected encoding; name it with --encoding";
 
     /** What the decoder puts in place of bytes that it cannot read. */
@@ -69,7 +69,7 @@ public final class TextFile {
 
         @Override
         public int read(char[] buffer, int offset, int length) throws IOException {
-            if (rowChars > MAX_ROW_CHARS) {
+            if (rowChars > ROW_CHARS_MAX) {
                 throw new BadFileException(
                         rowLine, "the row is over a million characters long; is a quote or a line break missing?");
             }

@@ -134,7 +134,7 @@ class CsvRowsTest {
 
     @Test
     void aMissingQuoteCannotSwallowAHugeFile() {
-        String file = "login\n\"open\n" + "row\n".repeat(TextFile.MAX_ROW_CHARS);
+        String file = "login\n\"open\n" + "row\n".repeat(TextFile.ROW_CHARS_MAX);
 
         assertThatThrownBy(() -> read(file)).hasMessageStartingWith("line 2: the row is over a million");
     }

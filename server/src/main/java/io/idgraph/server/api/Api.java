@@ -111,7 +111,7 @@ public final class Api implements Application {
         boolean hasKey = call.caller() != null;
         String account = call.knownTenant() != null ? call.tenant() : hasKey ? OPERATOR_ACCOUNT : KEYLESS_ACCOUNT;
         int maxBodyBytes =
-                hasKey ? route.maxBodyBytes() : Math.min(route.maxBodyBytes(), IntakeCalls.MAX_KEYLESS_BYTES);
+                hasKey ? route.maxBodyBytes() : Math.min(route.maxBodyBytes(), IntakeCalls.KEYLESS_BYTES_MAX);
         return new Admission(
                 account,
                 hasKey,

@@ -2,7 +2,6 @@ package io.idgraph.server.api;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
-import com.fasterxml.jackson.core.io.NumberOutput;
 import io.idgraph.graph.event.EventCursor;
 import io.idgraph.graph.event.Op;
 import io.idgraph.graph.rules.Outcomes;
@@ -27,7 +26,6 @@ final class EventResults {
     private static final byte[][] OPENINGS =
             Arrays.stream(Status.values()).map(status -> opening(status.text())).toArray(byte[][]::new);
     private static final int USUAL_RESULT_BYTES = 44;
-    private static final int MOST_DIGITS = 20;
 
     private final Submission submission;
     private final @Nullable Outcomes outcomes;
@@ -86,9 +84,8 @@ final class EventResults {
         Status status = all.status(event);
         boolean showHeld = status == Status.HELD && !discreet;
         if (remark == null && !showHeld && !isUnlink) {
-            out.raw(discreet ? SAVED_OPENING : OPENINGS[status.ordinal()]).reserve(MOST_DIGITS);
-            out.resize(NumberOutput.outputLong(all.position(event), out.array(), out.size()));
-            out.u8('}');
+            out.raw(discreet ? SAVED_OPENING : OPENINGS[status.ordinal()]);
+            JsonParts.number(out, all.position(event)).u8('}');
             return;
         }
         append(json -> {

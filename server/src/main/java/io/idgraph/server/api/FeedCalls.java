@@ -19,8 +19,8 @@ import java.util.concurrent.CompletableFuture;
 /** The calls with which a consumer keeps a copy: the log, the changes and the export. */
 record FeedCalls(Tenants tenants) {
     private static final int DEFAULT_PAGE = 1000;
-    private static final int MAX_PAGE = 10_000;
-    private static final long MAX_WAIT_SECONDS = 30;
+    private static final int PAGE_MAX = 10_000;
+    private static final long WAIT_SECONDS_MAX = 30;
 
     List<Route> routes() {
         return List.of(
@@ -31,7 +31,7 @@ record FeedCalls(Tenants tenants) {
 
     private CompletableFuture<Response> log(Call call) {
         long after = call.number("after", 0, 0);
-        int limit = call.limit(DEFAULT_PAGE, MAX_PAGE);
+        int limit = call.limit(DEFAULT_PAGE, PAGE_MAX);
         return tenants.onLoop(call, tenant -> tenants.service().log(tenant, after, limit))
                 .thenApply(entries ->
                         Response.json(json -> JsonParts.objects(json, "events", entries, entry -> write(json, entry))));
@@ -39,8 +39,8 @@ record FeedCalls(Tenants tenants) {
 
     private CompletableFuture<Response> changes(Call call) {
         long after = call.number("after", 0, 0);
-        int limit = call.limit(DEFAULT_PAGE, MAX_PAGE);
-        long waitMillis = 1000 * Math.min(call.number("wait", 0, 0), MAX_WAIT_SECONDS);
+        int limit = call.limit(DEFAULT_PAGE, PAGE_MAX);
+        long waitMillis = 1000 * Math.min(call.number("wait", 0, 0), WAIT_SECONDS_MAX);
         return tenants.onLoop(call, waitMillis, tenant -> tenants.service().changes(tenant, after, limit, waitMillis))
                 .thenApply(changes -> Response.json(
                         json -> JsonParts.objects(json, "changes", changes, change -> write(json, change))));

@@ -23,9 +23,9 @@ import org.jspecify.annotations.Nullable;
 /** The ways in for events: the native call, and the paths of the Segment and RudderStack SDKs. */
 final class IntakeCalls {
     /** Some Segment SDKs put the key at the end of the body. Their batches stop at 500 KiB. */
-    static final int MAX_KEYLESS_BYTES = 1 << 20;
+    static final int KEYLESS_BYTES_MAX = 1 << 20;
 
-    private static final int MAX_BODY_BYTES = 8 << 20;
+    private static final int BODY_BYTES_MAX = 8 << 20;
     private static final int LONG_BODY_BYTES = 256 << 10;
     private static final long LONG_BODY_WAIT_MILLIS = 500;
     private static final List<String> SEGMENT_BATCH_PATHS = List.of("batch", "import");
@@ -58,7 +58,7 @@ final class IntakeCalls {
                     Access.SEGMENT,
                     call -> segment(call, (parser, _) -> parser.segmentEvent(path.equals("group")))));
         }
-        routes.replaceAll(route -> route.asQuick().withBodyUpTo(MAX_BODY_BYTES).withGate(shedder::checkHead));
+        routes.replaceAll(route -> route.asQuick().withBodyUpTo(BODY_BYTES_MAX).withGate(shedder::checkHead));
         return routes;
     }
 

@@ -16,14 +16,14 @@ import java.util.List;
 
 /** Reads the small JSON objects that calls other than intake take. */
 final class JsonBody {
-    private static final int MAX_DEPTH = 16;
+    private static final int DEPTH_MAX = 16;
     /** A tree is far larger than its text, so its size is limited too. */
-    private static final int MAX_TOKENS = 100_000;
+    private static final int TOKENS_MAX = 100_000;
 
     private static final ObjectMapper MAPPER = JsonMapper.builder(JsonFactory.builder()
                     .streamReadConstraints(StreamReadConstraints.builder()
-                            .maxNestingDepth(MAX_DEPTH)
-                            .maxTokenCount(MAX_TOKENS)
+                            .maxNestingDepth(DEPTH_MAX)
+                            .maxTokenCount(TOKENS_MAX)
                             .build())
                     .build())
             .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)

@@ -1,10 +1,12 @@
 package io.idgraph.server.api;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.io.NumberOutput;
 import io.idgraph.graph.profile.ProfileView;
 import io.idgraph.graph.query.Link;
 import io.idgraph.graph.rules.HeldPair;
 import io.idgraph.server.intake.Remark;
+import io.idgraph.wire.ByteWriter;
 import java.io.IOException;
 import java.util.Collection;
 import java.util.List;
@@ -12,7 +14,16 @@ import org.jspecify.annotations.Nullable;
 
 /** The pieces of JSON that several answers share. */
 final class JsonParts {
+    private static final int LONG_CHARS_MAX = 20;
+
     private JsonParts() {}
+
+    /** For answers that are written without a generator. */
+    static ByteWriter number(ByteWriter out, long value) {
+        out.reserve(LONG_CHARS_MAX);
+        out.resize(NumberOutput.outputLong(value, out.array(), out.size()));
+        return out;
+    }
 
     /** Writes the fields of one item's object. */
     interface Item<T> {

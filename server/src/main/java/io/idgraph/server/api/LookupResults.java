@@ -1,8 +1,8 @@
 package io.idgraph.server.api;
 
+import static io.idgraph.server.api.JsonParts.number;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
-import com.fasterxml.jackson.core.io.NumberOutput;
 import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.profile.ProfileView;
 import io.idgraph.graph.query.Resolution;
@@ -25,7 +25,6 @@ final class LookupResults {
     private static final byte[] AS_OF = ascii(",\"as_of\":");
     private static final byte[] END = ascii("]}\n");
     private static final int USUAL_PROFILE_BYTES = 84;
-    private static final int MOST_DIGITS = 20;
 
     private LookupResults() {}
 
@@ -54,12 +53,6 @@ final class LookupResults {
             JsonFields fields = json -> JsonParts.profile(json, profile, asOf);
             fields.appendTo(out);
         }
-    }
-
-    private static ByteWriter number(ByteWriter out, long value) {
-        out.reserve(MOST_DIGITS);
-        out.resize(NumberOutput.outputLong(value, out.array(), out.size()));
-        return out;
     }
 
     private static byte[] ascii(String text) {

@@ -19,9 +19,9 @@ import java.util.function.BiFunction;
 
 /** Reads of a tenant's graph as it stands. */
 record ProfileCalls(Tenants tenants) {
-    private static final int MAX_LOOKUP_BODY_BYTES = 4 << 20;
+    private static final int LOOKUP_BODY_BYTES_MAX = 4 << 20;
     private static final int DEFAULT_PAGE = 100;
-    private static final int MAX_PAGE = 1000;
+    private static final int PAGE_MAX = 1000;
 
     List<Route> routes() {
         return List.of(
@@ -29,7 +29,7 @@ record ProfileCalls(Tenants tenants) {
                         .asQuick(),
                 Route.post(Route.TENANT + "/resolve", Access.READ, withRegion(this::resolveMany))
                         .asQuick()
-                        .withBodyUpTo(MAX_LOOKUP_BODY_BYTES),
+                        .withBodyUpTo(LOOKUP_BODY_BYTES_MAX),
                 Route.get(Route.TENANT + "/profiles/{id}", Access.READ, this::profile)
                         .asQuick(),
                 Route.get(Route.TENANT + "/explain", Access.READ, withRegion(this::explain)),
@@ -115,7 +115,7 @@ record ProfileCalls(Tenants tenants) {
 
     private CompletableFuture<Response> held(Call call, Tenant tenant) {
         Identifier only = call.text("identifier") == null ? null : identifier(call, tenant, "identifier");
-        return read(call, Query.held(only, call.text("cursor"), call.limit(DEFAULT_PAGE, MAX_PAGE)))
+        return read(call, Query.held(only, call.text("cursor"), call.limit(DEFAULT_PAGE, PAGE_MAX)))
                 .thenApply(page -> Response.json(json -> {
                     JsonParts.held(json, page.held());
                     json.writeStringField("cursor", page.cursor());
@@ -123,7 +123,7 @@ record ProfileCalls(Tenants tenants) {
     }
 
     private CompletableFuture<Response> blocked(Call call) {
-        return read(call, Query.blocked(call.text("cursor"), call.limit(DEFAULT_PAGE, MAX_PAGE)))
+        return read(call, Query.blocked(call.text("cursor"), call.limit(DEFAULT_PAGE, PAGE_MAX)))
                 .thenApply(page -> Response.json(json -> {
                     JsonParts.texts(json, "blocked", page.blocked());
                     json.writeStringField("cursor", page.cursor());

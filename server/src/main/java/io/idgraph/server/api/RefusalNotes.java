@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 /** Chooses what a request leaves in its tenant's list of recent refusals. */
 final class RefusalNotes {
     private static final int NOTES_PER_REQUEST = 20;
-    private static final int LONGEST_NOTED_TEXT = 100;
+    private static final int NOTED_CHARS_MAX = 100;
 
     private RefusalNotes() {}
 
@@ -42,9 +42,9 @@ final class RefusalNotes {
     }
 
     private static String shortened(@Nullable String text) {
-        if (text == null || text.codePointCount(0, text.length()) <= LONGEST_NOTED_TEXT) {
+        if (text == null || text.codePointCount(0, text.length()) <= NOTED_CHARS_MAX) {
             return Objects.requireNonNullElse(text, "");
         }
-        return text.substring(0, text.offsetByCodePoints(0, LONGEST_NOTED_TEXT)) + "...";
+        return text.substring(0, text.offsetByCodePoints(0, NOTED_CHARS_MAX)) + "...";
     }
 }

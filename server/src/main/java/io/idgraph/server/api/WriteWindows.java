@@ -15,12 +15,12 @@ import org.jspecify.annotations.Nullable;
  * a pause, which grows while more than about three writes in ten are refused.
  */
 final class WriteWindows {
-    private static final long WIDEST_BYTES = 16 << 20;
+    private static final long WIDTH_BYTES_MAX = 16 << 20;
     private static final int SHRINK_BY_ONE_IN = 3;
     private static final int GROW_BY_ONE_IN = 32;
-    private static final long SHORTEST_PAUSE_MILLIS = 4;
+    private static final long PAUSE_MILLIS_MIN = 4;
     /** As long as a client is told to wait. */
-    private static final long LONGEST_PAUSE_MILLIS = 1_000;
+    private static final long PAUSE_MILLIS_MAX = 1_000;
 
     private final LongSupplier millis;
 
@@ -28,7 +28,7 @@ final class WriteWindows {
     private final Map<String, Window> windows = new HashMap<>();
 
     private static final class Window {
-        long width = WIDEST_BYTES;
+        long width = WIDTH_BYTES_MAX;
         long used;
         int shrinks;
         long pauseMillis;
@@ -69,14 +69,14 @@ final class WriteWindows {
             }
             window.used -= place.bytes;
             if (window.used == 0) {
-                window.width = WIDEST_BYTES;
+                window.width = WIDTH_BYTES_MAX;
             }
-            return window.used == 0 && window.pauseMillis < SHORTEST_PAUSE_MILLIS ? null : window;
+            return window.used == 0 && window.pauseMillis < PAUSE_MILLIS_MIN ? null : window;
         });
     }
 
     private static void widen(Window window, Place place) {
-        window.width = Math.min(WIDEST_BYTES, window.width + place.bytes / GROW_BY_ONE_IN);
+        window.width = Math.min(WIDTH_BYTES_MAX, window.width + place.bytes / GROW_BY_ONE_IN);
         window.pauseMillis = window.pauseMillis * 3 / 4;
     }
 
@@ -88,7 +88,7 @@ final class WriteWindows {
             window.shrinks++;
         }
         if (window.used == place.bytes) {
-            window.pauseMillis = Math.clamp(2 * window.pauseMillis, SHORTEST_PAUSE_MILLIS, LONGEST_PAUSE_MILLIS);
+            window.pauseMillis = Math.clamp(2 * window.pauseMillis, PAUSE_MILLIS_MIN, PAUSE_MILLIS_MAX);
             window.shutUntil = millis.getAsLong() + window.pauseMillis;
         }
     }

@@ -18,10 +18,10 @@ import org.jspecify.annotations.Nullable;
 /** Serves an {@link Application} over HTTP/1.1. */
 public final class HttpListener implements AutoCloseable {
     /** Two identifiers of the greatest length fit in a request line, even with every byte escaped. */
-    private static final int MAX_LINE_BYTES = 8 * 1024;
+    private static final int LINE_BYTES_MAX = 8 * 1024;
 
-    private static final int MAX_HEADER_BYTES = 16 * 1024;
-    private static final int MAX_CHUNK_BYTES = 64 * 1024;
+    private static final int HEADER_BYTES_MAX = 16 * 1024;
+    private static final int CHUNK_BYTES_MAX = 64 * 1024;
 
     private final HttpLimits limits;
     private final MemoryBudget budget;
@@ -81,9 +81,9 @@ public final class HttpListener implements AutoCloseable {
             channel.pipeline().addLast(tls.newHandler(channel.alloc()));
         }
         HttpDecoderConfig decoding = new HttpDecoderConfig()
-                .setMaxInitialLineLength(MAX_LINE_BYTES)
-                .setMaxHeaderSize(MAX_HEADER_BYTES)
-                .setMaxChunkSize(MAX_CHUNK_BYTES);
+                .setMaxInitialLineLength(LINE_BYTES_MAX)
+                .setMaxHeaderSize(HEADER_BYTES_MAX)
+                .setMaxChunkSize(CHUNK_BYTES_MAX);
         HttpConnection connection = new HttpConnection(channel, application, threads, budget, limits);
         channel.pipeline()
                 .addLast(connection.gate(), connection.headTimer(), new HttpServerCodec(decoding), connection);

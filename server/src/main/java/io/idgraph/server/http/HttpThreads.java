@@ -21,7 +21,7 @@ import java.util.function.IntSupplier;
  */
 final class HttpThreads implements AutoCloseable {
     /** Parsing is about a third of an event's cost, and one loop does the rest, so more threads would only idle. */
-    private static final int MAX_THREADS = 2;
+    private static final int THREADS_MAX = 2;
 
     private static final int SMALL_BODY_BYTES = 256 << 10;
 
@@ -35,7 +35,7 @@ final class HttpThreads implements AutoCloseable {
     private final SpareTime spareTime;
 
     HttpThreads(SystemLoop loop, HttpLimits limits, IntSupplier requestsInFlight) {
-        int count = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, MAX_THREADS);
+        int count = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, THREADS_MAX);
         group = new MultiThreadIoEventLoopGroup(count, new DefaultThreadFactory("http"), Transport.BEST.ioHandlers());
         group.forEach(thread -> workers.put(thread, new HttpWorker((EventLoop) thread, loop, limits)));
         onLoop = new HttpWorker(loop.eventLoop(), loop, limits);

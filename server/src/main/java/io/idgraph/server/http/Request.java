@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One request. It belongs to its connection's thread. */
 public final class Request {
-    private static final int MAX_PARAMETERS = 64;
+    private static final int PARAMETERS_MAX = 64;
 
     private final HttpRequest head;
     private final QueryStringDecoder uri;
@@ -37,7 +37,7 @@ public final class Request {
         this.head = head;
         this.bridge = bridge;
         // Latin-1 keeps every byte as it came. UTF-8 would replace the bad ones.
-        this.uri = new QueryStringDecoder(head.uri(), ISO_8859_1, true, MAX_PARAMETERS, true);
+        this.uri = new QueryStringDecoder(head.uri(), ISO_8859_1, true, PARAMETERS_MAX, true);
     }
 
     public HttpMethod method() {

@@ -18,7 +18,7 @@ import java.util.Arrays;
 final class JsonScanner {
     static final int END = -1;
 
-    private static final int MAX_DEPTH = 64;
+    private static final int DEPTH_MAX = 64;
     private static final long ONES = 0x0101010101010101L;
     private static final long HIGH_BITS = 0x8080808080808080L;
 
@@ -186,8 +186,8 @@ final class JsonScanner {
     }
 
     private void skipValue(int depth) {
-        if (depth == MAX_DEPTH) {
-            throw malformed("no more than " + MAX_DEPTH + " levels of nesting");
+        if (depth == DEPTH_MAX) {
+            throw malformed("no more than " + DEPTH_MAX + " levels of nesting");
         }
         switch (peek()) {
             case '"' -> readString();

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param identifiers null in place of an invalid one, which has no profile and is no reason to fail the others
  */
 public record LookupRequest(List<@Nullable Identifier> identifiers, boolean members, OptionalLong atLeast) {
-    private static final int MAX_IDENTIFIERS = 1000;
+    private static final int IDENTIFIERS_MAX = 1000;
     private static final String NEEDS_IDENTIFIERS = "identifiers must be an array of strings";
     private static final byte[] IDENTIFIERS = "identifiers".getBytes(US_ASCII);
     private static final byte[] MEMBERS = "members".getBytes(US_ASCII);
@@ -55,8 +55,8 @@ public record LookupRequest(List<@Nullable Identifier> identifiers, boolean memb
         List<@Nullable Identifier> identifiers = new ArrayList<>();
         for (boolean more = json.enterArray(); more; more = json.nextElement()) {
             require(json.peek() == '"', NEEDS_IDENTIFIERS);
-            if (identifiers.size() == MAX_IDENTIFIERS) {
-                throw new RequestTooLargeException("a request resolves at most " + MAX_IDENTIFIERS + " identifiers");
+            if (identifiers.size() == IDENTIFIERS_MAX) {
+                throw new RequestTooLargeException("a request resolves at most " + IDENTIFIERS_MAX + " identifiers");
             }
             json.readString();
             boolean isValid = normaliser.normalise(json.text(), json.textStart(), json.textEnd()) == null;

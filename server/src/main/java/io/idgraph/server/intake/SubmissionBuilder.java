@@ -21,13 +21,13 @@ import org.jspecify.annotations.Nullable;
  * parts in any order, and ends it with {@link #accept} or {@link #refuse}.
  */
 final class SubmissionBuilder {
-    static final int MAX_EVENTS = 10_000;
+    static final int EVENTS_MAX = 10_000;
 
     /** Events can outgrow their body: NFC lengthens some text, and each may inherit a Segment envelope's context. */
-    private static final int MAX_BYTES = 8 << 20;
+    private static final int BYTES_MAX = 8 << 20;
 
-    private static final long MOST_AHEAD_MILLIS = Duration.ofHours(24).toMillis();
-    private static final int LONGEST_ECHO = 600;
+    private static final long AHEAD_MILLIS_MAX = Duration.ofHours(24).toMillis();
+    private static final int ECHO_BYTES_MAX = 600;
 
     private final Normaliser normaliser;
     private final long nowMillis;
@@ -50,8 +50,8 @@ final class SubmissionBuilder {
     }
 
     void begin() {
-        if (eventCount == MAX_EVENTS) {
-            throw new RequestTooLargeException("a request has at most " + MAX_EVENTS + " events");
+        if (eventCount == EVENTS_MAX) {
+            throw new RequestTooLargeException("a request has at most " + EVENTS_MAX + " events");
         }
         clearIdentifiers();
         id.resize(0);
@@ -172,7 +172,7 @@ final class SubmissionBuilder {
         if (ts == Timestamps.INVALID) {
             return RefusalReason.INVALID_TS;
         }
-        if (ts > nowMillis + MOST_AHEAD_MILLIS) {
+        if (ts > nowMillis + AHEAD_MILLIS_MAX) {
             return RefusalReason.FUTURE_TS;
         }
         if (isOverfull()) {
@@ -196,15 +196,15 @@ final class SubmissionBuilder {
     }
 
     private static void checkSize(long bytes) {
-        if (bytes > MAX_BYTES) {
+        if (bytes > BYTES_MAX) {
             throw new RequestTooLargeException(
-                    "written out in full, the events come to more than " + MAX_BYTES + " bytes; send fewer at a time");
+                    "written out in full, the events come to more than " + BYTES_MAX + " bytes; send fewer at a time");
         }
     }
 
     private static String echo(byte[] text, int start, int length) {
-        return length <= LONGEST_ECHO
+        return length <= ECHO_BYTES_MAX
                 ? new String(text, start, length, UTF_8)
-                : new String(text, start, LONGEST_ECHO, UTF_8) + "...";
+                : new String(text, start, ECHO_BYTES_MAX, UTF_8) + "...";
     }
 }

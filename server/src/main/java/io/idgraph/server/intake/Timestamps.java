@@ -14,7 +14,7 @@ final class Timestamps {
     /** The start of year 0, the earliest time that RFC 3339 can write. */
     private static final long EARLIEST = -62_167_219_200_000L;
 
-    private static final int MOST_DIGITS = 18;
+    private static final int DIGITS_MAX = 18;
     private static final int SECONDS_END = "2026-01-01T00:00:00".length();
 
     private Timestamps() {}
@@ -38,7 +38,7 @@ final class Timestamps {
     }
 
     private static long decimal(JsonScanner json) {
-        if (json.textLength() > 2 * MOST_DIGITS) {
+        if (json.textLength() > 2 * DIGITS_MAX) {
             return INVALID;
         }
         return (long)
@@ -48,7 +48,7 @@ final class Timestamps {
     private static long integer(byte[] text, int start, int end) {
         boolean negative = start < end && text[start] == '-';
         int first = negative ? start + 1 : start;
-        long value = first == end || end - first > MOST_DIGITS ? -1 : digits(text, first, end - first);
+        long value = first == end || end - first > DIGITS_MAX ? -1 : digits(text, first, end - first);
         return value < 0 ? INVALID : negative ? -value : value;
     }
 

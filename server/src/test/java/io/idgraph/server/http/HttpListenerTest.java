@@ -24,10 +24,10 @@ import org.junit.jupiter.api.Test;
 
 /** The listener's handling of connections, under an application whose paths each do one simple thing. */
 class HttpListenerTest implements Application {
-    private static final int MAX_BODY = 1 << 20;
+    private static final int BODY_BYTES_MAX = 1 << 20;
     private static final long LONG = 60_000;
-    private static final HttpLimits PATIENT = new HttpLimits(5 * MAX_BODY, 100, LONG, LONG, LONG, 1024);
-    private static final HttpLimits IMPATIENT = new HttpLimits(5 * MAX_BODY, 100, LONG, 200, 200, 100 << 20);
+    private static final HttpLimits PATIENT = new HttpLimits(5 * BODY_BYTES_MAX, 100, LONG, LONG, LONG, 1024);
+    private static final HttpLimits IMPATIENT = new HttpLimits(5 * BODY_BYTES_MAX, 100, LONG, 200, 200, 100 << 20);
 
     private final SystemLoop loop = new SystemLoop();
     private final List<RawClient> clients = new ArrayList<>();
@@ -132,8 +132,8 @@ class HttpListenerTest implements Application {
                         .read()
                         .status())
                 .isEqualTo(413);
-        assertThat(client.send(gzipped(MAX_BODY, 0)).read().body()).hasSize(MAX_BODY);
-        assertThat(client.send(gzipped(MAX_BODY + 1, 0)).read().status()).isEqualTo(413);
+        assertThat(client.send(gzipped(BODY_BYTES_MAX, 0)).read().body()).hasSize(BODY_BYTES_MAX);
+        assertThat(client.send(gzipped(BODY_BYTES_MAX + 1, 0)).read().status()).isEqualTo(413);
         assertThat(client.send(gzipped(100, 4)).read().status()).isEqualTo(400);
         assertThat(client.send(head("/echo", "Content-Encoding: br")).read().status())
                 .isEqualTo(415);
@@ -141,7 +141,7 @@ class HttpListenerTest implements Application {
 
     @Test
     void oneAccountCannotTakeAllTheMemoryEvenByHangingUp() throws IOException {
-        String large = "x".repeat(MAX_BODY);
+        String large = "x".repeat(BODY_BYTES_MAX);
         connect(PATIENT).send(post("/wait?account=greedy", large));
         RawClient gone = connect(PATIENT).send(post("/wait?account=greedy", large));
         await(() -> served.get() == 2);
@@ -227,7 +227,8 @@ class HttpListenerTest implements Application {
             }
             String account =
                     request.query().getOrDefault("account", List.of("")).getFirst();
-            return new Admission(account, true, !request.query().containsKey("slow"), MAX_BODY, () -> serve(request));
+            return new Admission(
+                    account, true, !request.query().containsKey("slow"), BODY_BYTES_MAX, () -> serve(request));
         });
     }
 

@@ -28,8 +28,8 @@ public final class Exercise {
     private static final int WATCHED_NODES_MAX = 5;
     private static final int FEED_PAGE_WORTH_HURRYING = 500;
     private static final int LOG_LAG_MAX = 100_000;
-    private static final int LEAST_EVENTS = 500;
-    private static final int LEAST_READS = 50;
+    private static final int EVENTS_MIN = 500;
+    private static final int READS_MIN = 50;
 
     /** How many writers there are, and how long each rests after a round of one write and two reads. */
     public record Crowd(int writers, Duration rest) {}
@@ -104,7 +104,7 @@ public final class Exercise {
         do {
             read = feeds.advance(api::require);
         } while (read > 0);
-        return Checker.check(history, Math.min(LEAST_EVENTS, subject.events()), LEAST_READS);
+        return Checker.check(history, Math.min(EVENTS_MIN, subject.events()), READS_MIN);
     }
 
     private void startClients(Crowd crowd) {
