@@ -7,20 +7,30 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.idgraph.platform.system.ClusterCredentials;
 import io.idgraph.platform.system.SystemLoop;
 import io.idgraph.server.TestClient;
 import io.idgraph.wire.ByteWriter;
+import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicInteger;
+import javax.net.SocketFactory;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The listener's handling of connections, under an application whose paths each do one simple thing. */
 class HttpListenerTest implements Application {
@@ -35,6 +45,8 @@ class HttpListenerTest implements Application {
     private final AtomicInteger served = new AtomicInteger();
     private final AtomicInteger partsMade = new AtomicInteger();
     private final AtomicInteger streamsClosed = new AtomicInteger();
+    private SocketFactory sockets = SocketFactory.getDefault();
+    private SslContext tls;
     private HttpListener listener;
     private InetSocketAddress address;
 
@@ -81,8 +93,12 @@ class HttpListenerTest implements Application {
         }
     }
 
-    @Test
-    void losesNothingWhileConnectionsChangeThreadsOrHangUp() throws IOException {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void losesNothingWhileConnectionsChangeThreadsOrHangUp(boolean secure, @TempDir Path directory) throws IOException {
+        if (secure) {
+            useTls(directory);
+        }
         RawClient client = connect(PATIENT);
         for (int round = 0; round < 40; round++) {
             String body = round + "x".repeat(200 * round);
@@ -137,6 +153,17 @@ class HttpListenerTest implements Application {
         assertThat(client.send(gzipped(100, 4)).read().status()).isEqualTo(400);
         assertThat(client.send(head("/echo", "Content-Encoding: br")).read().status())
                 .isEqualTo(415);
+    }
+
+    @Test
+    void readsEveryGzipMemberOrRefusesTheBody() throws IOException {
+        RawClient client = connect(PATIENT);
+        String member = new String(TestClient.gzip(new byte[10]), ISO_8859_1);
+        String head = head("/echo", "Content-Encoding: gzip", "Content-Length: " + 2 * member.length());
+
+        assertThat(client.send(head + member + member).read().body()).hasSize(20);
+        assertThat(client.send(head + member + "x" + member.substring(1)).read().status())
+                .isEqualTo(400);
     }
 
     @Test
@@ -282,24 +309,24 @@ class HttpListenerTest implements Application {
         }
     }
 
+    private void useTls(Path directory) throws IOException {
+        ClusterCredentials credentials = ClusterCredentials.create(directory);
+        credentials.issueCertificate(List.of("127.0.0.1"));
+        tls = credentials.httpsContext();
+        SslContext trusting = SslContextBuilder.forClient()
+                .sslProvider(SslProvider.JDK)
+                .trustManager(credentials.caCertificate().toFile())
+                .build();
+        sockets = ((JdkSslContext) trusting).context().getSocketFactory();
+    }
+
     private RawClient connect(HttpLimits limits) throws IOException {
         if (listener == null) {
             listener = new HttpListener(loop, limits);
-            address = listener.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), null, this);
+            address = listener.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), tls, this);
         }
-        clients.add(new RawClient(address));
+        clients.add(new RawClient(sockets.createSocket(), address));
         return clients.getLast();
-    }
-
-    @Test
-    void readsEveryGzipMemberOrRefusesTheBody() throws IOException {
-        RawClient client = connect(PATIENT);
-        String member = new String(TestClient.gzip(new byte[10]), ISO_8859_1);
-        String head = head("/echo", "Content-Encoding: gzip", "Content-Length: " + 2 * member.length());
-
-        assertThat(client.send(head + member + member).read().body()).hasSize(20);
-        assertThat(client.send(head + member + "x" + member.substring(1)).read().status())
-                .isEqualTo(400);
     }
 
     private static String gzipped(int zeros, int bytesCutOff) throws IOException {

@@ -15,12 +15,14 @@ import java.util.regex.Pattern;
 final class RawClient implements AutoCloseable {
     private static final Pattern LENGTH = Pattern.compile("content-length: (\\d+)");
 
-    private final Socket socket = new Socket();
+    private final Socket socket;
     private final InputStream in;
 
     record Reply(int status, String head, String body) {}
 
-    RawClient(InetSocketAddress address) throws IOException {
+    /** Takes a socket that is not yet connected. */
+    RawClient(Socket socket, InetSocketAddress address) throws IOException {
+        this.socket = socket;
         socket.setReceiveBufferSize(64 * 1024);
         socket.setSoTimeout(30_000);
         socket.connect(address);
