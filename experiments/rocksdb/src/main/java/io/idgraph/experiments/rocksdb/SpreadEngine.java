@@ -50,7 +50,7 @@ final class SpreadEngine implements Engine {
         count("bytes of log entry", entry.length);
         Map<Integer, ByteReader> writeSets = timed("ns running at each home replica", () -> {
             try (EpochRun run = new EpochRun(home, placement, memory, EpochPlan.read(new ByteReader(entry)))) {
-                run.step(Long.MAX_VALUE, (index, batch, first, decided) -> {});
+                run.step(Long.MAX_VALUE, (_, _, _) -> {});
                 return run.writeSets();
             }
         });
