@@ -26,12 +26,9 @@ import io.idgraph.graph.event.Op;
 import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.rules.PolicyChange;
 import io.idgraph.graph.spread.Placement;
-import io.idgraph.platform.Network;
 import io.idgraph.replication.ReplicationSettings;
 import io.idgraph.simulated.Machine;
-import io.idgraph.simulated.Message;
 import io.idgraph.simulated.Mutator;
-import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
@@ -58,7 +55,6 @@ import org.junit.jupiter.params.provider.MethodSource;
 class CallFuzzTest {
     private static final int MUTANTS_PER_METHOD = 100;
     private static final long ALLOCATED_BYTES_MAX = 64 << 20;
-    private static final int HEADER_BYTES = 10;
     private static final Set<Method> ANSWERS_FOR_CLIENTS = Set.of(
             Method.WRITE_EVENTS,
             Method.DESCRIBE_TENANT,
@@ -114,14 +110,12 @@ class CallFuzzTest {
         Set<Long> calls = new HashSet<>();
         int[] damaged = {0};
         cluster.world.network().setFilter(sent -> {
-            if (sent.lane() == Network.Lane.CALLS) {
-                long call = new ByteReader(sent.bytes(), 1, Long.BYTES).i64();
-                if (isRequest(sent) && ANSWERS_FOR_CLIENTS.contains(methodOf(sent))) {
-                    calls.add(call);
-                } else if (calls.remove(call) && sent.bytes()[0] == 1 && sent.bytes().length > HEADER_BYTES) {
-                    mutator.changeOneByte(sent.bytes(), HEADER_BYTES);
-                    damaged[0]++;
-                }
+            var call = new SentCall(sent);
+            if (call.isRequest() && ANSWERS_FOR_CLIENTS.contains(call.method())) {
+                calls.add(call.id());
+            } else if (call.isCall() && calls.remove(call.id()) && call.isReplyWithBody()) {
+                mutator.changeOneByte(sent.bytes(), SentCall.HEADER_BYTES);
+                damaged[0]++;
             }
             return true;
         });
@@ -137,10 +131,9 @@ class CallFuzzTest {
 
     private void collectSamples() {
         cluster.world.network().setFilter(sent -> {
-            if (sent.lane() == Network.Lane.CALLS && isRequest(sent)) {
-                add(
-                        methodOf(sent),
-                        new ByteWriter().raw(sent.bytes(), HEADER_BYTES, sent.bytes().length - HEADER_BYTES));
+            var call = new SentCall(sent);
+            if (call.isRequest()) {
+                add(call.method(), call.body());
             }
             return true;
         });
@@ -257,13 +250,5 @@ class CallFuzzTest {
 
     private void add(Method method, ByteWriter body) {
         samples.computeIfAbsent(method, _ -> new ArrayList<>()).add(body.toBytes());
-    }
-
-    private static boolean isRequest(Message sent) {
-        return sent.bytes()[0] == 0;
-    }
-
-    private static Method methodOf(Message sent) {
-        return Method.values()[sent.bytes()[HEADER_BYTES - 1]];
     }
 }

@@ -14,9 +14,6 @@ import io.idgraph.graph.event.Op;
 import io.idgraph.graph.rules.Outcomes;
 import io.idgraph.graph.rules.PolicyChange;
 import io.idgraph.graph.rules.Status;
-import io.idgraph.platform.Network;
-import io.idgraph.simulated.Message;
-import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import java.util.ArrayList;
 import java.util.List;
@@ -28,8 +25,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A gateway sends a request again when it hears nothing, and any copy may arrive at any later time. */
 class RetriedRequestTest {
-    private static final int HEADER_BYTES = 10;
-
     private final TestCluster cluster = new TestCluster(TestCluster.TINY);
     private TenantEntry tenant;
     private String leader;
@@ -158,11 +153,12 @@ class RetriedRequestTest {
     private void loseFirstAnswerTo(Method method) {
         List<Long> calls = new ArrayList<>();
         cluster.world.network().setFilter(sent -> {
-            if (isRequest(sent, method)) {
-                calls.add(callOf(sent));
+            var call = new SentCall(sent);
+            if (call.isRequestFor(method)) {
+                calls.add(call.id());
                 return true;
             }
-            return calls.isEmpty() || sent.lane() != Network.Lane.CALLS || callOf(sent) != calls.getFirst();
+            return calls.isEmpty() || !call.isCall() || call.id() != calls.getFirst();
         });
     }
 
@@ -170,10 +166,11 @@ class RetriedRequestTest {
     private List<ByteWriter> tap(Method method, boolean letThrough) {
         List<ByteWriter> bodies = new ArrayList<>();
         cluster.world.network().setFilter(sent -> {
-            if (isRequest(sent, method)) {
-                bodies.add(new ByteWriter().raw(sent.bytes(), HEADER_BYTES, sent.bytes().length - HEADER_BYTES));
+            var call = new SentCall(sent);
+            if (call.isRequestFor(method)) {
+                bodies.add(call.body());
             }
-            return letThrough || !isRequest(sent, method);
+            return letThrough || !call.isRequestFor(method);
         });
         return bodies;
     }
@@ -192,16 +189,6 @@ class RetriedRequestTest {
 
     private long position(String node) {
         return describe(node).position();
-    }
-
-    private static boolean isRequest(Message sent, Method method) {
-        return sent.lane() == Network.Lane.CALLS
-                && sent.bytes()[0] == 0
-                && sent.bytes()[HEADER_BYTES - 1] == method.ordinal();
-    }
-
-    private static long callOf(Message sent) {
-        return new ByteReader(sent.bytes(), 1, Long.BYTES).i64();
     }
 
     private static PolicyChange maxProfileSize(int size) {

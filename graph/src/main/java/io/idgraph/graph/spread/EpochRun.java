@@ -145,7 +145,7 @@ public final class EpochRun implements AutoCloseable {
             nextEvent += decided.eventCount();
             work = Math.max(1, decided.work());
         }
-        if (nextEvent == batch.count()) {
+        if (nextEvent >= batch.count()) {
             eventsBeforeBatch += batch.count();
             batchIndex++;
             nextEvent = 0;

@@ -12,13 +12,12 @@ import io.idgraph.graph.query.ReadQuestions;
 import io.idgraph.graph.query.Repairs;
 import io.idgraph.graph.slice.Scan;
 import io.idgraph.graph.slice.Slice;
-import io.idgraph.graph.slice.Table;
+import io.idgraph.graph.slice.SliceContent;
 import io.idgraph.graph.spread.Inquiry;
 import io.idgraph.graph.spread.Placement;
 import io.idgraph.graph.table.Keys;
 import io.idgraph.graph.table.Memory;
 import io.idgraph.wire.ByteWriter;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
@@ -138,25 +137,9 @@ public final class LocalTenant {
                                 .writeTo(out, 0, home.blocklist().size()))
                         .toBytes()));
         for (Slice records : List.of(home.giants(), slice)) {
-            for (Table table : Table.values()) {
-                for (long from = 0; from < Keys.END; ) {
-                    from = records.walk(table, from, 1000, key -> state.add(describe(records, table, key)));
-                }
-            }
+            SliceContent.of(records).forEach((place, content) -> state.add(place + " " + content));
         }
         return state;
-    }
-
-    private static String describe(Slice records, Table table, long key) {
-        if (table == Table.INDEX) {
-            LongArrayList handles = new LongArrayList();
-            records.indexEntries(key, handles);
-            handles.sort(null);
-            return key + " " + handles;
-        }
-        ByteWriter record = new ByteWriter();
-        records.copyTo(record, table, key);
-        return HexFormat.of().formatHex(record.toBytes());
     }
 
     public void close() {

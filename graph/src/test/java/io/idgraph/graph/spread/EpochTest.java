@@ -9,6 +9,7 @@ import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.profile.Profile;
 import io.idgraph.graph.rules.Changes;
 import io.idgraph.graph.rules.Home;
+import io.idgraph.graph.rules.LocalTenant;
 import io.idgraph.graph.rules.PolicyChange;
 import io.idgraph.graph.rules.Rules;
 import io.idgraph.graph.slice.Slice;
@@ -166,7 +167,7 @@ class EpochTest {
         start(1, new Keys(1));
         submit(List.of(event(Op.LINK, 10, "login:a", "cookie:b"), event(Op.LINK, 11, "login:c", "cookie:d")));
         Slice slice = new Slice(home.keys(), spread.memory);
-        SpreadTenant.copy(whole.scan(), slice::apply);
+        LocalTenant.drain(whole.scan(), slice::apply);
         submit(List.of(event(Op.LINK, 20, "login:a", "cookie:b"), event(Op.UNLINK, 21, "login:c", "cookie:d")));
         Rules.decide(home, whole, EventBatch.of(List.of(event(Op.LINK, 22, "login:e", "cookie:d"))), 0, null, 1_000);
 

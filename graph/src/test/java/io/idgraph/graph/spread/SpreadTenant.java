@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.profile.Profile;
 import io.idgraph.graph.rules.Home;
+import io.idgraph.graph.rules.LocalTenant;
 import io.idgraph.graph.rules.ProfileReader;
-import io.idgraph.graph.slice.Scan;
 import io.idgraph.graph.slice.Slice;
 import io.idgraph.graph.slice.SliceContent;
 import io.idgraph.graph.slice.Table;
@@ -23,7 +23,6 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -162,7 +161,7 @@ final class SpreadTenant {
     void restartASlice() {
         int shard = placement.shards().get(random.nextInt(placement.shards().size()));
         Slice restored = new Slice(keys, memory);
-        copy(slice(shard).scan(), restored::apply);
+        LocalTenant.drain(slice(shard).scan(), restored::apply);
         slices.put(shard, restored).close();
     }
 
@@ -203,7 +202,7 @@ final class SpreadTenant {
 
     private Map<Integer, String> writeSetsOfUnbrokenRun(ByteWriter entry) {
         try (Home other = new Home(keys, memory)) {
-            copy(home.scan(), other::restore);
+            LocalTenant.drain(home.scan(), other::restore);
             try (EpochRun run = new EpochRun(other, placement, memory, EpochPlan.read(entry.reader()))) {
                 run.step(Long.MAX_VALUE, (_, _, _) -> {});
                 return inHex(run.writeSets());
@@ -224,7 +223,7 @@ final class SpreadTenant {
         run.writeTo(saved);
         run.close();
         Home restored = new Home(keys, memory);
-        copy(home.scan(), restored::restore);
+        LocalTenant.drain(home.scan(), restored::restore);
         home.close();
         home = restored;
         return EpochRun.read(new ByteReader(saved.toBytes()), home, memory);
@@ -232,14 +231,6 @@ final class SpreadTenant {
 
     private Slice slice(int shard) {
         return slices.computeIfAbsent(shard, _ -> new Slice(keys, memory));
-    }
-
-    static void copy(Scan scan, Consumer<byte[]> target) {
-        try (scan) {
-            for (byte[] chunk = scan.next(); chunk != null; chunk = scan.next()) {
-                target.accept(chunk);
-            }
-        }
     }
 
     /** Answers a planner's questions one at a time, in any order. */

@@ -1,0 +1,40 @@
+package io.idgraph.cluster;
+
+import io.idgraph.cluster.call.Method;
+import io.idgraph.platform.Network;
+import io.idgraph.simulated.Message;
+import io.idgraph.wire.ByteReader;
+import io.idgraph.wire.ByteWriter;
+
+/** A message on the simulated network, read as a call between nodes. */
+record SentCall(Message sent) {
+    static final int HEADER_BYTES = 10;
+
+    boolean isCall() {
+        return sent.lane() == Network.Lane.CALLS;
+    }
+
+    boolean isRequest() {
+        return isCall() && sent.bytes()[0] == 0;
+    }
+
+    boolean isRequestFor(Method wanted) {
+        return isRequest() && method() == wanted;
+    }
+
+    boolean isReplyWithBody() {
+        return isCall() && sent.bytes()[0] == 1 && sent.bytes().length > HEADER_BYTES;
+    }
+
+    long id() {
+        return new ByteReader(sent.bytes(), 1, Long.BYTES).i64();
+    }
+
+    Method method() {
+        return Method.values()[sent.bytes()[HEADER_BYTES - 1]];
+    }
+
+    ByteWriter body() {
+        return new ByteWriter().raw(sent.bytes(), HEADER_BYTES, sent.bytes().length - HEADER_BYTES);
+    }
+}
