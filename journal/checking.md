@@ -11,7 +11,7 @@ A general linearizability checker searches for an order that explains a history.
 has a position and every read an `as_of`. So the checker replays the log through a model, and only has to show that the
 log itself is honest: it holds what was acknowledged, nothing unsent, and agrees with real time. No search was built.
 
-The model shares no code with the system and was written from the specified rules alone. It parses and replays about 215,000
+The model shares no code with the system and was written from the stated rules alone. It parses and replays about 215,000
 events a second on one core (135,000 before it stopped copying each identifier's type to rank it). `idgraph check` took 83
 seconds, build included, for two tenants of a million events and two tiny ones of 100,000, on a busy 32-core machine. The
 model and the system agreed on their first real run, so the checker's worth rests on planted faults.

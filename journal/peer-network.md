@@ -1,6 +1,6 @@
 # The peer network and the protocol thread
 
-**Problem.** The score is events per CPU-second, and waking a thread costs more than handling a small message.
+**Problem.** The main figure is events per CPU-second, and waking a thread costs more than handling a small message.
 
 **Measurement.** Two nodes in one JVM on loopback, on a shared 32-core machine; one sends, the other answers with 8
 bytes. The figures are the CPU time of both protocol threads together, from one run after a warm-up.
