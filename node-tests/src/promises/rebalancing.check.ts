@@ -6,7 +6,7 @@ import type { TenantInfo } from "./api.js";
 import { eventually } from "./http.js";
 import { forceCheckpoints, loseDisk, pause, restart, tenantOn } from "./nodes/faults.js";
 import { idgraph, Nodes } from "./nodes/nodes.js";
-import { below } from "./random.js";
+import { below, times } from "./random.js";
 import { ballast, forest, villages } from "./record/traffic.js";
 import { EVERY_HOLD_AND_REPAIR, Trial } from "./trial.js";
 
@@ -28,8 +28,14 @@ test("five to seven small nodes through faults while they rebalance", async (con
   const whole = await tenantOn(nodes, crowded, "whole");
   const spread = await tenantOn(nodes, crowded, "spread");
   const giant = await tenantOn(nodes, crowded, "giant");
-  await trial.addTenant(whole, {}, villages(true));
-  await trial.addTenant(giant, { max_profile_size: 5000 }, forest());
+  const movers = [
+    await trial.addTenant(whole, {}, villages(true)),
+    await trial.addTenant(giant, { max_profile_size: 5000 }, forest()),
+  ];
+  // A crowded shard sheds its heavier tenants first, and only until it has room. These two must be among them.
+  for (const clients of movers) {
+    await clients.insist({ kind: "events", events: times(20, ballast(1200).events).flat() });
+  }
   const widening = await trial.addTenant(spread, { partitions: 2 }, villages(true));
   await trial.addTenant("ballast", {}, ballast(62_000));
 

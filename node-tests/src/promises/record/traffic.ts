@@ -101,7 +101,10 @@ export function crowd(): Traffic {
           [name("device", home), `cookie:once${count}`].slice(home < 6 ? 1 : 0),
         ]);
     const isCut = identifiers.length > 1 && chance(home < 6 ? 0.02 : 0.06);
-    return event(isCut ? "unlink" : "link", count++ - below(60), identifiers);
+    // Only an event that comes very late depends on a mark that repeats have raised.
+    const ts = chance(isCut ? 0.5 : 0.2) ? below(count) : count - below(60);
+    count++;
+    return event(isCut ? "unlink" : "link", ts, identifiers);
   };
   return {
     events: () => times(10, next),

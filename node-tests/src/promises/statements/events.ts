@@ -178,7 +178,8 @@ export const events: Statements = {
 
   async "under a flood, a 429 saves nothing and a 200 saves everything"(user) {
     await user.put({ partitions: 4 });
-    const name = (request: number, index: number) => `login:r${request}-${index}`;
+    // About 70 MB in all, which is past the stated limits on waiting bytes.
+    const name = (request: number, index: number) => `login:r${request}-${index}`.padEnd(200, "x");
     const batch = (request: number) => times(5000, (index) => ({ ts: 1, identifiers: [name(request, index)] }));
     const bodies = times(60, (request) => JSON.stringify(batch(request)));
     const replies = await Promise.all(bodies.map((body) => user.call("/events", { body })));
