@@ -19,6 +19,9 @@ a second check was written from the published rules alone, in TypeScript, withou
 | Explicit: statuses, all five hold reasons, `still_connected`, `ignored`, the held list, `Retry-After`, 8 seconds | `judge/judge`, `judge/order` |
 | Repair blocks every hub, nothing else and nothing unblocked, and retries what a split frees | `judge/repair` |
 | A fault costs only time; empty and old disks catch up first | `outages`, `rebalancing` |
+| Effects, overlapping epochs, cuts of giants and moves survive a failed leader; a 429 saves nothing | `load` |
+| A request enters the log once, and a late `PUT` undoes no later one | `judge/delivery` |
+| Old copies are noticed; an accepted loss or a restore repeats no position or ID | `losses`, `judge/loss` |
 | Types, trimming, case, NFC, lengths, phones, placeholders, tenants kept apart | `statements/identifiers` |
 | The worked example, times, refusals, body formats and limits, pipelining, 408, a 429 saves nothing | `statements/events` |
 | Policy fields, 409, tenant names, the other error codes, lookups, paging, long polls, 410, keys, the cluster view | `statements/calls` |
@@ -51,7 +54,7 @@ Every run also falsifies its own record in seven ways, and expects each to be no
 |---|---|
 | Three nodes were given new addresses one by one. The last never rejoined: its stale seeds replaced the right addresses in its saved directory | Fixed. A failed dial falls back on the replaced address (`TcpNetworkTest`) |
 | On a wiped node, log, changes, profile and tenant reads took up to 10.4 seconds. Finding the tenant and making the call each had a time limit, and the whole had none. It first looked like a busy machine | Fixed (`StrainedClusterTest`) |
-| In that run 26 answers took 8.0 to 8.5 seconds, at a load near 90. All began within a quarter of a second of their node's start | Open. The likely cause is a cold JVM before the time limit starts. The `timing` verdict failed, and stays as strict. It passed in the repeat, on a quieter machine |
+| In that run 26 answers took 8.0 to 8.5 seconds, at a load near 90. All began within a quarter of a second of their node's start | The `timing` verdict failed, and stayed as strict. The cause was [found later](#late-answers) |
 | A disk rolled back in place loses acknowledged writes if its only witness left before the snapshot and the third node is away. Tried once, outside the check: the event was gone, and its position and profile ID were given out again | Fixed for a copy written over the files (`OverwriteGuard`), unless that is [within a second](#the-rollback-again) of the copy. That and volume snapshots were [dealt with later](forgetful-disks.md#snapshots) |
 | A node that retries inside a request can save it twice: 139 entries in that run, none with any effect | [Fixed](requests-once.md). The check now fails on one |
 | Changes were said to be kept as long as their events. They get 64 bytes an event, and expired first | The docs were corrected, and the check follows them |
@@ -66,7 +69,7 @@ Every run also falsifies its own record in seven ways, and expects each to be no
 - A flood used `login:0-0`, which is a placeholder, and a link racing with a change of region was not allowed its 503.
 - Outgoing connections took the nodes' ports, which were in the ephemeral range.
 
-## The repeat on the final code
+## The repeat on release 0.1.0
 
 The check ran twice more, unchanged, at a load of about 20: before and after the last fix below. Each time all 84 tests
 passed, which are the fault steps, both clusters' verdicts with `timing`, and the 38 groups of statements.
@@ -74,9 +77,9 @@ passed, which are the fault steps, both clusters' verdicts with `timing`, and th
 | Commit | Took | Answers | Log entries |
 |---|---|---|---|
 | `09d611f` | 3 min 29 s | 74,609 | 151,014 |
-| `dcc004a`, the final code | 3 min 47 s | 78,327 | 154,035 |
+| `dcc004a`, the release's last change | 3 min 47 s | 78,327 | 154,035 |
 
-Some statements that it leaves out were tried by hand on three nodes at `09d611f`, and held:
+Some statements that it leaves out were tried once, outside the check, on three nodes at `09d611f`, and held:
 
 - On one shard and on four: `links` and its cut at 2,000, the times in `explain`, `hotspots`, pages of `blocked`, and a
   block at the 20th login but not the 19th.
@@ -119,3 +122,49 @@ rounds are short and run without the neighbours, whose figures cover only the fi
 The queue takes 84, so the old flood could not fill it, and still fails with nothing refused. The new test caught each of
 four planted bugs: no bound, a refused batch saved anyway, no separate room for retractions, and no priority for them.
 It no longer sends the flood through a follower. The promise check's flood, which goes through nodes at random, covers that.
+
+## Release 0.2.0
+
+The check gained two parts, `load` and `losses`, for what the release changed. They were written from the docs, and the
+product's source was read only to explain a failure.
+
+Three planted bugs show that `load` reaches the new paths:
+
+| Bug | Caught as |
+|---|---|
+| A lookup passes an epoch that affects it | 22 findings under Prefix and 1 under Stable |
+| An epoch runs as it was drafted | Nodes stopped in the first flood |
+| A leader's effects leave out marks | Not at first: times nearly always rose, so no result depended on a mark. With very late links and unlinks added, 78 findings under four promises |
+
+### Positions and IDs given out twice
+
+The first run of `losses` failed Stable on all three tenants. A reopening moved each counter to the higher of the clock and
+its old value plus 2^32. That step is 34 minutes of the clock for positions and 36 hours for IDs, so a second reopening
+within that time ignored the clock. A backup from after the first reopening, restored twice, then leapt to the same numbers
+both times. Raft's term and index had the same flaw.
+
+The clock now decides whenever it is ahead of the counter (`Counters`, `AcceptedLossTest`). The price is that a clock which
+is behind by about the time since the last reopening gets no fixed step to protect it.
+
+### Late answers
+
+With four clusters and some builds on three cores, `timing` failed in all three recorded parts: 189 answers took 8.0 to 9.8
+seconds. All but six began within 1.5 seconds of their node's start.
+
+A log of class loading showed why. The first requests loaded about 900 classes before their time limits began, and more to
+count the answer, which took 1.5 and 0.4 seconds. The JSON and metrics classes are now loaded before the node listens, and the
+limit counts from the request's head. That also took in the wait for an unknown key, which had been outside it. On one of
+those cores, ten first requests took 7.8 to 8.05 seconds before and 7.3 to 7.7 after, in one run each. So there is more room,
+but no guarantee.
+
+`PUT` keeps its own limit. An earlier 503 would leave the gateway resending a change that its client has given up on.
+
+The other six came on nodes that answered nothing for 3 to 5 seconds. A request that is served on the protocol thread
+has its timer there too. Why that thread stood still was not established; the cores were overloaded.
+
+### Two parts that stopped testing what they claim
+
+| Failure | Cause | Change, with the same assertions |
+|---|---|---|
+| "Homes have moved" timed out in two runs of two | The planner never asked to move the lightest tenant. Probably that is because a 128 MiB node now counts 64, so the shard is crowded for half as long | The two tenants start 1.2 MB heavier, and are shed first |
+| "The flood was too small", in one run of two | Its 300,000 short events were under every limit on bytes, and the faster nodes took them all | The identifiers are longer: 70 MB in all |
