@@ -2,11 +2,11 @@
 
 ## Problem
 
-We meant to climb from 10 machines to 100, to full size and to 1,000. No machines could be had when the time came, so
-the climb was made with processes on one busy 32-core machine, and ended at 100 nodes. `docs/scaling.md` has the figures.
-Whatever only a real network or 1,000 real nodes would show is still unknown.
+We meant to climb from 10 machines to 100, to full size and to 1,000. For release 0.1.0 no machines could be had, so that
+climb was made with processes on one busy 32-core machine. For 0.2.0 it was made on separate machines: 10 and 75 of one core,
+then 29 and 169 of two. About a fifth of the machines asked for never started. `docs/scaling.md` has the figures.
 
-## Bottlenecks
+## Bottlenecks on one machine, in 0.1.0
 
 ### Clients sent a spread tenant's requests to its busiest node
 
@@ -16,7 +16,7 @@ leader only for whole tenants. We found this by reading, and did not time the ol
 
 ### One epoch at a time
 
-This is the limit of one tenant, and it stands. Timers around each stage, with 9 nodes, 12 slices and live traffic, gave
+This was the limit of one tenant, until [epochs overlapped](overlapping-epochs.md). Timers around each stage, with 9 nodes, 12 slices and live traffic, gave
 these means over 150 epochs of 25,700 events:
 
 | Stage | ms | Who works |
@@ -56,5 +56,69 @@ writes, which would explain it; we did not time the move itself. Raising `partit
 
 ### The cost of an event hardly grows with the cluster
 
-We looked for a cost that rises with the number of nodes. There was none from 10 to 30, and 12% at 100. That run also
+We looked for a cost that rises with the number of nodes. 10, 30 and 100 of them did 59,200, 59,000 and 51,800 events per
+CPU-second, at 8,000 events a second each. That run also
 had 100 JVMs on 32 cores, so we cannot say whether the cluster or the machine is the cause.
+
+## Bottlenecks on separate machines, in 0.2.0
+
+### Bytes through the home's leader
+
+Loopback had hidden what the network costs. The first overlapping epochs gave 260,000 live events a second on real machines, and 115,000
+in a backfill. The leader's thread was 47% busy, while the tunnel and kernel took another two thirds of a core to send 68 MB a second.
+[Overlapping epochs](overlapping-epochs.md) has the cure.
+
+### Epochs outlived the young generation
+
+With 64 MiB of it the same leader spent 11% of a core collecting, and its old generation grew to 1 GB between full collections. At
+256 MiB young pauses were mostly 2 to 6 ms, so `idgraph node` now takes that much. The busiest leader still has a full collection of
+170 to 200 ms every minute or two in a backfill.
+
+### A home that shares its machines
+
+In a rehearsal at a seventh of full size, 438 million identifiers on 29 machines took their share of the load with an ack p99 of 82 ms. But the
+largest tenant alone then took only 254,000 events a second, with five other replicas on each of its home's machines. A later build took
+462,000 once the balancer had cleared them. Code and placement both changed, so we cannot divide the gain. At full size the clearing took
+most of the backfill. That home's leader also led the control group, which cost it 2% of its thread.
+
+### Refusals swamped the home
+
+The full-size backfill began at 1.2 million events a second, against 1.7 million later. A profile showed the home's leader spending 15% of its thread
+checking batches, most of which it then refused. Each gateway bounded a tenant's bytes in flight, which works with three gateways. With
+169, none had more than one such request under way, so every retry was parsed and sent on whole.
+
+- The driver retried a 429 every 50 ms. It now backs off to a second, as the Java client does, and we restarted it on 216 connections in
+  place of 360. That is what the run used.
+- The home now refuses before it checks, and a gateway that is refused stays shut for a growing time. This came too late for the run, and
+  **has not been measured on many machines**.
+
+The first live attempt, with batches of 500 on 1,152 connections, fell into the same state from its start and took about 2.5 million
+events a second. We stopped it after two minutes, and ran the 15 minutes with batches of 1,000 on 324.
+
+### One thread for the largest tenant
+
+That run took 2.91 million of the 3.02 million offered. Running epochs was 42% of the home leader's work, and its machine had little
+left. A faster machine would probably have made the target; we did not go looking for one. Several log lanes for a tenant would take the bytes
+off that machine but not the rules, and were not built.
+
+### Lookups
+
+The median was 7 to 8 ms at every load, so a p99 of 10 was out of reach. A default lookup of a spread tenant is five round trips: to the gateway,
+to the home, the home's leadership check, the index and the profile. We did not time `at_least` there, which skips the check, nor whole tenants apart.
+
+### Every client asks the control leader
+
+`GET /v1/cluster` lists every node and is made by the control leader. A thousand drivers asking every 5 s would have sent it 200 such calls a
+second, so the driver now asks less often in a large cluster. This was found by reading. The Java client still asks every 10 s.
+
+## Wrong guesses
+
+- That the largest tenant would need 45 minutes to load. Sent person by person, no profile travels twice, and it took 25.
+- That three machines picked by hand, of 29, would share no shard. They shared two, which rightly stopped. The 17 of the full-size run were drawn
+  from the shard list.
+- That `idgraph check` would use `IDGRAPH_URL`. It starts a cluster of its own unless given `--url`, so one pass said nothing about the machines, and was repeated.
+
+## Not explained
+
+About one request in 1,500 of the backfill, and one in 3,000 of the live run, failed and was sent again, with no node down. Leaderships and replicas were
+moving throughout, but we did not trace the failures to that.
