@@ -114,7 +114,7 @@ second, so the driver now asks less often in a large cluster. This was found by 
 ## Wrong guesses
 
 - That the largest tenant would need 45 minutes to load. Sent person by person, no profile travels twice, and it took 25.
-- That three machines picked by hand, of 29, would share no shard. They shared two, which rightly stopped. The 17 of the full-size run were drawn
+- That three machines picked without checking, of 29, would share no shard. They shared two, which rightly stopped. The 17 of the full-size run were drawn
   from the shard list.
 - That `idgraph check` would use `IDGRAPH_URL`. It starts a cluster of its own unless given `--url`, so one pass said nothing about the machines, and was repeated.
 
