@@ -151,16 +151,16 @@ is behind by about the time since the last reopening gets no fixed step to prote
 With four clusters and some builds on three cores, `timing` failed in all three recorded parts: 189 answers took 8.0 to 9.8
 seconds. All but six began within 1.5 seconds of their node's start.
 
-A log of class loading showed why. The first requests loaded about 900 classes before their time limits began, and more to
-count the answer, which took 1.5 and 0.4 seconds. The JSON and metrics classes are now loaded before the node listens, and the
+A log of class loading showed why. About 1,000 classes were loaded in the 1.5 seconds before the first requests' time limits
+had all begun, and counting the first answer took 0.4 more. The JSON and metrics classes are now loaded before the node listens, and the
 limit counts from the request's head. That also took in the wait for an unknown key, which had been outside it. On one of
 those cores, ten first requests took 7.8 to 8.05 seconds before and 7.3 to 7.7 after, in one run each. So there is more room,
 but no guarantee.
 
 `PUT` keeps its own limit. An earlier 503 would leave the gateway resending a change that its client has given up on.
 
-The other six came on nodes that answered nothing for 3 to 5 seconds. A request that is served on the protocol thread
-has its timer there too. Why that thread stood still was not established; the cores were overloaded.
+The other six came on nodes whose protocol thread seems to have stood still for about 3 seconds. A request that is served on
+that thread has its timer there too. Why it stood still was not established; the cores were overloaded.
 
 ### Two parts that stopped testing what they claim
 
@@ -168,3 +168,19 @@ has its timer there too. Why that thread stood still was not established; the co
 |---|---|---|
 | "Homes have moved" timed out in two runs of two | The planner never asked to move the lightest tenant. Probably that is because a 128 MiB node now counts 64, so the shard is crowded for half as long | The two tenants start 1.2 MB heavier, and are shed first |
 | "The flood was too small", in one run of two | Its 300,000 short events were under every limit on bytes, and the faster nodes took them all | The identifiers are longer: 70 MB in all |
+
+### The result
+
+These ran once each, at the same time, on commit `adde112`, which has the release's last change to the product. The machine's
+load was about 20.
+
+| Run | Cores | Took | Outcome |
+|---|---|---|---|
+| `npm run promises` | 10 | 6 min 42 s | All 122 tests passed, with `timing`. It judged 128,238 answers and 429,562 log entries; `losses` counts a kept prefix once for each branch |
+| `./idgraph faults`, seed 440375945 | 4 | 6 min 26 s | All 17 faults passed |
+| `./idgraph simulate seeds 20000` | 10 | 4 min 40 s | [All passed](../docs/simulator.md#results) |
+
+Afterwards `./idgraph simulate planted` caught 14 of its 14 bugs at the same commit.
+
+The check's clients use only the cluster's admin key under faults. It puts back one backup at a time, always of a stopped
+cluster, and accepts a loss only where a spread tenant's shards agree.
