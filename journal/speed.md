@@ -108,11 +108,42 @@ The backfill itself went from 69k to 64k events per CPU-second.
 
 ## Outcome
 
-[Performance](../docs/performance.md) has the figures. Steady traffic is at about twice Valkey, and which side of that
-it falls on depends on the run. In a profile of the fifth pass the kernel had 21%, the compiler 15%, the leader's rules 15%, the
-followers' copying 7% and scanning JSON 8%.
+[Performance](../docs/performance.md) has the final figures. Steady traffic is at about twice Valkey, and which side of that
+it falls on depends on the run: over eight runs of the tuned code it was above in four. A backfill is well above its target
+and short of the 5 times hoped for. Four shards stay just under Valkey. In a profile of the fifth pass the kernel had 21%, the
+compiler 15%, the leader's rules 15%, the followers' copying 7% and scanning JSON 8%.
 
-Three timing runs were lost in whole or part: one to a typo in its output
+The quiet runs before the final ones, in thousand events per CPU-second:
+
+| | 0.1.0 | `3d80446` |
+|---|---|---|
+| Steady: Valkey | 74, 88, 102 | 71, 104 |
+| Steady: warmed | 99, 126, 123 | 160, 186 |
+| Steady: cold | 47, 50, 52 | 68, 80 |
+| Four shards: warmed | 51, 68, 64 | 73, 78 |
+| Four shards: cold | 30, 32, 34 | 33, 42 |
+| Backfill: Valkey | 26, 31, 41 | 30, 36 |
+| Backfill: warmed | 67, 67, 71 | 84, 118 |
+| Backfill: cold | 34, 36, 37 | 46, 48 |
+
+The 0.1.0 column had two rehearsals, not four, for the backfill and four shards. [Messages and syncs](messages-and-syncs.md) has three
+more runs. One run against `baseline` gave 198 to 102 steady, and 56 to 44 on a backfill.
+
+The final runs of all five passes show how much the choice of pass matters:
+
+| | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| Steady | 75, 127, 149, 168, 192 | 79, 145, 175, 135, 193 | 78, 142, 169, 193, 208 |
+| Four shards | 37, 71, 76, 96, 91 | 41, 75, 78, 95, 81 | 39, 74, 82, 90, 101 |
+| Backfill | 48, 75, 76, 87, 91 | 53, 83, 97, 105, 126 | 48, 72, 99, 107, 111 |
+
+**One run of the latency test was too few.** Its 175 ms had been written down as met. Of four more, two missed, so slower
+checkpoints did not settle it. Keeping the shards' checkpoints apart in time was not tried. Four shards' memory was also
+less steady than one run suggested: 78 bytes an identifier on a quiet machine, and 90 on a busy one with the final code.
+
+The first of the final comparisons with `baseline` gave two clusters overlapping ports, which cost `baseline` all four
+backfills and one steady run, so it was run again. It had given `baseline` 96, 100 and 103 steady. `3953644` had 260, 224, 215
+and 226 steady, and 65, 60, 58 and 68 on a backfill. Three earlier timing runs were lost in whole or part: one to a typo in its output
 filter, one to four load drivers that swamped the machine, and one to too short a time limit.
 
 ## Wrong guesses
