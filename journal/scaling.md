@@ -4,7 +4,7 @@
 
 We meant to climb from 10 machines to 100, to full size and to 1,000. For release 0.1.0 no machines could be had, so that
 climb was made with processes on one busy 32-core machine. For 0.2.0 it was made on separate machines: 10 and 75 of one core,
-then 29 and 169 of two. About a fifth of the machines asked for never started. `docs/scaling.md` has the figures.
+29 and 169 of two, and last 1,000 of one. The full-size run was meant to have 200, but the rest never started. `docs/scaling.md` has the figures.
 
 ## Bottlenecks on one machine, in 0.1.0
 
@@ -111,6 +111,20 @@ to the home, the home's leadership check, the index and the profile. We did not 
 `GET /v1/cluster` lists every node and is made by the control leader. A thousand drivers asking every 5 s would have sent it 200 such calls a
 second, so the driver now asks less often in a large cluster. This was found by reading. The Java client still asks every 10 s.
 
+### A thousand clients starting at once
+
+This one stands. On 1,000 machines, 990 drivers each asked for eight unknown tenants, created them and fetched a view, all within 15 s. The
+control leader, on one core, stopped answering in time for about a minute, and 476 drivers gave up. It happened again when they came back to
+create what was missing. We did not profile it: the machines could be held for only a few more minutes. By reading, each unknown tenant and each
+view costs a leadership check and a reply with the catalog's changes, and a caller that times out asks again while its first call still waits.
+Refusing early at the leader, and letting each node share one view among its callers, are the things to try.
+
+The simulator's 1,000 nodes had shown nothing of it, since their CPU is free. The data path did not notice: the drivers with a backfill and those without did
+25,900 and 25,500 events a second, and no node whose log we collected, 990 of them, logged a warning.
+
+On 0.1.0, 10 one-core machines had done 30,700 events a second each, in a first run after the backfill, and 0.2.0 did 29,600. So the savings measured on
+loopback do not show where the node has a third of a core and the network the most. Shared effects, which add traffic, may be why; we did not try without them.
+
 ## Wrong guesses
 
 - That the largest tenant would need 45 minutes to load. Sent person by person, no profile travels twice, and it took 25.
@@ -120,5 +134,5 @@ second, so the driver now asks less often in a large cluster. This was found by 
 
 ## Not explained
 
-About one request in 1,500 of the backfill, and one in 3,000 of the live run, failed and was sent again, with no node down. Leaderships and replicas were
+About one request in 1,100 of the backfill, and one in 3,600 of the live run, failed and was sent again, with no node down. Leaderships and replicas were
 moving throughout, but we did not trace the failures to that.
