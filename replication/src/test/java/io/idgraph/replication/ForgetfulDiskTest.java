@@ -157,12 +157,7 @@ class ForgetfulDiskTest {
         writeWhileOnlyAAndBHoldIt();
         cluster.machine("b").losePower();
 
-        cluster.start("b");
-        cluster.start("c");
-        cluster.write(1);
-
-        assertThat(cluster.ledger(cluster.awaitLeader(0), 0).size())
-                .isEqualTo(cluster.history(0).size());
+        assertBAndCServeEveryWrite();
     }
 
     @Test
@@ -173,12 +168,7 @@ class ForgetfulDiskTest {
         cluster.machine("a").kill();
         cluster.machine("b").kill();
 
-        cluster.start("b");
-        cluster.start("c");
-        cluster.write(1);
-
-        assertThat(cluster.ledger(cluster.awaitLeader(0), 0).size())
-                .isEqualTo(cluster.history(0).size());
+        assertBAndCServeEveryWrite();
     }
 
     /** To b and c this is the same as a volume snapshot of b, taken at its last moment and followed by more writes. */
@@ -297,5 +287,14 @@ class ForgetfulDiskTest {
         cluster.write(10);
         cluster.machine("a").kill();
         cluster.machine("b").kill();
+    }
+
+    private void assertBAndCServeEveryWrite() {
+        cluster.start("b");
+        cluster.start("c");
+        cluster.write(1);
+
+        assertThat(cluster.ledger(cluster.awaitLeader(0), 0).size())
+                .isEqualTo(cluster.history(0).size());
     }
 }
