@@ -136,3 +136,7 @@ loopback do not show where the node has a third of a core and the network the mo
 
 About one request in 1,100 of the backfill, and one in 3,600 of the live run, failed and was sent again, with no node down. Leaderships and replicas were
 moving throughout, but we did not trace the failures to that.
+
+## Changing shape
+
+The longest write while a cluster grew, spread a tenant and rebuilt a node was 1.4 s in 0.1.0, on a busy machine, and 0.2 s in 0.2.0. Each is one run.

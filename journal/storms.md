@@ -136,3 +136,6 @@ blocked ends, with a second copy of the rules. We did not build that.
 - A join of two large profiles that are not twins is one step, of about 10 ms for a dense 50,000.
 - An epoch that blocks a star of 250,000 holds its write sets whole, several times over.
 - A refused body is still read off the socket, on the threads that serve everybody.
+
+Under one-shard overload, an earlier build gave the neighbours 66 ms with the nodes on 6 cores and the driver on 10 others. We did not
+find out why the final run gave 182.
