@@ -93,7 +93,7 @@ class CheckpointTest {
         cluster.drive("b").corrupt("checkpoint-0", 3000);
         int[] chunks = {0};
         cluster.drop((to, message) -> {
-            chunks[0] += message instanceof Message.Chunk ? 1 : 0;
+            chunks[0] += message instanceof Message.CheckpointChunk ? 1 : 0;
             return false;
         });
         cluster.start("b");

@@ -2,6 +2,7 @@ package io.idgraph.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.idgraph.replication.replica.ReplicaHost;
 import io.idgraph.simulated.Drive;
 import io.idgraph.simulated.Machine;
 import io.idgraph.simulated.NetworkConditions;

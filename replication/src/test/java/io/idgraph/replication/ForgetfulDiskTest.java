@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.idgraph.replication.model.EntryId;
 import io.idgraph.replication.model.Message;
+import io.idgraph.replication.replica.ReplicaHost;
 import io.idgraph.simulated.Drive;
 import java.util.ArrayList;
 import java.util.List;

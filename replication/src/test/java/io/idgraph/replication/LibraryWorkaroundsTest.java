@@ -36,7 +36,7 @@ class LibraryWorkaroundsTest {
         int[] refusals = {0};
         cluster.drop((to, message) -> {
             refusals[0] += message instanceof Message.Refused ? 1 : 0;
-            assertThat(message).isNotInstanceOf(Message.Fetch.class);
+            assertThat(message).isNotInstanceOf(Message.FetchCheckpoint.class);
             return false;
         });
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.idgraph.replication.model.Envelope;
 import io.idgraph.replication.model.Message;
+import io.idgraph.replication.replica.ReplicaHost;
 import io.idgraph.simulated.Mutator;
 import io.idgraph.wire.MalformedException;
 import java.util.ArrayList;
@@ -39,8 +40,8 @@ class MessageFuzzTest {
                 "Answer",
                 "Pull",
                 "Pulled",
-                "Fetch",
-                "Chunk",
+                "FetchCheckpoint",
+                "CheckpointChunk",
                 "Marks"
             })
     void noNodeStops(String kind) {

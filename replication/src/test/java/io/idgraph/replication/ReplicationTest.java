@@ -13,7 +13,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Proposals, reads and elections. All times are simulated. */
 class ReplicationTest {
-    private static final int LUMP_MILLIS = 25;
+    private static final int BEAT_MILLIS = 25;
 
     private final TestCluster cluster = TestCluster.ofThree(ReplicationSettings.defaults());
 
@@ -79,7 +79,7 @@ class ReplicationTest {
     void followersLearnOfACommitWithoutWaitingForAHeartbeat() {
         for (int i = 0; i < 10; i++) {
             cluster.write(1);
-            cluster.world.runFor(2 * LUMP_MILLIS + 10);
+            cluster.world.runFor(2 * BEAT_MILLIS + 10);
 
             assertThat(cluster.ledger("b", 0).size())
                     .isEqualTo(cluster.history(0).size());

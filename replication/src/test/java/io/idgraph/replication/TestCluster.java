@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.idgraph.platform.Network;
 import io.idgraph.replication.model.Envelope;
 import io.idgraph.replication.model.Message;
+import io.idgraph.replication.replica.ReplicaHost;
 import io.idgraph.simulated.Drive;
 import io.idgraph.simulated.Machine;
 import io.idgraph.simulated.World;

@@ -1,5 +1,6 @@
 package io.idgraph.replication;
 
+import io.idgraph.replication.replica.ReplicaHost;
 import io.idgraph.simulated.World;
 import java.util.ArrayList;
 import java.util.List;

@@ -7,7 +7,7 @@ import io.idgraph.platform.system.ClusterCredentials;
 import io.idgraph.platform.system.FileDisk;
 import io.idgraph.platform.system.SystemLoop;
 import io.idgraph.platform.system.TcpNetwork;
-import io.idgraph.replication.ReplicaHost;
+import io.idgraph.replication.replica.ReplicaHost;
 import io.idgraph.server.api.Api;
 import io.idgraph.server.api.Metrics;
 import io.idgraph.server.http.HttpLimits;

@@ -5,8 +5,8 @@ import io.idgraph.replication.model.Message.Append;
 import io.idgraph.replication.model.Message.Appended;
 import io.idgraph.replication.model.Message.Ballot;
 import io.idgraph.replication.model.Message.Call;
-import io.idgraph.replication.model.Message.Chunk;
-import io.idgraph.replication.model.Message.Fetch;
+import io.idgraph.replication.model.Message.CheckpointChunk;
+import io.idgraph.replication.model.Message.FetchCheckpoint;
 import io.idgraph.replication.model.Message.Forward;
 import io.idgraph.replication.model.Message.Forwarded;
 import io.idgraph.replication.model.Message.Hurry;
@@ -97,9 +97,9 @@ public record Envelope(int group, Message message) {
                 m.previous().write(writePull(m.pull(), out.constant(Kind.PULLED)));
                 out.varint(m.commitIndex()).list(m.entries(), Entry::write);
             }
-            case Fetch m ->
+            case FetchCheckpoint m ->
                 out.constant(Kind.FETCH).varint(m.minIndex()).i64(m.fileId()).varint(m.offset());
-            case Chunk m ->
+            case CheckpointChunk m ->
                 out.constant(Kind.CHUNK)
                         .i64(m.fileId())
                         .varint(m.offset())
@@ -136,12 +136,12 @@ public record Envelope(int group, Message message) {
             case PROBE_ACK ->
                 new ProbeAck(in.smallVarint(), in.varint(), readStamp(in), index(in), index(in), in.bool(), in.bool());
             case HURRY -> new Hurry();
-            case CALL -> new Call(in.i64(), Standing.read(in));
+            case CALL -> new Call(in.i64(), ReplicaState.read(in));
             case ANSWER -> new Answer(in.i64(), Presence.read(in), DiskMark.read(in), in.bool());
             case PULL -> readPull(in);
             case PULLED -> new Pulled(readPull(in), EntryId.read(in), index(in), in.list(Entry::read));
-            case FETCH -> new Fetch(index(in), in.i64(), index(in));
-            case CHUNK -> new Chunk(in.i64(), index(in), index(in), in.blob());
+            case FETCH -> new FetchCheckpoint(index(in), in.i64(), index(in));
+            case CHUNK -> new CheckpointChunk(in.i64(), index(in), index(in), in.blob());
             case MARKS -> new Marks(DiskMark.read(in), DiskMark.read(in), DiskMark.read(in));
         };
     }

@@ -67,7 +67,7 @@ public sealed interface Message {
     /** A reader is waiting at the sender, so its leader should hold back no entries or news of commits. */
     record Hurry() implements Message {}
 
-    record Call(long nonce, Standing caller) implements Message {}
+    record Call(long nonce, ReplicaState caller) implements Message {}
 
     /**
      * The answer to a roll call.
@@ -84,9 +84,9 @@ public sealed interface Message {
     record Pulled(Pull pull, EntryId previous, long commitIndex, List<Entry> entries) implements Message {}
 
     /** Asks for one frame of a checkpoint. Offset zero opens any checkpoint from {@code minIndex} on. */
-    record Fetch(long minIndex, long fileId, long offset) implements Message {}
+    record FetchCheckpoint(long minIndex, long fileId, long offset) implements Message {}
 
-    record Chunk(long fileId, long offset, long nextOffset, byte[] frame) implements Message {}
+    record CheckpointChunk(long fileId, long offset, long nextOffset, byte[] frame) implements Message {}
 
     /**
      * An exchange of disk marks between nodes. It belongs to no group.

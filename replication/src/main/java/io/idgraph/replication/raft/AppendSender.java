@@ -1,10 +1,10 @@
 package io.idgraph.replication.raft;
 
 import io.idgraph.platform.Loop;
+import io.idgraph.replication.log.GroupLog;
+import io.idgraph.replication.log.GroupStore;
 import io.idgraph.replication.model.Entry;
 import io.idgraph.replication.model.Message;
-import io.idgraph.replication.storage.GroupLog;
-import io.idgraph.replication.storage.GroupStore;
 import io.microraft.impl.RaftNodeImpl;
 import io.microraft.impl.state.FollowerState;
 import io.microraft.impl.state.LeaderState;
@@ -19,19 +19,19 @@ import org.jspecify.annotations.Nullable;
  * an append is bounded in bytes, and can reach back past MicroRaft's window, where MicroRaft would send a snapshot.
  *
  * <p>Among three voters a commit needs only one follower, so only the <em>partner</em> gets entries at once. The
- * <em>spare</em> gets them in lumps, which saves most of its messages and syncs, and becomes the partner as soon as it
- * is the first to acknowledge one. News of a commit rides on the next append, or goes with the next lump.
+ * <em>spare</em> gets them in batches, on a beat, which saves most of its messages and syncs, and becomes the partner as soon as it
+ * is the first to acknowledge one. News of a commit rides on the next append, or goes with the next beat.
  *
- * <p>Bytes sent are what limit a busy leader, so the partner passes large lumps on. If that brings no answer, the
+ * <p>Bytes sent are what limit a busy leader, so the partner passes large batches on. If that brings no answer, the
  * leader sends them itself for a while.
  */
 final class AppendSender {
-    static final int LUMP_MILLIS = 25;
+    static final int BEAT_MILLIS = 25;
 
     /** How long a follower that has asked gets everything at once. */
     static final int HURRY_MILLIS = 100;
 
-    static final int FORWARD_PATIENCE_MILLIS = 250;
+    static final int FORWARD_TIMEOUT_MILLIS = 250;
 
     private static final int APPEND_BYTES = 1 << 20;
 
@@ -65,7 +65,7 @@ final class AppendSender {
     private final Map<String, Follower> followers = new TreeMap<>();
     private @Nullable String partner;
     private long partnerIndex;
-    private boolean lumpScheduled;
+    private boolean beatScheduled;
     private boolean stopped;
 
     AppendSender(Loop loop, RaftNodeImpl node, GroupStore store, RaftOwner owner, long forwardBytes) {
@@ -98,7 +98,7 @@ final class AppendSender {
         for (Follower follower : followers.values()) {
             if (isOwed(follower)) {
                 if (mayWait(follower)) {
-                    scheduleLump();
+                    scheduleBeat();
                 } else {
                     send(follower);
                 }
@@ -118,7 +118,7 @@ final class AppendSender {
         Follower state = follower(follower);
         state.toldCommitIndex = commitIndex;
         if (isOwed(state)) {
-            scheduleLump();
+            scheduleBeat();
         }
     }
 
@@ -180,16 +180,16 @@ final class AppendSender {
         return (isSpare || !follower.due) && loop.millis() >= follower.hurriedUntilMillis;
     }
 
-    /** All of a node's groups keep the same beat, so their lumps share a write to the socket and a sync. */
-    private void scheduleLump() {
-        if (!lumpScheduled) {
-            lumpScheduled = true;
-            loop.schedule(LUMP_MILLIS - Math.floorMod(loop.millis(), LUMP_MILLIS), this::sendLumps);
+    /** All of a node's groups keep the same beat, so their batches share a write to the socket and a sync. */
+    private void scheduleBeat() {
+        if (!beatScheduled) {
+            beatScheduled = true;
+            loop.schedule(BEAT_MILLIS - Math.floorMod(loop.millis(), BEAT_MILLIS), this::sendOnBeat);
         }
     }
 
-    private void sendLumps() {
-        lumpScheduled = false;
+    private void sendOnBeat() {
+        beatScheduled = false;
         for (Follower follower : followers.values()) {
             if (isOwed(follower)) {
                 send(follower);
@@ -235,13 +235,13 @@ final class AppendSender {
     /** The request travels behind the entries, so it need not wait for the partner to acknowledge them. */
     private void forward(Message.Append empty, Follower through, Follower follower) {
         if (follower.directTimer == null) {
-            follower.directTimer = loop.schedule(FORWARD_PATIENCE_MILLIS, () -> goDirect(follower));
+            follower.directTimer = loop.schedule(FORWARD_TIMEOUT_MILLIS, () -> goDirect(follower));
         }
         long previous = empty.previous().index();
         long last = store.log().endOfRun(previous, through.sentIndex, FORWARDED_BYTES);
         if (last == previous) {
             follower.due = true;
-            scheduleLump();
+            scheduleBeat();
             return;
         }
         noteSent(follower, empty.flow(), last);

@@ -1,7 +1,7 @@
 package io.idgraph.replication.raft;
 
 import io.idgraph.platform.Loop;
-import io.idgraph.replication.storage.SharedLog;
+import io.idgraph.replication.log.SharedLog;
 import io.microraft.executor.RaftNodeExecutor;
 import io.microraft.impl.task.LeaderElectionTimeoutTask;
 import io.microraft.impl.task.PreVoteTimeoutTask;

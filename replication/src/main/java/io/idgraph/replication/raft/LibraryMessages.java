@@ -1,10 +1,10 @@
 package io.idgraph.replication.raft;
 
+import io.idgraph.replication.log.StoredEntry;
 import io.idgraph.replication.model.Entry;
 import io.idgraph.replication.model.EntryId;
 import io.idgraph.replication.model.Message;
 import io.idgraph.replication.model.Message.Ballot;
-import io.idgraph.replication.storage.StoredEntry;
 import io.microraft.model.RaftModelFactory;
 import io.microraft.model.impl.DefaultRaftModelFactory;
 import io.microraft.model.log.LogEntry;

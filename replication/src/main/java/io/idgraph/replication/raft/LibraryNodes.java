@@ -2,9 +2,9 @@ package io.idgraph.replication.raft;
 
 import static io.idgraph.replication.raft.LibraryMessages.MODELS;
 
+import io.idgraph.replication.log.GroupLog;
+import io.idgraph.replication.log.GroupStore;
 import io.idgraph.replication.model.CommitPoint;
-import io.idgraph.replication.storage.GroupLog;
-import io.idgraph.replication.storage.GroupStore;
 import io.microraft.RaftConfig;
 import io.microraft.RaftNode;
 import io.microraft.impl.RaftNodeImpl;

@@ -1,8 +1,8 @@
 package io.idgraph.replication.raft;
 
+import io.idgraph.replication.log.GroupStore;
+import io.idgraph.replication.log.StoredEntry;
 import io.idgraph.replication.model.Entry;
-import io.idgraph.replication.storage.GroupStore;
-import io.idgraph.replication.storage.StoredEntry;
 import io.microraft.RaftEndpoint;
 import io.microraft.model.log.LogEntry;
 import io.microraft.model.log.RaftGroupMembersView;

@@ -1,7 +1,7 @@
 package io.idgraph.replication.raft;
 
+import io.idgraph.replication.log.StoredEntry;
 import io.idgraph.replication.model.Membership;
-import io.idgraph.replication.storage.StoredEntry;
 import io.microraft.MembershipChangeMode;
 import io.microraft.RaftEndpoint;
 import io.microraft.model.groupop.UpdateRaftGroupMembersOp;

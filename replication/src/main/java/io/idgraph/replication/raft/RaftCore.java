@@ -3,11 +3,11 @@ package io.idgraph.replication.raft;
 import io.idgraph.platform.Loop;
 import io.idgraph.platform.Platform;
 import io.idgraph.replication.ReplicationSettings;
+import io.idgraph.replication.log.GroupStore;
+import io.idgraph.replication.log.NodeStore;
+import io.idgraph.replication.log.StoredEntry;
 import io.idgraph.replication.model.Entry;
 import io.idgraph.replication.model.Message;
-import io.idgraph.replication.storage.GroupStore;
-import io.idgraph.replication.storage.NodeStore;
-import io.idgraph.replication.storage.StoredEntry;
 import io.microraft.RaftEndpoint;
 import io.microraft.RaftNode;
 import io.microraft.RaftNodeStatus;
@@ -120,7 +120,7 @@ public final class RaftCore {
         Message.Append append = request.append();
         if (store.log().holds(append.previous()) && store.log().holds(request.last())) {
             forwardedIndex = request.last().index();
-            forwardingUntilMillis = loop.millis() + AppendSender.FORWARD_PATIENCE_MILLIS;
+            forwardingUntilMillis = loop.millis() + AppendSender.FORWARD_TIMEOUT_MILLIS;
             List<Entry> entries = store.log()
                     .readRun(append.previous().index(), request.last().index(), owner::entryUnreadable);
             if (entries != null) {
@@ -158,14 +158,14 @@ public final class RaftCore {
         }
     }
 
-    /** On a leader: sends this follower what was being held back for a lump, and holds nothing back for a while. */
+    /** On a leader: sends this follower what was being held back for the beat, and holds nothing back for a while. */
     public void hurry(String follower) {
         if (sender != null) {
             sender.hurry(follower);
         }
     }
 
-    /** On a follower: asks the leader for {@link #hurry}. If that is lost, the next lump comes soon enough. */
+    /** On a follower: asks the leader for {@link #hurry}. If that is lost, the next beat comes soon enough. */
     public void askToHurry() {
         String leader = leader();
         if (leader != null && !isLeader() && loop.millis() >= nextHurryMillis) {

@@ -1,12 +1,13 @@
 package io.idgraph.replication.replica;
 
+import io.idgraph.replication.log.GroupStore;
 import io.idgraph.replication.model.CommitPoint;
 import io.idgraph.replication.model.Doubt;
 import io.idgraph.replication.model.Message.Answer;
 import io.idgraph.replication.model.Message.Call;
 import io.idgraph.replication.model.Presence;
-import io.idgraph.replication.model.Standing;
-import io.idgraph.replication.storage.GroupStore;
+import io.idgraph.replication.model.ReplicaState;
+import io.idgraph.replication.node.NodeContext;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -97,7 +98,7 @@ final class Admission {
     }
 
     void call() {
-        Standing own = store.standing();
+        ReplicaState own = store.standing();
         rollCall.nodesToAsk(own).forEach(node -> replica.send(node, new Call(rollCall.nonce(), own)));
         decide();
     }
@@ -115,7 +116,7 @@ final class Admission {
         Answer answer =
                 new Answer(call.nonce(), presence, context.store().history().markOf(node), releases);
         context.store().log().afterSync(() -> replica.send(node, answer));
-        Standing caller = call.caller();
+        ReplicaState caller = call.caller();
         if (caller.members().contains(context.self())
                 && !caller.last().isBefore(presence.standing().committed().entry())) {
             invitedBy(node);
@@ -126,7 +127,7 @@ final class Admission {
         if (answer.nonce() != rollCall.nonce()) {
             return;
         }
-        Standing standing = answer.presence().standing();
+        ReplicaState standing = answer.presence().standing();
         rollCall.answered(node, standing);
         replica.rescue().heard(node, answer.presence());
         if (store.hasLog() && isLonely() && showsRemoval(standing)) {
@@ -171,7 +172,7 @@ final class Admission {
     }
 
     /** A replica that was added again later, and has acknowledged anything since, has a log beyond the removal. */
-    private boolean showsRemoval(Standing other) {
+    private boolean showsRemoval(ReplicaState other) {
         CommitPoint committed = other.committed();
         return committed.index() > 0
                 && !committed.members().contains(context.self())
@@ -187,7 +188,7 @@ final class Admission {
     }
 
     private void decide() {
-        Standing own = store.standing();
+        ReplicaState own = store.standing();
         if (admitted || !isWanted() || !rollCall.isComplete(own, vouchedHeartbeats >= PATIENCE_HEARTBEATS)) {
             return;
         }
@@ -201,7 +202,7 @@ final class Admission {
         }
     }
 
-    private void admit(int term, Standing floor) {
+    private void admit(int term, ReplicaState floor) {
         LOG.info(
                 "Group {} takes this node in; it must catch up to index {}",
                 store.id(),

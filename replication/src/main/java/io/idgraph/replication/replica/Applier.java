@@ -1,14 +1,15 @@
 package io.idgraph.replication.replica;
 
 import io.idgraph.replication.StateMachine;
+import io.idgraph.replication.checkpoint.CheckpointReader;
+import io.idgraph.replication.log.CorruptFileException;
+import io.idgraph.replication.log.GroupStore;
+import io.idgraph.replication.log.StoredEntry;
 import io.idgraph.replication.model.CommitPoint;
 import io.idgraph.replication.model.Entry;
 import io.idgraph.replication.model.EntryId;
 import io.idgraph.replication.model.Membership;
-import io.idgraph.replication.storage.CheckpointReader;
-import io.idgraph.replication.storage.CorruptFileException;
-import io.idgraph.replication.storage.GroupStore;
-import io.idgraph.replication.storage.StoredEntry;
+import io.idgraph.replication.node.NodeContext;
 import io.idgraph.wire.ByteReader;
 import java.io.IOException;
 import java.util.Objects;

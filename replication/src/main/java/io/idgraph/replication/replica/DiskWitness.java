@@ -1,11 +1,12 @@
 package io.idgraph.replication.replica;
 
+import io.idgraph.replication.log.DiskHistory;
+import io.idgraph.replication.log.LastWitnesses;
+import io.idgraph.replication.log.NodeStore;
 import io.idgraph.replication.model.DiskMark;
 import io.idgraph.replication.model.Doubt;
 import io.idgraph.replication.model.Message.Marks;
-import io.idgraph.replication.storage.DiskHistory;
-import io.idgraph.replication.storage.LastWitnesses;
-import io.idgraph.replication.storage.NodeStore;
+import io.idgraph.replication.node.NodeContext;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;

@@ -1,13 +1,14 @@
 package io.idgraph.replication.replica;
 
 import io.idgraph.replication.NotLeaderException;
+import io.idgraph.replication.log.GroupStore;
+import io.idgraph.replication.log.StoredEntry;
 import io.idgraph.replication.model.Entry;
 import io.idgraph.replication.model.Membership;
 import io.idgraph.replication.model.Message.ProbeAck;
 import io.idgraph.replication.model.Message.TakeOver;
+import io.idgraph.replication.node.NodeContext;
 import io.idgraph.replication.raft.RaftCore;
-import io.idgraph.replication.storage.GroupStore;
-import io.idgraph.replication.storage.StoredEntry;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

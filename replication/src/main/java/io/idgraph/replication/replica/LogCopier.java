@@ -1,13 +1,14 @@
 package io.idgraph.replication.replica;
 
+import io.idgraph.replication.log.GroupLog;
+import io.idgraph.replication.log.GroupStore;
+import io.idgraph.replication.log.StoredEntry;
 import io.idgraph.replication.model.Entry;
 import io.idgraph.replication.model.EntryId;
 import io.idgraph.replication.model.Message.Pull;
 import io.idgraph.replication.model.Message.Pulled;
-import io.idgraph.replication.model.Standing;
-import io.idgraph.replication.storage.GroupLog;
-import io.idgraph.replication.storage.GroupStore;
-import io.idgraph.replication.storage.StoredEntry;
+import io.idgraph.replication.model.ReplicaState;
+import io.idgraph.replication.node.NodeContext;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -73,7 +74,7 @@ final class LogCopier {
 
     /** Raft must be stopped while {@link #take} changes its log. */
     boolean wants(String node, Pulled answer) {
-        Standing floor = store.floor();
+        ReplicaState floor = store.floor();
         return floor != null
                 && store.hasLog()
                 && node.equals(source)
@@ -106,13 +107,13 @@ final class LogCopier {
     }
 
     private void pull() {
-        Standing floor = store.floor();
+        ReplicaState floor = store.floor();
         if (floor != null && store.hasLog()) {
             replica.send(source, nextPull(floor));
         }
     }
 
-    private Pull nextPull(Standing floor) {
+    private Pull nextPull(ReplicaState floor) {
         copiedIndex = Math.max(copiedIndex, store.commitIndex());
         return new Pull(floor.last(), copiedIndex);
     }

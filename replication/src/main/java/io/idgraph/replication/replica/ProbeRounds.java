@@ -2,11 +2,12 @@ package io.idgraph.replication.replica;
 
 import io.idgraph.platform.Loop;
 import io.idgraph.replication.NotLeaderException;
+import io.idgraph.replication.log.GroupStore;
 import io.idgraph.replication.model.Membership;
 import io.idgraph.replication.model.Message.Probe;
 import io.idgraph.replication.model.Message.ProbeAck;
 import io.idgraph.replication.model.Message.Stamp;
-import io.idgraph.replication.storage.GroupStore;
+import io.idgraph.replication.node.NodeContext;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;

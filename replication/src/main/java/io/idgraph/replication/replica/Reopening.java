@@ -2,9 +2,11 @@ package io.idgraph.replication.replica;
 
 import io.idgraph.replication.Counters;
 import io.idgraph.replication.StateMachine;
+import io.idgraph.replication.checkpoint.Checkpoints;
+import io.idgraph.replication.log.GroupStore;
 import io.idgraph.replication.model.CommitPoint;
 import io.idgraph.replication.model.EntryId;
-import io.idgraph.replication.storage.GroupStore;
+import io.idgraph.replication.node.NodeContext;
 
 /**
  * Starts a group's history afresh from this replica's log, when later entries may be lost. It applies the whole log,

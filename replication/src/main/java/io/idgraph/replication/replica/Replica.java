@@ -2,17 +2,20 @@ package io.idgraph.replication.replica;
 
 import io.idgraph.replication.Group;
 import io.idgraph.replication.StateMachine;
+import io.idgraph.replication.checkpoint.CheckpointFiles;
+import io.idgraph.replication.checkpoint.CheckpointOwner;
+import io.idgraph.replication.checkpoint.Checkpoints;
+import io.idgraph.replication.log.CorruptFileException;
+import io.idgraph.replication.log.GroupStore;
 import io.idgraph.replication.model.CommitPoint;
 import io.idgraph.replication.model.Doubt;
 import io.idgraph.replication.model.EntryId;
 import io.idgraph.replication.model.Membership;
 import io.idgraph.replication.model.Message;
 import io.idgraph.replication.model.Presence;
+import io.idgraph.replication.node.NodeContext;
 import io.idgraph.replication.raft.RaftCore;
 import io.idgraph.replication.raft.RaftOwner;
-import io.idgraph.replication.storage.CheckpointFiles;
-import io.idgraph.replication.storage.CorruptFileException;
-import io.idgraph.replication.storage.GroupStore;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -22,7 +25,7 @@ import org.slf4j.LoggerFactory;
  * This node's part in one group, and the wiring between its pieces. {@link Admission} says when Raft may run, Raft says
  * what is committed, and the {@link Applier} follows at its own pace.
  */
-public final class Replica implements RaftOwner {
+public final class Replica implements RaftOwner, CheckpointOwner {
     private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
 
     private final NodeContext context;
@@ -47,7 +50,7 @@ public final class Replica implements RaftOwner {
         this.freshness = new Freshness(context.loop());
         this.applier = new Applier(context, store, this);
         this.admission = new Admission(context, store, this);
-        this.checkpoints = new Checkpoints(context, store, this, applier);
+        this.checkpoints = new Checkpoints(context, store, this);
         this.copier = new LogCopier(context, store, this);
         this.rescue = new Rescue(context, store, this, applier, admission);
         this.group = new ReplicaGroup(this, store, freshness);
@@ -151,8 +154,8 @@ public final class Replica implements RaftOwner {
                     restartRaft();
                 }
             }
-            case Message.Fetch m -> checkpoints.serve(from, m);
-            case Message.Chunk m -> checkpoints.received(from, m);
+            case Message.FetchCheckpoint m -> checkpoints.serve(from, m);
+            case Message.CheckpointChunk m -> checkpoints.received(from, m);
             case Message.Marks _ -> throw new IllegalArgumentException("marks belong to no group");
         }
     }
@@ -236,7 +239,18 @@ public final class Replica implements RaftOwner {
         return leadership != null && leadership.isOpen() ? leadership : null;
     }
 
-    long slowestMatchIndex() {
+    @Override
+    public @Nullable StateMachine committedState() {
+        return rescue.isReopening() ? null : applier.machine();
+    }
+
+    @Override
+    public CommitPoint appliedPosition() {
+        return applier.position();
+    }
+
+    @Override
+    public long slowestMatchIndex() {
         return leadership == null ? Long.MAX_VALUE : leadership.slowestMatchIndex();
     }
 
@@ -258,7 +272,8 @@ public final class Replica implements RaftOwner {
         fetchIfStranded();
     }
 
-    void install(CommitPoint position, long bytes) {
+    @Override
+    public void install(CommitPoint position, long bytes) {
         LOG.info("Fetched a checkpoint of group {} at index {}", store.id(), position.index());
         stopRaft();
         store.checkpointed(position, bytes);

@@ -2,8 +2,8 @@ package io.idgraph.replication.replica;
 
 import io.idgraph.replication.Group;
 import io.idgraph.replication.NotLeaderException;
+import io.idgraph.replication.log.GroupStore;
 import io.idgraph.replication.model.Membership;
-import io.idgraph.replication.storage.GroupStore;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;

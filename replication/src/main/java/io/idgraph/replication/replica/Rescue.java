@@ -1,8 +1,9 @@
 package io.idgraph.replication.replica;
 
 import io.idgraph.replication.Stall;
+import io.idgraph.replication.log.GroupStore;
 import io.idgraph.replication.model.Presence;
-import io.idgraph.replication.storage.GroupStore;
+import io.idgraph.replication.node.NodeContext;
 import java.util.Collection;
 import java.util.Map;
 import java.util.NavigableMap;

@@ -2,7 +2,7 @@ package io.idgraph.replication.replica;
 
 import io.idgraph.replication.model.Doubt;
 import io.idgraph.replication.model.Membership;
-import io.idgraph.replication.model.Standing;
+import io.idgraph.replication.model.ReplicaState;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 final class RollCall {
     private final String self;
     private final long nonce;
-    private final Map<String, Standing> answers = new TreeMap<>();
+    private final Map<String, ReplicaState> answers = new TreeMap<>();
     private final Set<String> contacts = new TreeSet<>();
 
     RollCall(String self, long nonce) {
@@ -28,7 +28,7 @@ final class RollCall {
     }
 
     /** Whether every acknowledged write is still on one of the voters. Answers must be in from all of them. */
-    static boolean nothingIsLost(Membership members, Map<String, Standing> answers) {
+    static boolean nothingIsLost(Membership members, Map<String, ReplicaState> answers) {
         // A disk that has lately forgotten founds each new group in doubt. With no election yet, there is no write.
         boolean isNew = answers.values().stream().allMatch(answer -> answer.term() == 0);
         long forgetful = count(members, answers, Doubt.LOST) + (isNew ? 0 : count(members, answers, Doubt.OLD));
@@ -44,12 +44,12 @@ final class RollCall {
         return contacts.add(node);
     }
 
-    void answered(String node, Standing standing) {
+    void answered(String node, ReplicaState standing) {
         answers.put(node, standing);
     }
 
-    Set<String> nodesToAsk(Standing own) {
-        Standing best = best(own);
+    Set<String> nodesToAsk(ReplicaState own) {
+        ReplicaState best = best(own);
         Set<String> nodes = new TreeSet<>(contacts);
         nodes.addAll(best.members().nodes());
         nodes.addAll(best.committed().members().voters());
@@ -58,11 +58,11 @@ final class RollCall {
     }
 
     /** A learner's longer log promised nothing, and no candidate might ever match it. */
-    Standing bestOfVoters(Standing own) {
+    ReplicaState bestOfVoters(ReplicaState own) {
         return answers.entrySet().stream()
                 .filter(answer -> answer.getValue().members().voters().contains(answer.getKey()))
                 .map(Map.Entry::getValue)
-                .reduce(Standing::better)
+                .reduce(ReplicaState::better)
                 .orElse(own);
     }
 
@@ -75,14 +75,14 @@ final class RollCall {
                 .orElse(null);
     }
 
-    int highestTerm(Standing own) {
-        return answers.values().stream().mapToInt(Standing::term).reduce(own.term(), Math::max);
+    int highestTerm(ReplicaState own) {
+        return answers.values().stream().mapToInt(ReplicaState::term).reduce(own.term(), Math::max);
     }
 
     /** A majority will do once the disk has been vouched for, and slow voters have had time to answer since. */
-    boolean isComplete(Standing own, boolean majorityWillDo) {
+    boolean isComplete(ReplicaState own, boolean majorityWillDo) {
         answers.put(self, own);
-        Standing best = best(own);
+        ReplicaState best = best(own);
         Membership members = best.members();
         if (members.voters().isEmpty()) {
             return false;
@@ -100,8 +100,8 @@ final class RollCall {
         return coversPromises(members) && coversPromises(best.committed().members());
     }
 
-    private Standing best(Standing own) {
-        return answers.values().stream().reduce(own, Standing::better);
+    private ReplicaState best(ReplicaState own) {
+        return answers.values().stream().reduce(own, ReplicaState::better);
     }
 
     private boolean coversPromises(Membership members) {
@@ -112,7 +112,7 @@ final class RollCall {
         return answers.keySet().containsAll(members.nodes()) && nothingIsLost(members, answers);
     }
 
-    private static long count(Membership members, Map<String, Standing> answers, Doubt doubt) {
+    private static long count(Membership members, Map<String, ReplicaState> answers, Doubt doubt) {
         return answers.entrySet().stream()
                 .filter(answer -> members.voters().contains(answer.getKey())
                         && answer.getValue().doubt() == doubt)

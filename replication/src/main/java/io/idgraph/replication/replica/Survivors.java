@@ -4,7 +4,7 @@ import io.idgraph.replication.model.Doubt;
 import io.idgraph.replication.model.EntryId;
 import io.idgraph.replication.model.Membership;
 import io.idgraph.replication.model.Presence;
-import io.idgraph.replication.model.Standing;
+import io.idgraph.replication.model.ReplicaState;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
@@ -20,7 +20,7 @@ final class Survivors {
             Presence::held, Comparator.comparingInt(EntryId::term).thenComparingLong(EntryId::index));
 
     private final NavigableMap<String, Presence> present;
-    private final Map<String, Standing> standings = new TreeMap<>();
+    private final Map<String, ReplicaState> standings = new TreeMap<>();
     private final Membership members;
     private final List<String> needed;
 
@@ -28,7 +28,7 @@ final class Survivors {
         this.present = present;
         present.forEach((node, presence) -> standings.put(node, presence.standing()));
         members = standings.values().stream()
-                .reduce(Standing::better)
+                .reduce(ReplicaState::better)
                 .orElseThrow()
                 .members();
         needed = members.nodes();
@@ -74,7 +74,7 @@ final class Survivors {
     }
 
     int highestTerm() {
-        return standings.values().stream().mapToInt(Standing::term).max().orElseThrow();
+        return standings.values().stream().mapToInt(ReplicaState::term).max().orElseThrow();
     }
 
     List<String> absent() {
@@ -97,7 +97,7 @@ final class Survivors {
     }
 
     private Doubt doubtOf(String node) {
-        Standing standing = standings.get(node);
+        ReplicaState standing = standings.get(node);
         return standing == null ? Doubt.NONE : standing.doubt();
     }
 }

@@ -6,13 +6,14 @@ import io.idgraph.replication.model.CommitPoint;
 import io.idgraph.replication.model.Doubt;
 import io.idgraph.replication.model.EntryId;
 import io.idgraph.replication.model.Membership;
-import io.idgraph.replication.model.Standing;
+import io.idgraph.replication.model.ReplicaState;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class RollCallTest {
     private static final Membership MEMBERS = new Membership(List.of("a", "b", "c"), List.of("d"));
-    private static final Standing EMPTY = new Standing(0, EntryId.NONE, Membership.NONE, CommitPoint.NONE, Doubt.LOST);
+    private static final ReplicaState EMPTY =
+            new ReplicaState(0, EntryId.NONE, Membership.NONE, CommitPoint.NONE, Doubt.LOST);
 
     @Test
     void aLearnersLongerLogIsNoFloor() {
@@ -45,8 +46,8 @@ class RollCallTest {
         assertThat(call.isComplete(holding(10), true)).isTrue();
     }
 
-    private static Standing holding(long lastIndex) {
-        return new Standing(
+    private static ReplicaState holding(long lastIndex) {
+        return new ReplicaState(
                 1, new EntryId(1, lastIndex), MEMBERS, new CommitPoint(new EntryId(1, 5), MEMBERS), Doubt.NONE);
     }
 }

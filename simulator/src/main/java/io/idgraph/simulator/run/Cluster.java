@@ -2,7 +2,7 @@ package io.idgraph.simulator.run;
 
 import io.idgraph.cluster.NodeSettings;
 import io.idgraph.replication.Group;
-import io.idgraph.replication.ReplicaHost;
+import io.idgraph.replication.replica.ReplicaHost;
 import io.idgraph.simulated.Machine;
 import io.idgraph.simulated.World;
 import java.util.ArrayList;

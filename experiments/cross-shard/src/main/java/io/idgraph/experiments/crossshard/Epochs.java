@@ -9,7 +9,7 @@ import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.event.Op;
 import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.rules.PolicyChange;
-import io.idgraph.replication.ReplicaHost;
+import io.idgraph.replication.replica.ReplicaHost;
 import io.idgraph.simulated.Machine;
 import io.idgraph.simulated.World;
 import java.io.IOException;

@@ -1,0 +1,113 @@
+package io.idgraph.replication.checkpoint;
+
+import io.idgraph.replication.model.CommitPoint;
+import io.idgraph.replication.model.Message.CheckpointChunk;
+import io.idgraph.replication.model.Message.FetchCheckpoint;
+import io.idgraph.replication.node.NodeContext;
+import io.idgraph.wire.ByteReader;
+import org.jspecify.annotations.Nullable;
+
+/** Pulls a checkpoint from another replica, one frame at a time, at the node's pace. */
+final class CheckpointFetch {
+    private static final int GIVE_UP_AFTER_SILENCES = 3;
+
+    private final NodeContext context;
+    private final int group;
+    private final CheckpointOwner owner;
+    private final String source;
+    private final long minIndex;
+
+    private @Nullable CheckpointWriter writer;
+    private long fileId;
+    private long offset;
+    private boolean awaitingChunk;
+    private long firstAskedAt;
+    private long lastAskedAt;
+    private boolean over;
+
+    CheckpointFetch(NodeContext context, int group, CheckpointOwner owner, String source, long minIndex) {
+        this.context = context;
+        this.group = group;
+        this.owner = owner;
+        this.source = source;
+        this.minIndex = minIndex;
+    }
+
+    boolean isOver() {
+        return over;
+    }
+
+    void askNext() {
+        if (!over) {
+            awaitingChunk = true;
+            firstAskedAt = context.now();
+            ask();
+        }
+    }
+
+    void heartbeat() {
+        long silence = context.settings().silenceMillis();
+        if (!awaitingChunk || over) {
+            return;
+        }
+        if (context.now() - firstAskedAt > GIVE_UP_AFTER_SILENCES * silence) {
+            cancel();
+        } else if (offset == 0 || context.now() - lastAskedAt > silence / 2) {
+            ask();
+        }
+    }
+
+    void received(String node, CheckpointChunk chunk) {
+        if (over || !awaitingChunk || !node.equals(source) || chunk.offset() != offset) {
+            return;
+        }
+        if (writer == null) {
+            begin(chunk);
+        } else if (chunk.fileId() == fileId) {
+            write(writer, chunk);
+        }
+    }
+
+    void cancel() {
+        over = true;
+        if (writer != null) {
+            writer.close();
+        }
+    }
+
+    private void ask() {
+        lastAskedAt = context.now();
+        context.send(source, group, new FetchCheckpoint(minIndex, fileId, offset));
+    }
+
+    private void begin(CheckpointChunk chunk) {
+        CommitPoint position = CommitPoint.read(new ByteReader(chunk.frame()));
+        if (position.index() >= minIndex && !position.members().voters().isEmpty()) {
+            writer = new CheckpointWriter(context.platform(), context.store(), group, position, this::cancel);
+            fileId = chunk.fileId();
+            offset = chunk.nextOffset();
+            askNext();
+        }
+    }
+
+    private void write(CheckpointWriter target, CheckpointChunk chunk) {
+        // Once on disk it would have a good checksum, and stop this node at every start.
+        for (ByteReader blobs = new ByteReader(chunk.frame()); blobs.hasMore(); ) {
+            blobs.skip(blobs.count());
+        }
+        awaitingChunk = false;
+        offset = chunk.nextOffset();
+        if (chunk.frame().length == 0) {
+            target.finish(() -> {
+                cancel();
+                owner.install(target.position(), target.size());
+            });
+        } else {
+            target.frame().raw(chunk.frame());
+            target.writeFrame(() -> {
+                long delay = context.fetchRate().delayAfter(chunk.frame().length, firstAskedAt, context.now());
+                context.loop().schedule(delay, this::askNext);
+            });
+        }
+    }
+}

@@ -1,0 +1,98 @@
+package io.idgraph.replication.checkpoint;
+
+import io.idgraph.replication.StateMachine;
+import io.idgraph.replication.log.GroupStore;
+import io.idgraph.replication.model.CommitPoint;
+import io.idgraph.replication.node.NodeContext;
+
+/** Writes one checkpoint in steps, resting between them so that it takes a fifth of the loop, or half if urgent. */
+final class CheckpointJob {
+    private static final int STEP_BYTES = 256 << 10;
+    private static final int STEP_CHUNKS = 256;
+    private static final long STEP_NANOS = 1_000_000;
+    private static final long NANOS_PER_MILLI = 1_000_000;
+
+    /** A node that is 70% busy must still keep up. */
+    private static final int REST_PER_WORK = 4;
+
+    private final NodeContext context;
+    private final GroupStore store;
+    private final StateMachine.Snapshot snapshot;
+    private final CheckpointWriter writer;
+    private final int restPerWork;
+    private final Runnable onFailure;
+    private boolean snapshotOpen = true;
+    private boolean over;
+    private long owedNanos;
+
+    CheckpointJob(
+            NodeContext context,
+            GroupStore store,
+            StateMachine machine,
+            CommitPoint position,
+            boolean isUrgent,
+            Runnable onFailure) {
+        this.context = context;
+        this.store = store;
+        restPerWork = isUrgent ? 1 : REST_PER_WORK;
+        this.onFailure = onFailure;
+        this.snapshot = machine.snapshot();
+        this.writer = new CheckpointWriter(context.platform(), context.store(), store.id(), position, this::failed);
+    }
+
+    boolean isOver() {
+        return over;
+    }
+
+    void step() {
+        if (over) {
+            return;
+        }
+        long started = context.loop().nanoTime();
+        int chunks = 0;
+        do {
+            byte[] chunk = snapshot.next();
+            if (chunk == null) {
+                closeSnapshot();
+            } else {
+                writer.frame().blob(chunk);
+            }
+        } while (snapshotOpen
+                && ++chunks < STEP_CHUNKS
+                && writer.frameBytes() < STEP_BYTES
+                && context.loop().nanoTime() - started < STEP_NANOS);
+        writer.writeFrame(snapshotOpen ? this::rest : this::finish);
+        owedNanos += restPerWork * (context.loop().nanoTime() - started);
+    }
+
+    private void rest() {
+        long millis = Math.max(1, owedNanos / NANOS_PER_MILLI);
+        owedNanos %= NANOS_PER_MILLI;
+        context.loop().schedule(millis, this::step);
+    }
+
+    void cancel() {
+        over = true;
+        closeSnapshot();
+        writer.close();
+    }
+
+    private void finish() {
+        writer.finish(() -> {
+            cancel();
+            store.checkpointed(writer.position(), writer.size());
+        });
+    }
+
+    private void failed() {
+        cancel();
+        onFailure.run();
+    }
+
+    private void closeSnapshot() {
+        if (snapshotOpen) {
+            snapshotOpen = false;
+            snapshot.close();
+        }
+    }
+}

@@ -1,0 +1,129 @@
+package io.idgraph.replication.checkpoint;
+
+import io.idgraph.platform.Disk;
+import io.idgraph.platform.Loop;
+import io.idgraph.platform.Platform;
+import io.idgraph.replication.log.FrameFile;
+import io.idgraph.replication.log.IoSteps;
+import io.idgraph.replication.log.NodeStore;
+import io.idgraph.replication.model.CommitPoint;
+import io.idgraph.wire.ByteWriter;
+import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Writes a checkpoint, taken here or fetched. Callbacks run as tasks of their own, and never after {@link #close}. */
+public final class CheckpointWriter {
+    private static final Logger LOG = LoggerFactory.getLogger(CheckpointWriter.class);
+
+    /** Syncing as it goes keeps the log's own syncs from queueing behind one huge one. */
+    private static final int SYNC_BYTES = 4 << 20;
+
+    private final Loop loop;
+    private final Disk disk;
+    private final NodeStore store;
+    private final int group;
+    private final CommitPoint position;
+    private final Runnable onFailure;
+    private final ByteWriter frame = FrameFile.newFrame();
+    private @Nullable FrameFile file;
+    private long size;
+    private long syncedSize;
+    private boolean closed;
+
+    public CheckpointWriter(Platform platform, NodeStore store, int group, CommitPoint position, Runnable onFailure) {
+        this.loop = platform.loop();
+        this.disk = platform.disk();
+        this.store = store;
+        this.group = group;
+        this.position = position;
+        this.onFailure = onFailure;
+    }
+
+    public CommitPoint position() {
+        return position;
+    }
+
+    public long size() {
+        return size;
+    }
+
+    /** Where to put the next frame's content. */
+    public ByteWriter frame() {
+        return frame;
+    }
+
+    public int frameBytes() {
+        return frame.size() - FrameFile.FRAME_HEADER_BYTES;
+    }
+
+    /** Writes what was put in {@link #frame}, if anything. */
+    public void writeFrame(Runnable next) {
+        afterwards(next, IoSteps.start(() -> {
+            FrameFile draft = draft();
+            if (frameBytes() > 0) {
+                size = draft.writeFrame(size, frame);
+                frame.resize(FrameFile.FRAME_HEADER_BYTES);
+            }
+            if (size - syncedSize < SYNC_BYTES) {
+                return CompletableFuture.allOf();
+            }
+            if (!store.hasSpaceForCheckpoints()) {
+                throw new IOException("the last free space is kept for the log");
+            }
+            syncedSize = size;
+            return draft.sync();
+        }));
+    }
+
+    /** Ends the file and makes it the group's checkpoint, durably. */
+    public void finish(Runnable whenDurable) {
+        Runnable publish = () -> afterwards(whenDurable, IoSteps.start(() -> {
+            disk.rename(CheckpointFiles.draftName(group), CheckpointFiles.name(group));
+            return disk.syncDirectory();
+        }));
+        afterwards(publish, IoSteps.start(() -> {
+            FrameFile draft = draft();
+            size = draft.writeFrame(size, FrameFile.newFrame());
+            return draft.sync();
+        }));
+    }
+
+    /** Deletes the draft, unless it was finished. */
+    public void close() {
+        if (!closed) {
+            closed = true;
+            store.discard(CheckpointFiles.draftName(group));
+            if (file != null) {
+                file.close();
+            }
+        }
+    }
+
+    private FrameFile draft() throws IOException {
+        if (file == null) {
+            file = FrameFile.create(
+                    disk, CheckpointFiles.draftName(group), loop.random().nextLong());
+            size = file.writeFrame(
+                    FrameFile.HEADER_BYTES, position.write(FrameFile.newFrame().i32(group)));
+        }
+        return file;
+    }
+
+    private void afterwards(Runnable next, CompletableFuture<Void> step) {
+        step.whenComplete((done, failure) -> loop.execute(() -> {
+            if (closed) {
+                return;
+            }
+            if (failure == null) {
+                next.run();
+            } else {
+                LOG.warn("Cannot write a checkpoint of group {}: {}", group, IoSteps.describe(failure));
+                close();
+                onFailure.run();
+            }
+        }));
+    }
+}

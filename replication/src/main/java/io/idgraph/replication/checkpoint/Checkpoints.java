@@ -1,0 +1,140 @@
+package io.idgraph.replication.checkpoint;
+
+import io.idgraph.replication.ReplicationSettings;
+import io.idgraph.replication.StateMachine;
+import io.idgraph.replication.log.GroupStore;
+import io.idgraph.replication.model.CommitPoint;
+import io.idgraph.replication.model.Message.CheckpointChunk;
+import io.idgraph.replication.model.Message.FetchCheckpoint;
+import io.idgraph.replication.node.NodeContext;
+import org.jspecify.annotations.Nullable;
+
+/** Decides when one replica writes or fetches a checkpoint. It never does both at once: they share a file. */
+public final class Checkpoints {
+    /** A checkpoint is due when the group's own log is this many times the size of the last one. */
+    private static final int OWN_LOG_FACTOR = 2;
+
+    /** The same for all the log that the group keeps from being deleted, so that idle groups let go too. */
+    private static final int PINNED_LOG_FACTOR = 16;
+
+    private static final int RETRY_SILENCES = 3;
+
+    private final NodeContext context;
+    private final GroupStore store;
+    private final CheckpointOwner owner;
+    private final CheckpointServer server;
+
+    private @Nullable CheckpointJob job;
+    private @Nullable CheckpointFetch fetch;
+    private long weightAtLastJob;
+    private long retryAtMillis = Long.MIN_VALUE;
+
+    public Checkpoints(NodeContext context, GroupStore store, CheckpointOwner owner) {
+        this.context = context;
+        this.store = store;
+        this.owner = owner;
+        this.server = new CheckpointServer(context, store);
+    }
+
+    public boolean isWriting() {
+        return job != null && !job.isOver();
+    }
+
+    /** Zero if no checkpoint is due. Otherwise, the higher the sooner. */
+    public long urgency() {
+        long applied =
+                owner.committedState() == null ? 0 : owner.appliedPosition().index();
+        long last = store.checkpointIndex();
+        if (applied <= last || applied < store.log().baseIndex() || isFetching() || context.now() < retryAtMillis) {
+            return 0;
+        }
+        long needed = Math.max(server.wantedIndex(), store.log().baseIndex());
+        if (last < needed && needed <= applied) {
+            return Long.MAX_VALUE;
+        }
+        ReplicationSettings settings = context.settings();
+        long pinned = context.store().bytesPinnedBy(store, last);
+        // The state may have grown by as much as the group has logged, and a first checkpoint has no other guide.
+        long likelyBytes = store.checkpointBytes() + store.log().appendedWeight() - weightAtLastJob;
+        long pinnedMax = Math.max(settings.checkpointLogBytes(), PINNED_LOG_FACTOR * likelyBytes);
+        long ownMax = Math.max(settings.checkpointLogBytes(), OWN_LOG_FACTOR * store.checkpointBytes());
+        boolean isDue = pinned > Math.min(pinnedMax, context.store().logBytesMax()) || ownLogWeight() > ownMax;
+        return isDue ? pinned + 1 : 0;
+    }
+
+    private long ownLogWeight() {
+        StateMachine machine = owner.committedState();
+        return Math.max(store.log().appendedWeight() - weightAtLastJob, machine == null ? 0 : machine.replayBytes());
+    }
+
+    public void write() {
+        StateMachine machine = owner.committedState();
+        if (machine != null) {
+            writeAs(machine, owner.appliedPosition());
+        }
+    }
+
+    public void writeAs(StateMachine machine, CommitPoint position) {
+        long earlierWeight = weightAtLastJob;
+        weightAtLastJob = store.log().appendedWeight();
+        long last = store.checkpointIndex();
+        boolean isUrgent = last < Math.max(server.wantedIndex(), store.log().baseIndex())
+                || context.store().bytesPinnedBy(store, last) > context.store().logBytesMax();
+        job = new CheckpointJob(context, store, machine, position, isUrgent, () -> {
+            weightAtLastJob = earlierWeight;
+            retryAtMillis = context.now() + RETRY_SILENCES * context.settings().silenceMillis();
+        });
+        job.step();
+    }
+
+    /** The log may go up to this index. Followers that lag are waited for, but only while the disk allows it. */
+    public long keepAfterIndex() {
+        long checkpoint = store.checkpointIndex();
+        long kept = Math.min(checkpoint, Math.min(server.oldestServedIndex(), owner.slowestMatchIndex()));
+        return context.store().bytesPinnedBy(store, kept) > context.store().logBytesMax() ? checkpoint : kept;
+    }
+
+    public boolean isFetching() {
+        return fetch != null && !fetch.isOver();
+    }
+
+    public void fetchFrom(String source, long minIndex) {
+        if (!isFetching() && context.store().canWrite()) {
+            cancelWriting();
+            long needed = Math.max(minIndex, Math.max(store.log().baseIndex(), store.checkpointIndex()));
+            fetch = new CheckpointFetch(context, store.id(), owner, source, needed);
+            fetch.askNext();
+        }
+    }
+
+    public void serve(String node, FetchCheckpoint request) {
+        server.serve(node, request);
+    }
+
+    public void received(String node, CheckpointChunk chunk) {
+        if (fetch != null) {
+            fetch.received(node, chunk);
+        }
+    }
+
+    public void heartbeat() {
+        server.heartbeat();
+        if (fetch != null) {
+            fetch.heartbeat();
+        }
+    }
+
+    public void cancelWriting() {
+        if (job != null) {
+            job.cancel();
+            job = null;
+        }
+    }
+
+    public void cancelFetching() {
+        if (fetch != null) {
+            fetch.cancel();
+            fetch = null;
+        }
+    }
+}

@@ -1,0 +1,2 @@
+/** Checkpoints: their files, when one is due, and writing, serving and fetching them. */
+package io.idgraph.replication.checkpoint;

@@ -1,0 +1,147 @@
+package io.idgraph.replication.log;
+
+import io.idgraph.replication.model.Entry;
+import io.idgraph.replication.model.EntryId;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** The index of one group's entries in the shared log: those after {@link #baseIndex}, without gaps. */
+public final class GroupLog {
+    static final int UNKNOWN_TERM = -1;
+
+    /** What a handle counts for beside its payload, so that many tiny entries also bring on a checkpoint. */
+    private static final int ENTRY_WEIGHT_BYTES = 1024;
+
+    private static final int RUN_ENTRIES_MAX = 512;
+
+    private final List<StoredEntry> entries = new ArrayList<>();
+    private final List<StoredEntry> memberChanges = new ArrayList<>();
+    private long baseIndex;
+    private int baseTerm;
+    private long appendedWeight;
+
+    public long baseIndex() {
+        return baseIndex;
+    }
+
+    public long lastIndex() {
+        return baseIndex + entries.size();
+    }
+
+    public EntryId last() {
+        return idAt(lastIndex());
+    }
+
+    public StoredEntry get(long index) {
+        return entries.get(Math.toIntExact(index - baseIndex - 1));
+    }
+
+    public EntryId idAt(long index) {
+        return index == baseIndex ? new EntryId(baseTerm, index) : get(index).id();
+    }
+
+    /** The lowest index whose term is known, and so the earliest that a follower can go on from. */
+    public long oldestKnownIndex() {
+        return baseTerm == UNKNOWN_TERM ? baseIndex + 1 : baseIndex;
+    }
+
+    /** The last change of members at or before this index, among the entries still held. */
+    public @Nullable StoredEntry lastMemberChange(long index) {
+        for (int i = memberChanges.size() - 1; i >= 0; i--) {
+            if (memberChanges.get(i).index() <= index) {
+                return memberChanges.get(i);
+            }
+        }
+        return null;
+    }
+
+    /** Grows with every entry added, by its size and a fixed weight. */
+    public long appendedWeight() {
+        return appendedWeight;
+    }
+
+    public boolean holds(EntryId id) {
+        return id.index() >= baseIndex
+                && id.index() <= lastIndex()
+                && idAt(id.index()).equals(id);
+    }
+
+    /** The last index of a run of entries that follows {@code previous} and is small enough for one message. */
+    public long endOfRun(long previous, long lastAllowed, int aboutBytes) {
+        long last = previous;
+        for (long bytes = 0; last < lastAllowed && bytes < aboutBytes && last - previous < RUN_ENTRIES_MAX; ) {
+            bytes += get(++last).length();
+        }
+        return last;
+    }
+
+    /** The entries after one index and up to another. Null if one cannot be read, whose index is then reported. */
+    public @Nullable List<Entry> readRun(long previous, long last, BiConsumer<Long, IOException> onUnreadable) {
+        List<Entry> run = new ArrayList<>();
+        for (long index = previous + 1; index <= last; index++) {
+            try {
+                run.add(get(index).read());
+            } catch (IOException e) {
+                onUnreadable.accept(index, e);
+                return null;
+            }
+        }
+        return run;
+    }
+
+    /** Replaces any entries from this one's index on. In recovery, older segments may be gone, leaving a gap. */
+    void add(StoredEntry entry) {
+        if (entry.index() <= baseIndex || entry.index() > lastIndex() + 1) {
+            clear(new EntryId(entry.index() == 1 ? 0 : UNKNOWN_TERM, entry.index() - 1));
+        } else if (entry.index() <= lastIndex()) {
+            entries.subList((int) (entry.index() - baseIndex - 1), entries.size())
+                    .clear();
+            memberChanges.removeIf(change -> change.index() >= entry.index());
+        }
+        entries.add(entry);
+        if (entry.members() != null) {
+            memberChanges.add(entry);
+        }
+        appendedWeight += entry.length() + ENTRY_WEIGHT_BYTES;
+    }
+
+    void learnBaseTerm(EntryId committed) {
+        if (baseTerm == UNKNOWN_TERM && committed.index() == baseIndex) {
+            baseTerm = committed.term();
+        }
+    }
+
+    void dropThrough(long index) {
+        if (index > baseIndex) {
+            baseTerm = get(index).term();
+            entries.subList(0, (int) (index - baseIndex)).clear();
+            memberChanges.removeIf(change -> change.index() <= index);
+            baseIndex = index;
+        }
+    }
+
+    void clear(EntryId base) {
+        entries.clear();
+        memberChanges.clear();
+        baseIndex = base.index();
+        baseTerm = base.term();
+    }
+
+    /** The segment that holds the entry after this index, or {@code Long.MAX_VALUE} if none does yet. */
+    long segmentAfter(long index) {
+        long next = Math.max(index, baseIndex) + 1;
+        Segment segment = next > lastIndex() ? null : get(next).segment;
+        return segment == null ? Long.MAX_VALUE : segment.number;
+    }
+
+    void dropSegmentsBefore(long number) {
+        long index = baseIndex;
+        while (segmentAfter(index) < number) {
+            index++;
+        }
+        dropThrough(index);
+    }
+}

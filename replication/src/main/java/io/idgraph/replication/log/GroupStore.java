@@ -1,0 +1,271 @@
+package io.idgraph.replication.log;
+
+import io.idgraph.replication.model.CommitPoint;
+import io.idgraph.replication.model.Doubt;
+import io.idgraph.replication.model.Entry;
+import io.idgraph.replication.model.EntryId;
+import io.idgraph.replication.model.Membership;
+import io.idgraph.replication.model.ReplicaState;
+import io.idgraph.wire.ByteReader;
+import io.idgraph.wire.ByteWriter;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one replica must remember. Changes show at once and are durable after {@link SharedLog#afterSync}. The term and
+ * vote outlive the replica, in case the group comes back to this node.
+ */
+public final class GroupStore {
+    private final int id;
+    private final SharedLog shared;
+    private final GroupLog log = new GroupLog();
+
+    private int term;
+    private @Nullable String votedFor;
+    private Doubt doubt = Doubt.LOST;
+    private @Nullable ReplicaState floor;
+    private @Nullable ReplicaState provisionalFloor;
+    private CommitPoint settled = CommitPoint.NONE;
+
+    private boolean saved;
+    private long commitIndex;
+    private long evictedIndex;
+    private long checkpointIndex;
+    private long checkpointBytes;
+
+    /** A group that the disk has no record of starts in doubt: an earlier disk of this node may have held it. */
+    GroupStore(int id, SharedLog shared) {
+        this.id = id;
+        this.shared = shared;
+    }
+
+    public int id() {
+        return id;
+    }
+
+    public GroupLog log() {
+        return log;
+    }
+
+    public int term() {
+        return term;
+    }
+
+    public @Nullable String votedFor() {
+        return votedFor;
+    }
+
+    public Doubt doubt() {
+        return doubt;
+    }
+
+    /** The log that this replica may once have had. It neither votes nor answers until it has it again; then null. */
+    public @Nullable ReplicaState floor() {
+        return floor != null ? floor : provisionalFloor;
+    }
+
+    /** A floor that is neither stored nor claimed in roll calls, and may be given up again with null. */
+    public void setProvisionalFloor(@Nullable ReplicaState standing) {
+        provisionalFloor = standing;
+    }
+
+    /** A recent committed position that is on record. Raft restarts from here, whatever the checkpoints do. */
+    public CommitPoint settled() {
+        return settled;
+    }
+
+    public long commitIndex() {
+        return commitIndex;
+    }
+
+    /** Whether this disk has ever had a part in the group. */
+    public boolean isSaved() {
+        return saved;
+    }
+
+    public boolean hasLog() {
+        return settled.index() > 0;
+    }
+
+    /** The index of a checkpoint known to be durable and not known to be damaged, or zero. */
+    public long checkpointIndex() {
+        return checkpointIndex;
+    }
+
+    public long checkpointBytes() {
+        return checkpointBytes;
+    }
+
+    /** The members as of the last entry, which is what Raft goes by. */
+    public Membership members() {
+        return membersAt(log.lastIndex());
+    }
+
+    public CommitPoint committed() {
+        return hasLog() ? new CommitPoint(log.idAt(commitIndex), membersAt(commitIndex)) : CommitPoint.NONE;
+    }
+
+    public ReplicaState standing() {
+        return floor != null
+                ? new ReplicaState(term, floor.last(), floor.members(), floor.committed(), doubt)
+                : logStanding();
+    }
+
+    /** The standing that the log itself gives, whatever the floor. */
+    public ReplicaState logStanding() {
+        return new ReplicaState(term, log.last(), members(), committed(), doubt);
+    }
+
+    /** Gives every founder the same first entry. */
+    public void found(Membership founders, Doubt initialDoubt) {
+        StoredEntry first = new StoredEntry(1, Entry.of(0, founders));
+        append(first);
+        doubt = initialDoubt;
+        adopt(new CommitPoint(first.id(), founders));
+    }
+
+    public void vote(int newTerm, @Nullable String candidate) {
+        term = newTerm;
+        votedFor = candidate;
+        save();
+    }
+
+    public void append(StoredEntry entry) {
+        log.add(entry);
+        shared.append(id, entry);
+    }
+
+    /** Notes progress, and records it whenever the members change or a multiple of {@code window} is passed. */
+    public void commit(long index, int window) {
+        if (index > commitIndex) {
+            commitIndex = index;
+            StoredEntry change = log.lastMemberChange(index);
+            if (index / window != settled.index() / window || (change != null && change.index() > settled.index())) {
+                settle();
+            }
+        }
+        if (provisionalFloor != null && !log.last().isBefore(provisionalFloor.last())) {
+            provisionalFloor = null;
+        }
+        if (floor != null && hasLog() && !log.last().isBefore(floor.last())) {
+            floor = null;
+            save();
+        }
+    }
+
+    public void settle() {
+        adopt(committed());
+    }
+
+    /** Takes a durable checkpoint into account. A log that does not lead up to it is dropped. */
+    public void checkpointed(CommitPoint position, long bytes) {
+        checkpointIndex = position.index();
+        checkpointBytes = bytes;
+        log.learnBaseTerm(position.entry());
+        adopt(position);
+    }
+
+    public void checkpointDamaged() {
+        checkpointIndex = 0;
+    }
+
+    public void raiseDoubt(Doubt level) {
+        if (level.compareTo(doubt) > 0) {
+            doubt = level;
+            save();
+        }
+    }
+
+    /** Ends a doubt by assuming the most that this replica can have promised: a vote in this term, and this log. */
+    public void resolveDoubt(int highestTerm, String self, ReplicaState best) {
+        doubt = Doubt.NONE;
+        floor = best;
+        vote(highestTerm, self);
+    }
+
+    /** Gives up an entry that cannot be read back. A committed one can be made good from a checkpoint. */
+    public void lose(long index) {
+        settle();
+        if (index <= commitIndex) {
+            log.dropThrough(index);
+        } else {
+            clearLog();
+            raiseDoubt(Doubt.LOST);
+        }
+    }
+
+    /** Drops the log of a replica whose removal is committed at this position. */
+    public void dismiss(CommitPoint removal) {
+        floor = new ReplicaState(term, removal.entry(), removal.members(), removal, Doubt.NONE);
+        doubt = doubt == Doubt.NONE ? Doubt.NONE : Doubt.LOST;
+        settled = CommitPoint.NONE;
+        commitIndex = 0;
+        checkpointIndex = 0;
+        clearLog();
+        save();
+    }
+
+    /** Frees the memory of entries that nobody is about to need. */
+    public void evictThrough(long index) {
+        for (long next = Math.max(evictedIndex, log.baseIndex()) + 1; next <= index; next++) {
+            StoredEntry entry = log.get(next);
+            shared.evict(entry);
+            if (entry.isCached()) {
+                return;
+            }
+            evictedIndex = next;
+        }
+    }
+
+    void write(ByteWriter out) {
+        out.constant(RecordKind.GROUP).i32(id).varint(term).optionalString(votedFor);
+        settled.write(out).constant(doubt).optional(floor, ReplicaState::write);
+    }
+
+    void read(ByteReader in) {
+        term = in.smallVarint();
+        votedFor = in.optional(ByteReader::string);
+        settled = CommitPoint.read(in);
+        doubt = in.constant(Doubt.values());
+        floor = in.optional(ReplicaState::read);
+        saved = true;
+    }
+
+    /** Ends recovery. The entries that still lie on disk count only if they reach the settled position. */
+    void recovered() {
+        commitIndex = settled.index();
+        log.learnBaseTerm(settled.entry());
+        if (!log.holds(settled.entry())) {
+            clearLog();
+        }
+    }
+
+    private void adopt(CommitPoint position) {
+        if (position.index() > settled.index()) {
+            settled = position;
+            commitIndex = Math.max(commitIndex, position.index());
+            if (!log.holds(position.entry())) {
+                clearLog();
+            }
+            save();
+        }
+    }
+
+    private Membership membersAt(long index) {
+        StoredEntry change = log.lastMemberChange(index);
+        return change == null || change.index() <= settled.index()
+                ? settled.members()
+                : Objects.requireNonNull(change.members());
+    }
+
+    private void clearLog() {
+        log.clear(hasLog() ? settled.entry() : EntryId.NONE);
+        evictedIndex = 0;
+        log.last().write(shared.record().constant(RecordKind.CLEAR).i32(id));
+    }
+
+    void save() {
+        saved = true;
+        write(shared.record());
+    }
+}

@@ -1,0 +1,85 @@
+package io.idgraph.replication.log;
+
+import io.idgraph.replication.model.Entry;
+import io.idgraph.replication.model.EntryId;
+import io.idgraph.replication.model.Membership;
+import io.idgraph.wire.Checksum;
+import java.io.IOException;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** A handle on an entry. Its payload is in memory for a short while, and read back from the log after that. */
+public final class StoredEntry {
+    private final long index;
+    private final int term;
+    private final Entry.Kind kind;
+    private final int length;
+    private final int checksum;
+    private final @Nullable Membership members;
+    private byte @Nullable [] payload;
+
+    /** Null until the entry is durable. */
+    @Nullable
+    Segment segment;
+
+    /** Of the payload: in its frame until the entry is durable, then in its segment. */
+    long offset;
+
+    public StoredEntry(long index, Entry entry) {
+        this.index = index;
+        this.term = entry.term();
+        this.kind = entry.kind();
+        this.payload = entry.payload();
+        this.length = entry.payload().length;
+        this.checksum = Checksum.of(entry.payload(), 0, length);
+        this.members = kind == Entry.Kind.MEMBERS ? entry.members() : null;
+    }
+
+    public long index() {
+        return index;
+    }
+
+    public int term() {
+        return term;
+    }
+
+    public EntryId id() {
+        return new EntryId(term, index);
+    }
+
+    public Entry.Kind kind() {
+        return kind;
+    }
+
+    public int length() {
+        return length;
+    }
+
+    /** The new members, if this entry changes them. */
+    public @Nullable Membership members() {
+        return members;
+    }
+
+    public Entry read() throws IOException {
+        return payload != null
+                ? cached()
+                : new Entry(term, kind, Objects.requireNonNull(segment).file.readChecked(offset, length, checksum));
+    }
+
+    Entry cached() {
+        return new Entry(term, kind, Objects.requireNonNull(payload));
+    }
+
+    public boolean isCached() {
+        return payload != null;
+    }
+
+    /** Lets go of the payload, if it can be read back, and returns the bytes freed. */
+    int evict() {
+        if (payload == null || segment == null) {
+            return 0;
+        }
+        payload = null;
+        return length;
+    }
+}

@@ -1,0 +1,43 @@
+package io.idgraph.replication.node;
+
+import io.idgraph.platform.Loop;
+import io.idgraph.platform.Network;
+import io.idgraph.platform.Platform;
+import io.idgraph.replication.Replicas.StateMachineFactory;
+import io.idgraph.replication.ReplicationSettings;
+import io.idgraph.replication.log.NodeStore;
+import io.idgraph.replication.model.Envelope;
+import io.idgraph.replication.model.Message;
+
+/** What the replicas of one node share. */
+public record NodeContext(
+        Platform platform,
+        ReplicationSettings settings,
+        NodeStore store,
+        StateMachineFactory machines,
+        RateLimiter fetchRate) {
+    public NodeContext(Platform platform, ReplicationSettings settings, StateMachineFactory machines) {
+        this(
+                platform,
+                settings,
+                new NodeStore(platform, settings),
+                machines,
+                new RateLimiter(settings.catchUpBytesPerSecond()));
+    }
+
+    public Loop loop() {
+        return platform.loop();
+    }
+
+    public long now() {
+        return platform.loop().millis();
+    }
+
+    public String self() {
+        return platform.network().localNode();
+    }
+
+    public void send(String node, int group, Message message) {
+        platform.network().send(node, Network.Lane.REPLICATION, new Envelope(group, message).encode());
+    }
+}

@@ -1,0 +1,2 @@
+/** What the replicas of one node share. */
+package io.idgraph.replication.node;

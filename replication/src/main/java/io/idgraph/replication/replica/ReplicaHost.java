@@ -1,0 +1,170 @@
+package io.idgraph.replication.replica;
+
+import io.idgraph.platform.Disk;
+import io.idgraph.platform.Network;
+import io.idgraph.platform.Platform;
+import io.idgraph.replication.Group;
+import io.idgraph.replication.Member;
+import io.idgraph.replication.Replicas;
+import io.idgraph.replication.ReplicationSettings;
+import io.idgraph.replication.Stall;
+import io.idgraph.replication.checkpoint.CheckpointFiles;
+import io.idgraph.replication.checkpoint.Checkpoints;
+import io.idgraph.replication.log.NodeStore;
+import io.idgraph.replication.model.Envelope;
+import io.idgraph.replication.model.Membership;
+import io.idgraph.replication.model.Message;
+import io.idgraph.replication.node.NodeContext;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** All of one node's replicas: routes their messages, gives them a heartbeat, and lets them checkpoint in turn. */
+public final class ReplicaHost implements Replicas {
+    private final NodeContext context;
+    private final NodeStore store;
+    private final DiskWitness witness;
+    private final Map<Integer, Replica> replicas = new TreeMap<>();
+    private @Nullable Member self;
+
+    public ReplicaHost(Platform platform, ReplicationSettings settings, StateMachineFactory machines) {
+        this.context = new NodeContext(platform, settings, machines);
+        this.store = context.store();
+        this.witness = new DiskWitness(context, () -> all().forEach(Replica::rejoin));
+    }
+
+    /** Gives an empty disk the founder's incarnation. Fails on a disk that has been used. */
+    public static CompletableFuture<Void> format(Disk disk) {
+        return NodeStore.format(disk, CheckpointFiles::isCheckpoint);
+    }
+
+    /** Begins reading the disk, and returns at once. */
+    public void start() {
+        store.recover(logIsSound -> CheckpointFiles.recover(context.platform().disk(), store, logIsSound), () -> {
+            self = new Member(context.self(), store.history().incarnation());
+            store.groups().forEach(group -> replica(group.id()));
+            all().forEach(Replica::rejoin);
+            Network network = context.platform().network();
+            network.listen(Network.Lane.REPLICATION, (from, bytes) -> receive(from, Envelope.decode(bytes)));
+            network.onUnreachable(node -> all().forEach(replica -> replica.suspect(node)));
+            context.loop().every(context.settings().heartbeatMillis(), this::heartbeat);
+        });
+    }
+
+    @Override
+    public @Nullable Member self() {
+        return self;
+    }
+
+    @Override
+    public @Nullable Group group(int id) {
+        Replica replica = replicas.get(id);
+        return replica != null && replica.mayAnswer() ? replica.group() : null;
+    }
+
+    @Override
+    public Collection<Group> groups() {
+        return replicas.values().stream()
+                .filter(Replica::mayAnswer)
+                .map(Replica::group)
+                .toList();
+    }
+
+    @Override
+    public void found(int id, List<Member> founders) {
+        List<String> nodes = founders.stream().map(Member::node).distinct().toList();
+        if (nodes.isEmpty() || nodes.size() > 3 || nodes.size() != founders.size()) {
+            throw new IllegalArgumentException("a group needs one to three different founders, not " + founders);
+        }
+        if (self != null && founders.contains(self) && !store.group(id).isSaved()) {
+            replica(id).found(new Membership(nodes, List.of()));
+        }
+    }
+
+    @Override
+    public boolean mayLackGroups() {
+        return self != null && store.history().mayLackGroups();
+    }
+
+    @Override
+    public void recordPastGroups(Collection<Integer> ids) {
+        store.recordPastGroups(ids);
+    }
+
+    @Override
+    public List<Stall> stalls() {
+        return replicas.values().stream()
+                .flatMap(replica -> Stream.ofNullable(replica.rescue().stall()))
+                .toList();
+    }
+
+    @Override
+    public void acceptLoss(Collection<String> gone) {
+        all().forEach(replica -> replica.rescue().acceptLoss(gone));
+    }
+
+    @Override
+    public boolean isShortOfSpace() {
+        return self != null && store.isShortOfSpace();
+    }
+
+    @Override
+    public boolean canWrite() {
+        return self != null && store.canWrite();
+    }
+
+    private void receive(String from, Envelope envelope) {
+        Message message = envelope.message();
+        if (message instanceof Message.Marks marks) {
+            witness.receive(from, marks);
+            return;
+        }
+        if (message instanceof Message.Answer answer) {
+            witness.check(from, answer.yours());
+        }
+        boolean invites = message instanceof Message.Probe || message instanceof Message.Call;
+        Replica replica = invites ? replica(envelope.group()) : replicas.get(envelope.group());
+        if (replica != null) {
+            replica.receive(from, message);
+        }
+    }
+
+    private void heartbeat() {
+        witness.heartbeat(replicas.values().stream().noneMatch(Replica::awaitsAdmission));
+        all().forEach(Replica::heartbeat);
+        store.tidy(group -> replica(group.id()).checkpoints().keepAfterIndex());
+        startMostUrgentCheckpoint();
+    }
+
+    private void startMostUrgentCheckpoint() {
+        Checkpoints chosen = null;
+        long highest = 0;
+        for (Replica replica : replicas.values()) {
+            Checkpoints checkpoints = replica.checkpoints();
+            if (checkpoints.isWriting()) {
+                return;
+            }
+            long urgency = checkpoints.urgency();
+            if (urgency > highest) {
+                chosen = checkpoints;
+                highest = urgency;
+            }
+        }
+        if (chosen != null) {
+            chosen.write();
+        }
+    }
+
+    private Replica replica(int id) {
+        return replicas.computeIfAbsent(id, key -> new Replica(context, store.group(id)));
+    }
+
+    /** A copy, since a state machine may found a group from any callback. */
+    private List<Replica> all() {
+        return List.copyOf(replicas.values());
+    }
+}

@@ -1,0 +1,73 @@
+package io.idgraph.replication.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.idgraph.platform.Disk;
+import io.idgraph.platform.Platform;
+import io.idgraph.replication.ReplicationSettings;
+import io.idgraph.replication.model.Doubt;
+import io.idgraph.replication.model.Entry;
+import io.idgraph.replication.model.EntryId;
+import io.idgraph.replication.model.Membership;
+import io.idgraph.simulated.Mutator;
+import io.idgraph.simulated.World;
+import io.idgraph.wire.ByteWriter;
+import java.io.IOException;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** Damages records before their frame is sealed. Damage on the disk fails the checksum, and so reaches no decoder. */
+@Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class LogRecordFuzzTest {
+    private static final int RUNS = 3000 * Mutator.EFFORT;
+    private static final List<String> NODES = List.of("a", "b", "c");
+
+    @Test
+    void recoveryReadsARecordOrPutsTheDiskInDoubt() throws IOException {
+        byte[] sound = everyKindOfRecord();
+        assertThat(recover(sound)).isNotEqualTo(Doubt.LOST);
+
+        var mutator = new Mutator(new SplittableRandom(1));
+        int doubted = 0;
+        for (int run = 0; run < RUNS; run++) {
+            doubted += recover(mutator.mutate(sound)) == Doubt.LOST ? 1 : 0;
+        }
+
+        assertThat(doubted).isBetween(RUNS / 10, RUNS * 9 / 10);
+    }
+
+    private static byte[] everyKindOfRecord() {
+        var out = new ByteWriter();
+        var history = new DiskHistory(1, 2);
+        history.startRun(3);
+        history.write(out);
+        new LastWitnesses(NODES, true).write(out);
+        var members = new Membership(NODES, List.of("d"));
+        Platform platform = new World(1).addMachine("a").start();
+        GroupStore group = new NodeStore(platform, ReplicationSettings.tiny()).group(1);
+        group.found(members, Doubt.NONE);
+        group.write(out);
+        new EntryId(1, 4).write(out.constant(RecordKind.CLEAR).i32(1));
+        for (int index = 5; index < 7; index++) {
+            Entry.of(1, members).write(out.constant(RecordKind.ENTRY).i32(1).varint(index));
+        }
+        return out.toBytes();
+    }
+
+    private static Doubt recover(byte[] records) throws IOException {
+        var world = new World(1);
+        Platform platform = world.addMachine("a").start();
+        Disk disk = platform.disk();
+        Segment segment = Segment.draft(disk, 0, 1, Segment.NO_NUMBER, 0);
+        world.await(segment.publish(disk, FrameFile.newFrame().raw(records)), 1000);
+
+        var store = new NodeStore(platform, ReplicationSettings.tiny());
+        var recovery = new LogRecovery(disk, store.history(), store::group);
+        recovery.open();
+        while (recovery.step()) {}
+        store.groups().forEach(GroupStore::recovered);
+        return recovery.doubt();
+    }
+}
