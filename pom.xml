@@ -12,6 +12,8 @@
     <module>platform</module>
     <module>simulated-platform</module>
     <module>replication</module>
+    <module>rpc</module>
+    <module>control</module>
     <module>graph</module>
     <module>cluster</module>
     <module>server</module>

@@ -7,7 +7,7 @@
     <version>0.2.0</version>
   </parent>
   <artifactId>idgraph-cluster</artifactId>
-  <description>Shards, epochs, reads and placement</description>
+  <description>Gateways, shards, epochs and reads</description>
 
   <dependencies>
     <dependency>
@@ -23,6 +23,16 @@
     <dependency>
       <groupId>io.idgraph</groupId>
       <artifactId>idgraph-replication</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.idgraph</groupId>
+      <artifactId>idgraph-rpc</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.idgraph</groupId>
+      <artifactId>idgraph-control</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

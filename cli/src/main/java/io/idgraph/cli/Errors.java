@@ -1,5 +1,7 @@
 package io.idgraph.cli;
 
+import io.idgraph.cli.terminal.Exit;
+import io.idgraph.cli.terminal.Terminal;
 import io.idgraph.client.IdgraphException;
 import java.io.IOException;
 import java.io.UncheckedIOException;

@@ -20,6 +20,7 @@ import io.idgraph.cli.operations.DecommissionCommand;
 import io.idgraph.cli.operations.InitCommand;
 import io.idgraph.cli.operations.NodeCommand;
 import io.idgraph.cli.operations.StatusCommand;
+import io.idgraph.cli.terminal.Exit;
 import io.idgraph.cli.testing.BenchCommand;
 import io.idgraph.cli.testing.CheckCommand;
 import io.idgraph.cli.testing.FaultsCommand;

@@ -1,34 +1,37 @@
 package io.idgraph.cluster;
 
-import io.idgraph.cluster.call.Calls;
-import io.idgraph.cluster.call.GroupCalls;
-import io.idgraph.cluster.control.Administration;
-import io.idgraph.cluster.control.Control;
-import io.idgraph.cluster.control.NodeInfo;
-import io.idgraph.cluster.control.ShardLoad;
+import io.idgraph.cluster.admission.Capacity;
+import io.idgraph.cluster.api.IdentityService;
+import io.idgraph.cluster.epoch.Delivery;
+import io.idgraph.cluster.epoch.Drafting;
+import io.idgraph.cluster.epoch.Helpers;
+import io.idgraph.cluster.epoch.LeaderContext;
 import io.idgraph.cluster.gateway.Gateway;
 import io.idgraph.cluster.history.ScratchFile;
-import io.idgraph.cluster.home.Capacity;
-import io.idgraph.cluster.home.Delivery;
-import io.idgraph.cluster.home.Drafting;
-import io.idgraph.cluster.home.Helpers;
-import io.idgraph.cluster.home.HistoryReads;
-import io.idgraph.cluster.home.HomeContext;
-import io.idgraph.cluster.home.HomeReads;
 import io.idgraph.cluster.home.HomeWrites;
 import io.idgraph.cluster.home.Sequencers;
 import io.idgraph.cluster.read.ExportPins;
-import io.idgraph.cluster.read.Questions;
+import io.idgraph.cluster.read.HistoryReads;
+import io.idgraph.cluster.read.HomeReads;
 import io.idgraph.cluster.request.RecentOutcomes;
 import io.idgraph.cluster.shard.EffectsPost;
 import io.idgraph.cluster.shard.ShardContext;
 import io.idgraph.cluster.shard.Shards;
 import io.idgraph.cluster.shard.WorkScheduler;
+import io.idgraph.cluster.slice.SliceQuestions;
+import io.idgraph.cluster.slice.SliceWrites;
+import io.idgraph.control.Control;
+import io.idgraph.control.api.Administration;
+import io.idgraph.control.api.NodeInfo;
+import io.idgraph.control.api.ShardLoad;
+import io.idgraph.control.catalog.ShardEntry;
 import io.idgraph.graph.table.Memory;
 import io.idgraph.platform.Loop;
 import io.idgraph.platform.Platform;
 import io.idgraph.replication.Replicas;
 import io.idgraph.replication.replica.ReplicaHost;
+import io.idgraph.rpc.Calls;
+import io.idgraph.rpc.GroupCalls;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -58,18 +61,21 @@ public final class Node {
         replicas = new ReplicaHost(
                 platform,
                 settings.replication(),
-                group -> group == Control.GROUP ? control.newMachine() : shards.create(group));
+                group -> group == ShardEntry.CONTROL_GROUP ? control.newMachine() : shards.create(group));
 
         var groups = new GroupCalls(loop, calls, replicas, control.directory()::nodesOf);
-        var questions = new Questions(shards, calls, groups, settings.shards().localQuestionBytes());
+        var questions =
+                new SliceQuestions(shards, calls, groups, settings.shards().localQuestionBytes());
         var capacity = new Capacity(context, shards, calls, groups, replicas, self.memoryBytes());
         var helpers =
                 new Helpers(loop, calls, control.directory(), settings.shards().busyEpochBytes());
-        var homes = new HomeContext(loop, settings.shards(), groups, questions, control.directory(), capacity, helpers);
+        var homes =
+                new LeaderContext(loop, settings.shards(), groups, questions, control.directory(), capacity, helpers);
         new Drafting(homes).serve(calls);
         new Delivery(homes).serve(calls);
         var sequencers = new Sequencers(homes);
-        new HomeWrites(shards, sequencers, capacity).serve(calls);
+        new HomeWrites(shards, sequencers).serve(calls);
+        new SliceWrites(shards, capacity).serve(calls);
         new HomeReads(homes, shards, sequencers, new ExportPins(loop, calls, groups, questions)).serve(calls);
         effectsPost.deliverTo(shards);
         new HistoryReads(shards).serve(calls);

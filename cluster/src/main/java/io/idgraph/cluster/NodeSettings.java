@@ -1,7 +1,7 @@
 package io.idgraph.cluster;
 
-import io.idgraph.cluster.control.ControlSettings;
 import io.idgraph.cluster.shard.ShardSettings;
+import io.idgraph.control.api.ControlSettings;
 import io.idgraph.replication.ReplicationSettings;
 
 /** The sizes and times of each of a node's layers. */

@@ -5,12 +5,14 @@ import static io.idgraph.cluster.TestCluster.identifiers;
 import static io.idgraph.cluster.TestCluster.link;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.idgraph.cluster.call.Failure;
-import io.idgraph.cluster.control.StallReport;
-import io.idgraph.cluster.control.TenantEntry;
-import io.idgraph.cluster.read.Query;
+import io.idgraph.cluster.api.IdentityService;
+import io.idgraph.cluster.api.Query;
+import io.idgraph.cluster.api.TenantInfo;
+import io.idgraph.control.api.StallReport;
+import io.idgraph.control.api.TenantEntry;
 import io.idgraph.graph.event.EventBatch;
 import io.idgraph.replication.Stall;
+import io.idgraph.rpc.Failure;
 import io.idgraph.simulated.Drive;
 import io.idgraph.simulated.Machine;
 import java.util.ArrayList;

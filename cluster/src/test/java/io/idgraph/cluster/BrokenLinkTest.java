@@ -3,7 +3,7 @@ package io.idgraph.cluster;
 import static io.idgraph.cluster.TestCluster.link;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.idgraph.cluster.control.TenantEntry;
+import io.idgraph.control.api.TenantEntry;
 import io.idgraph.graph.rules.Status;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;

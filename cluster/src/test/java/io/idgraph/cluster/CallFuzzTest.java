@@ -1,32 +1,34 @@
 package io.idgraph.cluster;
 
-import static io.idgraph.cluster.IdentityService.LATEST;
 import static io.idgraph.cluster.TestCluster.identifiers;
 import static io.idgraph.cluster.TestCluster.link;
 import static io.idgraph.cluster.TestCluster.operator;
+import static io.idgraph.cluster.api.IdentityService.LATEST;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
-import io.idgraph.cluster.call.Method;
-import io.idgraph.cluster.control.ControlSettings;
-import io.idgraph.cluster.control.KeyHash;
-import io.idgraph.cluster.control.KeyScope;
-import io.idgraph.cluster.control.TenantEntry;
+import io.idgraph.cluster.api.IdentityService;
+import io.idgraph.cluster.api.Query;
+import io.idgraph.cluster.api.Refusal;
 import io.idgraph.cluster.history.HistoryRequest;
-import io.idgraph.cluster.read.Address;
-import io.idgraph.cluster.read.Query;
-import io.idgraph.cluster.shard.Chunk;
-import io.idgraph.cluster.shard.Chunk.Ends;
-import io.idgraph.cluster.shard.Outbox;
 import io.idgraph.cluster.shard.ShardSettings;
-import io.idgraph.cluster.shard.TenantRef;
-import io.idgraph.cluster.shard.View;
+import io.idgraph.cluster.state.Address;
+import io.idgraph.cluster.state.Outbox;
+import io.idgraph.cluster.state.TenantRef;
+import io.idgraph.cluster.state.View;
+import io.idgraph.cluster.transfer.Chunk;
+import io.idgraph.cluster.transfer.Chunk.Ends;
+import io.idgraph.control.api.ControlSettings;
+import io.idgraph.control.api.KeyHash;
+import io.idgraph.control.api.KeyScope;
+import io.idgraph.control.api.TenantEntry;
 import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.event.Op;
 import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.rules.PolicyChange;
 import io.idgraph.graph.spread.Placement;
 import io.idgraph.replication.ReplicationSettings;
+import io.idgraph.rpc.Method;
 import io.idgraph.simulated.Machine;
 import io.idgraph.simulated.Mutator;
 import io.idgraph.wire.ByteWriter;
@@ -149,7 +151,7 @@ class CallFuzzTest {
         var home = new Address(tenant.home(), tenant.id());
         var resolve = Query.resolve(identifiers("cookie:1"), true);
         add(Method.NAME_LEADER, new ByteWriter().varint(tenant.home()));
-        add(Method.READ_WHILE_STILL, home.request().add(resolve::writeTo));
+        add(Method.READ_EXCLUSIVELY, home.request().add(resolve::writeTo));
         add(
                 Method.READ_FORMER_HISTORY,
                 new HistoryRequest(false, 0, 10).writeTo(home.request()).varint(5));

@@ -1,18 +1,18 @@
 package io.idgraph.cluster;
 
-import io.idgraph.cluster.call.Calls;
-import io.idgraph.cluster.call.Failure;
-import io.idgraph.cluster.call.Method;
-import io.idgraph.cluster.call.ServiceException;
-import io.idgraph.cluster.shard.Chunk;
-import io.idgraph.cluster.shard.FormerHome;
-import io.idgraph.cluster.shard.View;
+import io.idgraph.cluster.state.FormerHome;
+import io.idgraph.cluster.state.View;
+import io.idgraph.cluster.transfer.Chunk;
 import io.idgraph.graph.rules.Home;
 import io.idgraph.graph.slice.Scan;
 import io.idgraph.graph.spread.Placement;
 import io.idgraph.graph.table.Keys;
 import io.idgraph.graph.table.Memory;
 import io.idgraph.platform.Platform;
+import io.idgraph.rpc.Calls;
+import io.idgraph.rpc.Failure;
+import io.idgraph.rpc.Method;
+import io.idgraph.rpc.ServiceException;
 import io.idgraph.simulated.World;
 import io.idgraph.wire.ByteWriter;
 import java.util.List;

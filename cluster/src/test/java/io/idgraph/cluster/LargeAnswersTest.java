@@ -3,8 +3,8 @@ package io.idgraph.cluster;
 import static io.idgraph.cluster.TestCluster.link;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.idgraph.cluster.control.TenantEntry;
 import io.idgraph.cluster.history.LogEntry;
+import io.idgraph.control.api.TenantEntry;
 import io.idgraph.graph.event.Event;
 import io.idgraph.graph.rules.Outcomes;
 import java.util.Collections;

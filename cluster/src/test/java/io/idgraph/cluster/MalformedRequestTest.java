@@ -1,17 +1,17 @@
 package io.idgraph.cluster;
 
-import static io.idgraph.cluster.IdentityService.LATEST;
 import static io.idgraph.cluster.TestCluster.link;
+import static io.idgraph.cluster.api.IdentityService.LATEST;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.idgraph.cluster.call.Failure;
-import io.idgraph.cluster.call.Method;
-import io.idgraph.cluster.control.TenantEntry;
-import io.idgraph.cluster.read.Address;
 import io.idgraph.cluster.request.RequestId;
-import io.idgraph.cluster.shard.Chunk;
-import io.idgraph.cluster.shard.Chunk.Ends;
+import io.idgraph.cluster.state.Address;
+import io.idgraph.cluster.transfer.Chunk;
+import io.idgraph.cluster.transfer.Chunk.Ends;
+import io.idgraph.control.api.TenantEntry;
 import io.idgraph.graph.event.EventBatch;
+import io.idgraph.rpc.Failure;
+import io.idgraph.rpc.Method;
 import io.idgraph.simulated.Machine;
 import io.idgraph.wire.ByteWriter;
 import java.util.Collections;

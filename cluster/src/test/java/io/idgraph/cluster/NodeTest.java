@@ -1,16 +1,15 @@
 package io.idgraph.cluster;
 
-import static io.idgraph.cluster.IdentityService.LATEST;
 import static io.idgraph.cluster.TestCluster.identifiers;
 import static io.idgraph.cluster.TestCluster.link;
 import static io.idgraph.cluster.TestCluster.operator;
+import static io.idgraph.cluster.api.IdentityService.LATEST;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.idgraph.cluster.call.Failure;
-import io.idgraph.cluster.call.ServiceException;
-import io.idgraph.cluster.control.TenantEntry;
+import io.idgraph.cluster.api.IdentityService;
+import io.idgraph.cluster.api.Query;
 import io.idgraph.cluster.history.LogEntry;
-import io.idgraph.cluster.read.Query;
+import io.idgraph.control.api.TenantEntry;
 import io.idgraph.graph.event.Event;
 import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.event.Op;
@@ -20,6 +19,8 @@ import io.idgraph.graph.rules.Outcomes;
 import io.idgraph.graph.rules.Policy;
 import io.idgraph.graph.rules.PolicyChange;
 import io.idgraph.graph.rules.Status;
+import io.idgraph.rpc.Failure;
+import io.idgraph.rpc.ServiceException;
 import io.idgraph.simulated.Machine;
 import java.util.ArrayList;
 import java.util.List;

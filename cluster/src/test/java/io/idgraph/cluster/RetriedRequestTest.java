@@ -5,15 +5,16 @@ import static io.idgraph.cluster.TestCluster.link;
 import static io.idgraph.cluster.TestCluster.operator;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.idgraph.cluster.call.Failure;
-import io.idgraph.cluster.call.Method;
-import io.idgraph.cluster.control.TenantEntry;
+import io.idgraph.cluster.api.TenantInfo;
+import io.idgraph.control.api.TenantEntry;
 import io.idgraph.graph.event.Event;
 import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.event.Op;
 import io.idgraph.graph.rules.Outcomes;
 import io.idgraph.graph.rules.PolicyChange;
 import io.idgraph.graph.rules.Status;
+import io.idgraph.rpc.Failure;
+import io.idgraph.rpc.Method;
 import io.idgraph.wire.ByteWriter;
 import java.util.ArrayList;
 import java.util.List;
@@ -178,8 +179,8 @@ class RetriedRequestTest {
     private void deliver(Method method, List<ByteWriter> copies) {
         assertThat(copies).isNotEmpty();
         cluster.world.network().setFilter(_ -> true);
-        var courier = new FaultyPeer(cluster.world);
-        copies.forEach(copy -> courier.send(method, copy));
+        var sender = new FaultyPeer(cluster.world);
+        copies.forEach(copy -> sender.send(method, copy));
         cluster.world.runFor(1_000);
     }
 

@@ -1,7 +1,7 @@
 package io.idgraph.cluster;
 
-import io.idgraph.cluster.call.Method;
 import io.idgraph.platform.Network;
+import io.idgraph.rpc.Method;
 import io.idgraph.simulated.Message;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;

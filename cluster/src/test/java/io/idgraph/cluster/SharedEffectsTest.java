@@ -3,9 +3,9 @@ package io.idgraph.cluster;
 import static io.idgraph.cluster.TestCluster.link;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.idgraph.cluster.call.Method;
-import io.idgraph.cluster.control.TenantEntry;
+import io.idgraph.control.api.TenantEntry;
 import io.idgraph.platform.Network;
+import io.idgraph.rpc.Method;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;

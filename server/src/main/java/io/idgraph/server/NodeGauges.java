@@ -1,7 +1,7 @@
 package io.idgraph.server;
 
 import io.idgraph.cluster.Node;
-import io.idgraph.cluster.control.ShardLoad;
+import io.idgraph.control.api.ShardLoad;
 import io.idgraph.replication.Group;
 import io.idgraph.replication.Replicas;
 import io.idgraph.server.api.Metrics;

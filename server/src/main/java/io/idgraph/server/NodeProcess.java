@@ -1,7 +1,7 @@
 package io.idgraph.server;
 
 import io.idgraph.cluster.Node;
-import io.idgraph.cluster.control.NodeInfo;
+import io.idgraph.control.api.NodeInfo;
 import io.idgraph.platform.Platform;
 import io.idgraph.platform.system.ClusterCredentials;
 import io.idgraph.platform.system.FileDisk;

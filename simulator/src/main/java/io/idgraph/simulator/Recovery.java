@@ -1,7 +1,7 @@
 package io.idgraph.simulator;
 
-import io.idgraph.cluster.TenantInfo;
-import io.idgraph.cluster.control.ClusterView;
+import io.idgraph.cluster.api.TenantInfo;
+import io.idgraph.control.api.ClusterView;
 import io.idgraph.graph.query.Link;
 import io.idgraph.simulated.World;
 import io.idgraph.simulator.run.Cluster;

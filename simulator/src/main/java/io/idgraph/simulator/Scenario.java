@@ -1,8 +1,8 @@
 package io.idgraph.simulator;
 
 import io.idgraph.cluster.NodeSettings;
-import io.idgraph.cluster.control.ControlSettings;
 import io.idgraph.cluster.shard.ShardSettings;
+import io.idgraph.control.api.ControlSettings;
 import io.idgraph.replication.ReplicationSettings;
 import io.idgraph.simulated.NetworkConditions;
 import io.idgraph.simulated.World;

@@ -3,6 +3,7 @@ package io.idgraph.system;
 import static com.tngtech.archunit.base.DescribedPredicate.describe;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tngtech.archunit.base.DescribedPredicate;
@@ -25,7 +26,13 @@ class ArchitectureTest {
             .importPackages("io.idgraph");
 
     /** The code that one seed must replay exactly. */
-    private static final String[] PROTOCOL = {"io.idgraph.graph..", "io.idgraph.replication..", "io.idgraph.cluster.."};
+    private static final String[] PROTOCOL = {
+        "io.idgraph.graph..",
+        "io.idgraph.replication..",
+        "io.idgraph.rpc..",
+        "io.idgraph.control..",
+        "io.idgraph.cluster.."
+    };
 
     private static final String NONDETERMINISTIC_CALLS = String.join(
             "|",
@@ -56,12 +63,14 @@ class ArchitectureTest {
         "platform,    wire",
         "replication, wire platform",
         "graph,       wire",
-        "cluster,     wire platform replication graph",
-        "server,      wire platform replication graph cluster",
+        "rpc,         wire platform replication",
+        "control,     wire platform replication rpc",
+        "cluster,     wire platform replication graph rpc control",
+        "server,      wire platform replication graph rpc control cluster",
         "client,      ''",
         "connectors,  graph client",
         "testkit,     ''",
-        "cli,         platform replication cluster server client connectors testkit"
+        "cli,         platform replication control cluster server client connectors testkit"
     })
     void aModuleUsesOnlyThoseBelowIt(String module, String allowed) {
         String[] packages = Stream.of((module + " " + allowed).split(" "))
@@ -91,6 +100,11 @@ class ArchitectureTest {
                         "the target is nondeterministic",
                         access -> access.getTarget().getFullName().matches(NONDETERMINISTIC_CALLS)))
                 .check(PRODUCT);
+    }
+
+    @Test
+    void noPackagesDependOnEachOtherInACycle() {
+        slices().matching("io.idgraph.(**)").should().beFreeOfCycles().check(PRODUCT);
     }
 
     @Test

@@ -3,7 +3,7 @@ package io.idgraph.system;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.idgraph.cli.Exit;
+import io.idgraph.cli.terminal.Exit;
 import io.idgraph.client.Event;
 import io.idgraph.client.Tenant;
 import java.io.ByteArrayOutputStream;

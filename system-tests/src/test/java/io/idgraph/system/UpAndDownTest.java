@@ -2,8 +2,8 @@ package io.idgraph.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.idgraph.cli.Exit;
 import io.idgraph.cli.local.LocalCluster;
+import io.idgraph.cli.terminal.Exit;
 import io.idgraph.client.Event;
 import io.idgraph.client.Tenant;
 import java.io.IOException;

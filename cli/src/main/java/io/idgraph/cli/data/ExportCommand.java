@@ -2,8 +2,8 @@ package io.idgraph.cli.data;
 
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
-import io.idgraph.cli.Exit;
-import io.idgraph.cli.TenantScoped;
+import io.idgraph.cli.remote.TenantScoped;
+import io.idgraph.cli.terminal.Exit;
 import io.idgraph.client.Export;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;

@@ -2,8 +2,8 @@ package io.idgraph.cli.data;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.idgraph.cli.Exit;
-import io.idgraph.cli.TenantScoped;
+import io.idgraph.cli.remote.TenantScoped;
+import io.idgraph.cli.terminal.Exit;
 import io.idgraph.client.EventFormat;
 import io.idgraph.client.EventWriter;
 import io.idgraph.client.IdgraphException;

@@ -1,6 +1,6 @@
 package io.idgraph.cli.data;
 
-import io.idgraph.cli.Terminal;
+import io.idgraph.cli.terminal.Terminal;
 import io.idgraph.client.Result;
 import io.idgraph.connectors.Tally;
 import io.idgraph.connectors.file.Importer;

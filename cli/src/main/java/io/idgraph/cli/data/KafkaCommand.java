@@ -1,7 +1,7 @@
 package io.idgraph.cli.data;
 
-import io.idgraph.cli.Exit;
-import io.idgraph.cli.TenantScoped;
+import io.idgraph.cli.remote.TenantScoped;
+import io.idgraph.cli.terminal.Exit;
 import io.idgraph.client.EventFormat;
 import io.idgraph.client.EventWriter;
 import io.idgraph.connectors.Tally;

@@ -1,8 +1,8 @@
 package io.idgraph.cli.demo;
 
-import io.idgraph.cli.Exit;
-import io.idgraph.cli.Terminal;
 import io.idgraph.cli.local.LocalCluster;
+import io.idgraph.cli.terminal.Exit;
+import io.idgraph.cli.terminal.Terminal;
 import io.idgraph.cli.testing.ScratchCluster;
 import io.idgraph.testkit.clients.Exercise;
 import io.idgraph.testkit.clients.ShopperScript;

@@ -1,6 +1,6 @@
 package io.idgraph.cli.demo;
 
-import io.idgraph.cli.Terminal;
+import io.idgraph.cli.terminal.Terminal;
 import io.idgraph.client.Event;
 import io.idgraph.client.Profile;
 import io.idgraph.client.Result;

@@ -1,8 +1,8 @@
 package io.idgraph.cli.graph;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.idgraph.cli.Exit;
-import io.idgraph.cli.TenantScoped;
+import io.idgraph.cli.remote.TenantScoped;
+import io.idgraph.cli.terminal.Exit;
 import io.idgraph.client.Event;
 import io.idgraph.client.Request;
 import io.idgraph.connectors.file.Times;

@@ -1,7 +1,7 @@
 package io.idgraph.cli.graph;
 
-import io.idgraph.cli.Exit;
-import io.idgraph.cli.TenantScoped;
+import io.idgraph.cli.remote.TenantScoped;
+import io.idgraph.cli.terminal.Exit;
 import io.idgraph.client.Request;
 import java.io.IOException;
 

@@ -3,7 +3,6 @@ package io.idgraph.cli.local;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.sun.management.OperatingSystemMXBean;
-import io.idgraph.cli.Main;
 import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
@@ -35,7 +34,7 @@ final class NodeJvm {
         command.addAll(SMALL_HEAP);
         command.addAll(words(System.getenv().getOrDefault("IDGRAPH_JAVA_OPTIONS", "")));
         command.addAll(jvmOptions);
-        command.addAll(List.of(Main.class.getName(), "node"));
+        command.addAll(List.of("io.idgraph.cli.Main", "node"));
         command.addAll(nodeArguments);
         ProcessBuilder builder = new ProcessBuilder(command)
                 .redirectInput(new File("/dev/null"))

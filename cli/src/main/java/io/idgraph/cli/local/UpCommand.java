@@ -1,7 +1,7 @@
 package io.idgraph.cli.local;
 
-import io.idgraph.cli.Exit;
-import io.idgraph.cli.Terminal;
+import io.idgraph.cli.terminal.Exit;
+import io.idgraph.cli.terminal.Terminal;
 import io.idgraph.platform.system.ClusterCredentials;
 import java.io.IOException;
 import java.util.List;

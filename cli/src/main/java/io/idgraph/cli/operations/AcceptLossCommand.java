@@ -1,9 +1,9 @@
 package io.idgraph.cli.operations;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.idgraph.cli.Connection;
-import io.idgraph.cli.Exit;
-import io.idgraph.cli.Terminal;
+import io.idgraph.cli.remote.Connection;
+import io.idgraph.cli.terminal.Exit;
+import io.idgraph.cli.terminal.Terminal;
 import io.idgraph.client.IdgraphClient;
 import io.idgraph.client.Request;
 import java.io.IOException;

@@ -1,6 +1,6 @@
 package io.idgraph.cli.operations;
 
-import io.idgraph.cli.Exit;
+import io.idgraph.cli.terminal.Exit;
 import io.idgraph.cluster.NodeSettings;
 import io.idgraph.server.NodeOptions;
 import io.idgraph.server.NodeProcess;

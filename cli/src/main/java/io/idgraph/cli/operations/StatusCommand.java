@@ -1,8 +1,8 @@
 package io.idgraph.cli.operations;
 
-import io.idgraph.cli.Connection;
-import io.idgraph.cli.Exit;
-import io.idgraph.cli.Terminal;
+import io.idgraph.cli.remote.Connection;
+import io.idgraph.cli.terminal.Exit;
+import io.idgraph.cli.terminal.Terminal;
 import io.idgraph.client.ClusterInfo;
 import io.idgraph.client.Request;
 import java.io.IOException;

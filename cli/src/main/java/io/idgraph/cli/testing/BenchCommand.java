@@ -2,7 +2,7 @@ package io.idgraph.cli.testing;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.idgraph.cli.Terminal;
+import io.idgraph.cli.terminal.Terminal;
 import io.idgraph.testkit.bench.Bench;
 import io.idgraph.testkit.bench.Plan;
 import io.idgraph.testkit.http.Json;

@@ -1,7 +1,7 @@
 package io.idgraph.cli.testing;
 
-import io.idgraph.cli.Terminal;
 import io.idgraph.cli.local.LocalCluster;
+import io.idgraph.cli.terminal.Terminal;
 import io.idgraph.testkit.faults.Failover;
 import io.idgraph.testkit.faults.Fault;
 import io.idgraph.testkit.faults.FaultRunner;

@@ -1,7 +1,7 @@
 package io.idgraph.cli.testing;
 
-import io.idgraph.cli.Exit;
-import io.idgraph.cli.Terminal;
+import io.idgraph.cli.terminal.Exit;
+import io.idgraph.cli.terminal.Terminal;
 import io.idgraph.testkit.storms.Storm;
 import io.idgraph.testkit.storms.StormRunner;
 import io.idgraph.testkit.storms.Strength;

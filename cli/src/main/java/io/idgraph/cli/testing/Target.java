@@ -1,9 +1,9 @@
 package io.idgraph.cli.testing;
 
-import io.idgraph.cli.Connection;
-import io.idgraph.cli.Exit;
-import io.idgraph.cli.Terminal;
 import io.idgraph.cli.local.LocalCluster;
+import io.idgraph.cli.remote.Connection;
+import io.idgraph.cli.terminal.Exit;
+import io.idgraph.cli.terminal.Terminal;
 import io.idgraph.testkit.http.Api;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -1,6 +1,6 @@
 package io.idgraph.cli.testing;
 
-import io.idgraph.cli.Terminal;
+import io.idgraph.cli.terminal.Terminal;
 import io.idgraph.testkit.history.Verdict;
 import java.util.Map;
 

@@ -1,11 +1,11 @@
 package io.idgraph.cluster.gateway;
 
-import io.idgraph.cluster.IdentityService;
-import io.idgraph.cluster.call.Calls;
-import io.idgraph.cluster.call.Method;
+import io.idgraph.cluster.api.IdentityService;
 import io.idgraph.cluster.read.ExportPins.Pin;
 import io.idgraph.graph.profile.ProfileView;
 import io.idgraph.graph.query.ProfileExport;
+import io.idgraph.rpc.Calls;
+import io.idgraph.rpc.Method;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import java.util.ArrayDeque;

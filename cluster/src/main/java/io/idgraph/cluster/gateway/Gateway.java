@@ -1,24 +1,24 @@
 package io.idgraph.cluster.gateway;
 
-import io.idgraph.cluster.IdentityService;
-import io.idgraph.cluster.Refusal;
-import io.idgraph.cluster.TenantInfo;
-import io.idgraph.cluster.call.Calls;
-import io.idgraph.cluster.call.Failure;
-import io.idgraph.cluster.call.GroupCalls;
-import io.idgraph.cluster.call.Method;
-import io.idgraph.cluster.call.ServiceException;
-import io.idgraph.cluster.control.Directory;
-import io.idgraph.cluster.control.TenantEntry;
+import io.idgraph.cluster.api.IdentityService;
+import io.idgraph.cluster.api.Query;
+import io.idgraph.cluster.api.Refusal;
+import io.idgraph.cluster.api.TenantInfo;
 import io.idgraph.cluster.history.LogEntry;
-import io.idgraph.cluster.read.Query;
-import io.idgraph.cluster.read.Questions;
 import io.idgraph.cluster.request.RequestIds;
+import io.idgraph.cluster.slice.SliceQuestions;
+import io.idgraph.control.api.Directory;
+import io.idgraph.control.api.TenantEntry;
 import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.rules.Change;
 import io.idgraph.graph.rules.Outcomes;
 import io.idgraph.graph.rules.PolicyChange;
 import io.idgraph.platform.Loop;
+import io.idgraph.rpc.Calls;
+import io.idgraph.rpc.Failure;
+import io.idgraph.rpc.GroupCalls;
+import io.idgraph.rpc.Method;
+import io.idgraph.rpc.ServiceException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -35,7 +35,7 @@ public final class Gateway implements IdentityService {
     private final Loop loop;
     private final Calls calls;
     private final Directory directory;
-    private final Questions questions;
+    private final SliceQuestions questions;
     private final HomeRouter router;
     private final RequestIds requestIds;
     private final PolicyWriter policies;
@@ -44,7 +44,7 @@ public final class Gateway implements IdentityService {
     private final Map<Integer, TenantReader> readers = new HashMap<>();
     private final Map<Integer, String> fixedPhoneRegions = new ConcurrentHashMap<>();
 
-    public Gateway(Loop loop, Calls calls, GroupCalls groups, Directory directory, Questions questions) {
+    public Gateway(Loop loop, Calls calls, GroupCalls groups, Directory directory, SliceQuestions questions) {
         this.loop = loop;
         this.calls = calls;
         this.directory = directory;

@@ -1,18 +1,18 @@
 package io.idgraph.cluster.gateway;
 
-import io.idgraph.cluster.call.GroupCalls;
-import io.idgraph.cluster.call.Method;
-import io.idgraph.cluster.control.TenantEntry;
 import io.idgraph.cluster.history.HistoryRecord;
 import io.idgraph.cluster.history.HistoryRequest;
 import io.idgraph.cluster.history.LogEntry;
-import io.idgraph.cluster.read.Address;
-import io.idgraph.cluster.shard.FormerHome;
 import io.idgraph.cluster.shard.Histories;
+import io.idgraph.cluster.state.Address;
+import io.idgraph.cluster.state.FormerHome;
+import io.idgraph.control.api.TenantEntry;
 import io.idgraph.graph.rules.Change;
 import io.idgraph.graph.rules.Changes;
 import io.idgraph.graph.table.Keys;
 import io.idgraph.platform.Loop;
+import io.idgraph.rpc.GroupCalls;
+import io.idgraph.rpc.Method;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import java.util.ArrayList;

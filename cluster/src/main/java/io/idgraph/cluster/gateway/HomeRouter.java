@@ -1,14 +1,14 @@
 package io.idgraph.cluster.gateway;
 
-import io.idgraph.cluster.IdentityService;
-import io.idgraph.cluster.call.Failure;
-import io.idgraph.cluster.call.Futures;
-import io.idgraph.cluster.call.GroupCalls;
-import io.idgraph.cluster.call.Method;
-import io.idgraph.cluster.call.ServiceException;
-import io.idgraph.cluster.control.TenantEntry;
-import io.idgraph.cluster.read.Address;
+import io.idgraph.cluster.api.IdentityService;
+import io.idgraph.cluster.state.Address;
+import io.idgraph.control.api.TenantEntry;
 import io.idgraph.platform.Loop;
+import io.idgraph.rpc.Failure;
+import io.idgraph.rpc.Futures;
+import io.idgraph.rpc.GroupCalls;
+import io.idgraph.rpc.Method;
+import io.idgraph.rpc.ServiceException;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import java.util.HashMap;

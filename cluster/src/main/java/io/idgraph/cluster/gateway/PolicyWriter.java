@@ -1,17 +1,17 @@
 package io.idgraph.cluster.gateway;
 
-import io.idgraph.cluster.TenantInfo;
-import io.idgraph.cluster.call.Failure;
-import io.idgraph.cluster.call.Futures;
-import io.idgraph.cluster.call.Method;
-import io.idgraph.cluster.call.ServiceException;
-import io.idgraph.cluster.control.Directory;
-import io.idgraph.cluster.control.TenantEntry;
+import io.idgraph.cluster.api.TenantInfo;
 import io.idgraph.cluster.request.RequestId;
 import io.idgraph.cluster.request.RequestIds;
+import io.idgraph.control.api.Directory;
+import io.idgraph.control.api.TenantEntry;
 import io.idgraph.graph.rules.Policy;
 import io.idgraph.graph.rules.PolicyChange;
 import io.idgraph.platform.Loop;
+import io.idgraph.rpc.Failure;
+import io.idgraph.rpc.Futures;
+import io.idgraph.rpc.Method;
+import io.idgraph.rpc.ServiceException;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 

@@ -1,12 +1,12 @@
 package io.idgraph.cluster.gateway;
 
-import io.idgraph.cluster.Refusal;
-import io.idgraph.cluster.call.Calls;
-import io.idgraph.cluster.call.Futures;
-import io.idgraph.cluster.call.Method;
-import io.idgraph.cluster.control.Directory;
-import io.idgraph.cluster.control.TenantEntry;
+import io.idgraph.cluster.api.Refusal;
+import io.idgraph.control.api.Directory;
+import io.idgraph.control.api.TenantEntry;
 import io.idgraph.platform.Loop;
+import io.idgraph.rpc.Calls;
+import io.idgraph.rpc.Futures;
+import io.idgraph.rpc.Method;
 import io.idgraph.wire.ByteWriter;
 import java.util.ArrayList;
 import java.util.Comparator;

@@ -1,10 +1,10 @@
 package io.idgraph.cluster.gateway;
 
-import io.idgraph.cluster.call.Futures;
-import io.idgraph.cluster.call.Method;
-import io.idgraph.cluster.control.TenantEntry;
-import io.idgraph.cluster.shard.View;
+import io.idgraph.cluster.state.View;
+import io.idgraph.control.api.TenantEntry;
 import io.idgraph.platform.Loop;
+import io.idgraph.rpc.Futures;
+import io.idgraph.rpc.Method;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import it.unimi.dsi.fastutil.longs.LongArrayList;

@@ -1,18 +1,18 @@
 package io.idgraph.cluster.gateway;
 
-import io.idgraph.cluster.IdentityService;
-import io.idgraph.cluster.call.Failure;
-import io.idgraph.cluster.call.Futures;
-import io.idgraph.cluster.call.Method;
-import io.idgraph.cluster.call.ServiceException;
-import io.idgraph.cluster.control.TenantEntry;
-import io.idgraph.cluster.read.InquiryRunner;
-import io.idgraph.cluster.read.Query;
-import io.idgraph.cluster.read.Questions;
-import io.idgraph.cluster.shard.View;
+import io.idgraph.cluster.api.IdentityService;
+import io.idgraph.cluster.api.Query;
+import io.idgraph.cluster.slice.InquiryRunner;
+import io.idgraph.cluster.slice.SliceQuestions;
+import io.idgraph.cluster.state.View;
+import io.idgraph.control.api.TenantEntry;
 import io.idgraph.graph.query.Inquiries;
 import io.idgraph.graph.table.Keys;
 import io.idgraph.platform.Loop;
+import io.idgraph.rpc.Failure;
+import io.idgraph.rpc.Futures;
+import io.idgraph.rpc.Method;
+import io.idgraph.rpc.ServiceException;
 import io.idgraph.wire.ByteReader;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -28,7 +28,7 @@ final class TenantReader {
 
     private final Loop loop;
     private final HomeRouter router;
-    private final Questions questions;
+    private final SliceQuestions questions;
     private final TenantEntry tenant;
     private final Keys keys;
     private final SharedViews sharedViews;
@@ -36,7 +36,7 @@ final class TenantReader {
     /** Null while the tenant is believed to be whole. */
     private @Nullable View lastView;
 
-    TenantReader(Loop loop, HomeRouter router, Questions questions, TenantEntry tenant) {
+    TenantReader(Loop loop, HomeRouter router, SliceQuestions questions, TenantEntry tenant) {
         this.loop = loop;
         this.router = router;
         this.questions = questions;
@@ -56,7 +56,7 @@ final class TenantReader {
     private <R> CompletableFuture<R> attempt(Query<R> query, long atLeast, long deadline, int tries) {
         CompletableFuture<R> result;
         if (tries > TRIES_BEFORE_PAUSING_WRITES) {
-            result = readWhileStill(query, deadline);
+            result = readExclusively(query, deadline);
         } else if (tries == 1 && atLeast == IdentityService.LATEST && lastView != null) {
             // Only at first: a shared view may take a whole call's time, which a later try no longer has.
             result = sharedViews
@@ -78,8 +78,8 @@ final class TenantReader {
     }
 
     /** The earlier tries got a view at the least position, so the leader is there too. */
-    private <R> CompletableFuture<R> readWhileStill(Query<R> query, long deadline) {
-        return router.toLeader(tenant, Method.READ_WHILE_STILL, (out, _) -> query.writeTo(out), deadline)
+    private <R> CompletableFuture<R> readExclusively(Query<R> query, long deadline) {
+        return router.toLeader(tenant, Method.READ_EXCLUSIVELY, (out, _) -> query.writeTo(out), deadline)
                 .thenApply(query::readResult);
     }
 

@@ -1,17 +1,19 @@
 package io.idgraph.cluster.home;
 
-import io.idgraph.cluster.call.Method;
+import io.idgraph.cluster.epoch.ChunkSender;
+import io.idgraph.cluster.epoch.LeaderContext;
 import io.idgraph.cluster.shard.Command;
-import io.idgraph.cluster.shard.EpochHeader;
-import io.idgraph.cluster.shard.HomeReplica;
 import io.idgraph.cluster.shard.Shard;
 import io.idgraph.cluster.shard.TenantReplica;
+import io.idgraph.cluster.state.EpochHeader;
+import io.idgraph.cluster.state.HomeReplica;
 import io.idgraph.replication.StateMachine.Snapshot;
+import io.idgraph.rpc.Method;
 import io.idgraph.wire.ByteWriter;
 import java.util.concurrent.CompletableFuture;
 
 /** Moves a tenant's home to another shard. Its slices stay where they are, so there is little to send. */
-record Handover(HomeContext context, Shard shard, TenantReplica tenant) {
+record Handover(LeaderContext context, Shard shard, TenantReplica tenant) {
     /** Stops the home here for good. The last epoch must have been delivered. */
     CompletableFuture<?> stop(HomeReplica home, int successor) {
         var header = EpochHeader.after(home.view()).moving(shard.id(), successor);
@@ -22,7 +24,7 @@ record Handover(HomeContext context, Shard shard, TenantReplica tenant) {
     CompletableFuture<?> send(HomeReplica leaving) {
         Snapshot chunks = leaving.snapshot();
         int move = leaving.moves();
-        return new Transfer(context, tenant.ref(), tenant.succession().successor(), Method.ADOPT_HOME, move)
+        return new ChunkSender(context, tenant.ref(), tenant.ownership().successor(), Method.ADOPT_HOME, move)
                 .send(chunks::next)
                 .whenComplete((_, _) -> chunks.close())
                 .thenCompose(_ ->

@@ -1,22 +1,21 @@
 package io.idgraph.cluster.home;
 
-import io.idgraph.cluster.call.Calls;
-import io.idgraph.cluster.call.Failure;
-import io.idgraph.cluster.call.Method;
-import io.idgraph.cluster.call.ServiceException;
-import io.idgraph.cluster.read.Address;
 import io.idgraph.cluster.request.Receipts;
 import io.idgraph.cluster.request.RequestId;
 import io.idgraph.cluster.request.RequestPart;
-import io.idgraph.cluster.shard.Chunk;
 import io.idgraph.cluster.shard.Command;
 import io.idgraph.cluster.shard.Shard;
 import io.idgraph.cluster.shard.Shards;
-import io.idgraph.cluster.shard.TenantRef;
 import io.idgraph.cluster.shard.TenantReplica;
+import io.idgraph.cluster.state.Address;
+import io.idgraph.cluster.state.TenantRef;
 import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.rules.Outcomes;
 import io.idgraph.graph.rules.PolicyChange;
+import io.idgraph.rpc.Calls;
+import io.idgraph.rpc.Failure;
+import io.idgraph.rpc.Method;
+import io.idgraph.rpc.ServiceException;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import java.util.List;
@@ -27,19 +26,16 @@ import org.jspecify.annotations.Nullable;
 public final class HomeWrites {
     private final Shards shards;
     private final Sequencers sequencers;
-    private final Capacity capacity;
 
-    public HomeWrites(Shards shards, Sequencers sequencers, Capacity capacity) {
+    public HomeWrites(Shards shards, Sequencers sequencers) {
         this.shards = shards;
         this.sequencers = sequencers;
-        this.capacity = capacity;
     }
 
     public void serve(Calls calls) {
         calls.serve(Method.WRITE_EVENTS, (from, in) -> writeEvents(in, !from.equals(calls.localNode())));
         calls.serve(Method.CHANGE_POLICY, (_, in) -> changePolicy(in));
-        calls.serve(Method.DELIVER_WRITE_SET, (_, in) -> commit(Command.Kind.WRITE_SET, in));
-        calls.serve(Method.ADOPT_HOME, (_, in) -> commit(Command.Kind.ADOPT, in));
+        calls.serve(Method.ADOPT_HOME, (_, in) -> adopt(in));
     }
 
     private CompletableFuture<ByteWriter> writeEvents(ByteReader in, boolean fromPeer) {
@@ -56,7 +52,7 @@ public final class HomeWrites {
     /** An earlier copy may have saved some or all of the events. If one is still on its way, the log voids the later. */
     private CompletableFuture<Outcomes> writeUnsaved(
             Shard shard, TenantReplica tenant, RequestId id, EventBatch batch, String phoneRegion, boolean fromPeer) {
-        Receipts receipts = tenant.succession().require().receipts();
+        Receipts receipts = tenant.ownership().require().receipts();
         int saved = receipts.savedEvents(id);
         if (saved == 0) {
             // Before the check, which costs too much to spend on a batch that will be refused.
@@ -100,22 +96,21 @@ public final class HomeWrites {
 
     private CompletableFuture<Void> commitUnlessSaved(
             Shard shard, TenantReplica tenant, RequestId id, Command command) {
-        if (tenant.succession().require().receipts().savedEvents(id) > 0) {
+        if (tenant.ownership().require().receipts().savedEvents(id) > 0) {
             return CompletableFuture.completedFuture(null);
         }
-        return sequencers.of(shard, tenant).commitWhileStill(command).thenAccept(_ -> {});
+        return sequencers.of(shard, tenant).commitExclusively(command).thenAccept(_ -> {});
     }
 
-    private CompletableFuture<ByteWriter> commit(Command.Kind kind, ByteReader in) {
-        Shard shard = shards.leader(in.smallVarint());
-        var command = Command.of(kind, TenantRef.read(in), in);
-        Chunk.read(in); // Throws here, in place of on every replica.
-        return shard.propose(command).thenApply(_ -> new ByteWriter().bool(capacity.isFull(shard.id())));
+    private CompletableFuture<ByteWriter> adopt(ByteReader in) {
+        return shards.leader(in.smallVarint())
+                .propose(Command.ofChunk(Command.Kind.ADOPT, in))
+                .thenApply(_ -> new ByteWriter());
     }
 
     private static @Nullable TenantReplica withHomeHere(Shard shard, int tenantId) {
         TenantReplica tenant = shard.tenant(tenantId);
-        return tenant != null && tenant.succession().active() != null ? tenant : null;
+        return tenant != null && tenant.ownership().active() != null ? tenant : null;
     }
 
     /** Saying that the home is not here takes a leadership check; using it does not. */

@@ -1,9 +1,11 @@
 package io.idgraph.cluster.home;
 
+import io.idgraph.cluster.admission.Write;
+import io.idgraph.cluster.admission.WriteQueue;
 import io.idgraph.cluster.request.RequestPart;
 import io.idgraph.cluster.shard.Command;
-import io.idgraph.cluster.shard.HomeReplica;
-import io.idgraph.cluster.shard.TenantRef;
+import io.idgraph.cluster.state.HomeReplica;
+import io.idgraph.cluster.state.TenantRef;
 import io.idgraph.graph.query.Inquiries;
 import io.idgraph.graph.query.Repairs;
 import io.idgraph.platform.Loop;
@@ -45,7 +47,7 @@ final class Repairer {
             underWay = true;
             var done = Command.of(Command.Kind.REPAIRS_DONE, tenant, new ByteWriter().add(repairs.progress()::writeTo));
             save(home, repairs)
-                    .thenCompose(_ -> sequencer.commitWhileStill(done))
+                    .thenCompose(_ -> sequencer.commitExclusively(done))
                     .whenComplete((_, thrown) -> {
                         underWay = false;
                         if (thrown == null) {

@@ -1,23 +1,28 @@
 package io.idgraph.cluster.home;
 
-import io.idgraph.cluster.call.Failure;
-import io.idgraph.cluster.call.Futures;
-import io.idgraph.cluster.call.ServiceException;
-import io.idgraph.cluster.control.TenantEntry;
-import io.idgraph.cluster.read.Address;
-import io.idgraph.cluster.read.InquiryRunner;
-import io.idgraph.cluster.read.Questions;
+import io.idgraph.cluster.admission.Write;
+import io.idgraph.cluster.admission.WriteQueue;
+import io.idgraph.cluster.epoch.EpochSender;
+import io.idgraph.cluster.epoch.Epochs;
+import io.idgraph.cluster.epoch.LeaderContext;
 import io.idgraph.cluster.request.RequestPart;
 import io.idgraph.cluster.shard.Command;
-import io.idgraph.cluster.shard.HomeReplica;
 import io.idgraph.cluster.shard.Shard;
 import io.idgraph.cluster.shard.TenantReplica;
-import io.idgraph.cluster.shard.View;
+import io.idgraph.cluster.slice.InquiryRunner;
+import io.idgraph.cluster.slice.SliceQuestions;
+import io.idgraph.cluster.state.Address;
+import io.idgraph.cluster.state.HomeReplica;
+import io.idgraph.cluster.state.View;
+import io.idgraph.control.api.TenantEntry;
 import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.query.Inquiries;
 import io.idgraph.graph.rules.Outcomes;
 import io.idgraph.graph.spread.Inquiry;
 import io.idgraph.graph.spread.RangeMove;
+import io.idgraph.rpc.Failure;
+import io.idgraph.rpc.Futures;
+import io.idgraph.rpc.ServiceException;
 import io.idgraph.wire.ByteWriter;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -31,23 +36,23 @@ import org.slf4j.LoggerFactory;
  * Decides what enters one tenant's log next, for as long as this node leads its home. Writes flow freely, as batches
  * or as epochs. Everything else is a <em>step</em> that has the tenant to itself, and steps take turns with the writes.
  */
-final class Sequencer {
+public final class Sequencer {
     private static final Logger LOG = LoggerFactory.getLogger(Sequencer.class);
     private static final int BYTES_IN_FLIGHT_MAX = 512 << 10;
     private static final long RETRY_MILLIS = 50;
     private static final long REST_PER_PAUSE = 2;
     private static final long REST_MILLIS_MAX = 1_000;
 
-    private final HomeContext context;
+    private final LeaderContext context;
     private final Shard shard;
     private final TenantReplica tenant;
     private final WriteQueue queue;
-    private final Courier courier;
+    private final EpochSender sender;
     private final Epochs epochs;
     private final Handover handover;
     private final Repairer repairer;
-    private final LineKeeper lineKeeper;
-    private final StillTasks stillTasks = new StillTasks();
+    private final GiantThreshold giantThreshold;
+    private final ExclusiveTasks exclusiveTasks = new ExclusiveTasks();
 
     private boolean inStep;
     private boolean caughtUp;
@@ -58,15 +63,15 @@ final class Sequencer {
     private long movesRestUntil;
     private int bytesInFlight;
 
-    Sequencer(HomeContext context, Shard shard, TenantReplica tenant, WriteQueue.NodeBudget budget) {
+    Sequencer(LeaderContext context, Shard shard, TenantReplica tenant, WriteQueue.NodeBudget budget) {
         this.context = context;
         this.shard = shard;
         this.tenant = tenant;
         queue = new WriteQueue(context.loop(), budget);
-        courier = new Courier(context, shard.id(), tenant.ref());
-        epochs = new Epochs(context, shard, tenant, queue, courier, this::epochsProgressed);
+        sender = new EpochSender(context, shard.id(), tenant.ref());
+        epochs = new Epochs(context, shard, tenant, queue, sender, this::epochsProgressed);
         repairer = new Repairer(context.loop(), tenant.ref(), this, queue);
-        lineKeeper = new LineKeeper(context, tenant.ref(), this::commitWhileStill);
+        giantThreshold = new GiantThreshold(context, tenant.ref(), this::commitExclusively);
         handover = new Handover(context, shard, tenant);
     }
 
@@ -75,9 +80,9 @@ final class Sequencer {
         if (!context.capacity().diskTakesWrites() && !context.capacity().isShortOfDisk(shard.id())) {
             throw ServiceException.tryOtherNode();
         }
-        HomeReplica home = tenant.succession().require();
+        HomeReplica home = tenant.ownership().require();
         if (!context.capacity().hasRoom(shard.id(), tenant.ref().id(), batch.hasLinks())
-                || (batch.hasLinks() && courier.anySliceIsFull(home))) {
+                || (batch.hasLinks() && sender.anySliceIsFull(home))) {
             throw new ServiceException(
                     Failure.OVERLOADED, "a shard of this tenant is out of memory or disk; add nodes");
         }
@@ -93,41 +98,41 @@ final class Sequencer {
     }
 
     /** Runs a read while nothing changes the tenant and every slice is up to date. */
-    <T> CompletableFuture<T> readWhileStill(Function<HomeReplica, CompletableFuture<T>> read) {
-        CompletableFuture<T> result = stillTasks.addRead(read);
+    public <T> CompletableFuture<T> readExclusively(Function<HomeReplica, CompletableFuture<T>> read) {
+        CompletableFuture<T> result = exclusiveTasks.addRead(read);
         advance();
         return result;
     }
 
     /** Commits a command between epochs, so that no plan is spoilt by it. */
-    CompletableFuture<?> commitWhileStill(Command command) {
-        CompletableFuture<?> result = stillTasks.addChange(_ -> shard.propose(command));
+    CompletableFuture<?> commitExclusively(Command command) {
+        CompletableFuture<?> result = exclusiveTasks.addChange(_ -> shard.propose(command));
         advance();
         return result;
     }
 
-    <R> CompletableFuture<R> inquire(HomeReplica home, Function<Inquiries, Inquiry<R>> opener) {
+    public <R> CompletableFuture<R> inquire(HomeReplica home, Function<Inquiries, Inquiry<R>> opener) {
         View view = home.view();
         var asker = home.isWhole()
-                ? Questions.inPlace(tenant, home)
+                ? SliceQuestions.inPlace(tenant, home)
                 : context.questions()
                         .forReader(new Address(shard.id(), tenant.ref().id()), view, context.deadline());
         return InquiryRunner.run(opener.apply(new Inquiries(tenant.keys(), view.placement(), view.position())), asker);
     }
 
-    long deliveredEpoch() {
-        return courier.deliveredEpoch();
+    public long deliveredEpoch() {
+        return sender.deliveredEpoch();
     }
 
     /** Looks for work that no request announces. */
     void tick() {
         queue.expire();
-        courier.recheckFullShards();
-        caughtUp &= !courier.hasFailed();
-        HomeReplica home = tenant.succession().active();
+        sender.recheckFullShards();
+        caughtUp &= !sender.hasFailed();
+        HomeReplica home = tenant.ownership().active();
         if (home != null) {
             repairer.look(home);
-            lineKeeper.look(home);
+            giantThreshold.look(home);
             TenantEntry wish = wish();
             relocationDue = wish != null && (wish.wantedHome() != shard.id() || nextMove(home, wish) != null);
         }
@@ -148,14 +153,14 @@ final class Sequencer {
         if (inStep || closed) {
             return;
         }
-        HomeReplica home = tenant.succession().active();
+        HomeReplica home = tenant.ownership().active();
         if (!caughtUp || home == null) {
             if (!writesUnderWay()) {
                 recover();
             }
             return;
         }
-        boolean choresDue = !stillTasks.isEmpty() || repairer.isDue() || mayRelocate();
+        boolean choresDue = !exclusiveTasks.isEmpty() || repairer.isDue() || mayRelocate();
         if (writesTurn || !choresDue) {
             lastWritesAt = context.loop().millis();
             writesTurn = false;
@@ -206,18 +211,18 @@ final class Sequencer {
 
     /** After taking office or any failure: learn what was committed, and finish what it left owing. */
     private void recover() {
-        if (caughtUp && tenant.succession().leaving() == null && queue.isEmpty() && stillTasks.isEmpty()) {
+        if (caughtUp && tenant.ownership().leaving() == null && queue.isEmpty() && exclusiveTasks.isEmpty()) {
             return;
         }
         step(() -> shard.latest(tenant.ref().id()).thenCompose(_ -> {
             caughtUp = true;
-            HomeReplica home = tenant.succession().active();
+            HomeReplica home = tenant.ownership().active();
             if (home != null) {
-                courier.deliver(home);
+                sender.deliver(home);
                 return CompletableFuture.completedFuture(null);
             }
             turnAway();
-            HomeReplica leaving = tenant.succession().leaving();
+            HomeReplica leaving = tenant.ownership().leaving();
             return leaving != null
                     ? handover.send(leaving).thenAccept(_ -> {})
                     : CompletableFuture.completedFuture(null);
@@ -226,10 +231,10 @@ final class Sequencer {
 
     /** Repairs come last, so that nothing gets between working them out and their place at the head of the queue. */
     private CompletableFuture<?> doChores(HomeReplica home) {
-        return courier.deliver(home)
-                .thenCompose(_ -> stillTasks.runAll(home))
+        return sender.deliver(home)
+                .thenCompose(_ -> exclusiveTasks.runAll(home))
                 .thenCompose(_ -> mayRelocate() ? relocate(home) : CompletableFuture.completedFuture(null))
-                .thenCompose(_ -> repairer.isDue() && tenant.succession().active() != null
+                .thenCompose(_ -> repairer.isDue() && tenant.ownership().active() != null
                         ? repairer.start(home)
                         : CompletableFuture.completedFuture(null));
     }
@@ -264,7 +269,7 @@ final class Sequencer {
 
     private @Nullable RangeMove nextMove(HomeReplica home, TenantEntry wish) {
         RangeMove move = home.view().placement().nextMove(wish.wantedShards());
-        return move == null || courier.isFull(move.to()) ? null : move;
+        return move == null || sender.isFull(move.to()) ? null : move;
     }
 
     private void step(Supplier<CompletableFuture<?>> work) {
@@ -290,6 +295,6 @@ final class Sequencer {
     /** The callers ask again, and then learn who leads or where the home went. */
     private void turnAway() {
         queue.close();
-        stillTasks.close();
+        exclusiveTasks.close();
     }
 }

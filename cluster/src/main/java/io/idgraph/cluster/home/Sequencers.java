@@ -1,10 +1,12 @@
 package io.idgraph.cluster.home;
 
-import io.idgraph.cluster.call.ServiceException;
-import io.idgraph.cluster.control.TenantEntry;
-import io.idgraph.cluster.shard.HomeReplica;
+import io.idgraph.cluster.admission.WriteQueue;
+import io.idgraph.cluster.epoch.LeaderContext;
 import io.idgraph.cluster.shard.Shard;
 import io.idgraph.cluster.shard.TenantReplica;
+import io.idgraph.cluster.state.HomeReplica;
+import io.idgraph.control.api.TenantEntry;
+import io.idgraph.rpc.ServiceException;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -13,11 +15,11 @@ import java.util.TreeMap;
 public final class Sequencers {
     private static final long TICK_MILLIS = 200;
 
-    private final HomeContext context;
+    private final LeaderContext context;
     private final WriteQueue.NodeBudget budget = new WriteQueue.NodeBudget();
     private final SortedMap<Integer, Term> terms = new TreeMap<>();
 
-    public Sequencers(HomeContext context) {
+    public Sequencers(LeaderContext context) {
         this.context = context;
         context.loop().every(TICK_MILLIS, () -> List.copyOf(terms.values()).forEach(this::tick));
     }
@@ -38,7 +40,7 @@ public final class Sequencers {
         }
     }
 
-    Sequencer of(Shard shard, TenantReplica tenant) {
+    public Sequencer of(Shard shard, TenantReplica tenant) {
         Term term = terms.get(shard.id());
         if (term == null || !term.shard().equals(shard)) {
             throw ServiceException.tryOtherNode();
@@ -48,7 +50,7 @@ public final class Sequencers {
 
     private void tick(Term term) {
         for (TenantReplica tenant : List.copyOf(term.shard().tenants())) {
-            if (tenant.succession().active() != null || tenant.succession().leaving() != null) {
+            if (tenant.ownership().active() != null || tenant.ownership().leaving() != null) {
                 of(term.shard(), tenant).tick();
                 askForPartitions(tenant);
             }
@@ -57,7 +59,7 @@ public final class Sequencers {
 
     /** The gateway of a PUT does this too, but it may die once the policy is saved. */
     private void askForPartitions(TenantReplica tenant) {
-        HomeReplica home = tenant.succession().active();
+        HomeReplica home = tenant.ownership().active();
         int partitions = home == null ? 1 : home.rules().policy().partitions();
         TenantEntry wish =
                 partitions > 1 ? context.directory().cachedTenant(tenant.ref().id()) : null;

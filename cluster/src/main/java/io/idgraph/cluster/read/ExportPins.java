@@ -1,15 +1,17 @@
 package io.idgraph.cluster.read;
 
-import io.idgraph.cluster.call.Calls;
-import io.idgraph.cluster.call.Failure;
-import io.idgraph.cluster.call.Futures;
-import io.idgraph.cluster.call.GroupCalls;
-import io.idgraph.cluster.call.Method;
-import io.idgraph.cluster.call.ServiceException;
-import io.idgraph.cluster.shard.HomeReplica;
 import io.idgraph.cluster.shard.TenantReplica;
+import io.idgraph.cluster.slice.SliceQuestions;
+import io.idgraph.cluster.state.Address;
+import io.idgraph.cluster.state.HomeReplica;
 import io.idgraph.graph.query.ProfileExport;
 import io.idgraph.platform.Loop;
+import io.idgraph.rpc.Calls;
+import io.idgraph.rpc.Failure;
+import io.idgraph.rpc.Futures;
+import io.idgraph.rpc.GroupCalls;
+import io.idgraph.rpc.Method;
+import io.idgraph.rpc.ServiceException;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import java.util.ArrayList;
@@ -32,7 +34,7 @@ public final class ExportPins {
     private final Calls calls;
     private final Map<Long, Pinned> pinned = new LinkedHashMap<>();
 
-    public ExportPins(Loop loop, Calls calls, GroupCalls groups, Questions questions) {
+    public ExportPins(Loop loop, Calls calls, GroupCalls groups, SliceQuestions questions) {
         this.loop = loop;
         this.groups = groups;
         this.calls = calls;

@@ -1,2 +1,2 @@
-/** Carries the questions of reads and epoch plans to the slices, and holds exports open. */
+/** Serves reads where a tenant's records and history are. */
 package io.idgraph.cluster.read;

@@ -1,8 +1,8 @@
 package io.idgraph.cluster.request;
 
-import io.idgraph.cluster.call.Failure;
-import io.idgraph.cluster.call.ServiceException;
 import io.idgraph.graph.rules.Outcomes;
+import io.idgraph.rpc.Failure;
+import io.idgraph.rpc.ServiceException;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import java.util.HashMap;

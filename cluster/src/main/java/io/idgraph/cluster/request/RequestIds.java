@@ -1,7 +1,7 @@
 package io.idgraph.cluster.request;
 
-import io.idgraph.cluster.call.Futures;
 import io.idgraph.platform.Loop;
+import io.idgraph.rpc.Futures;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import java.util.HashMap;
 import java.util.Map;

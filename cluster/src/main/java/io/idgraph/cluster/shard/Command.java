@@ -1,6 +1,9 @@
 package io.idgraph.cluster.shard;
 
 import io.idgraph.cluster.request.RequestPart;
+import io.idgraph.cluster.state.EpochHeader;
+import io.idgraph.cluster.state.TenantRef;
+import io.idgraph.cluster.transfer.Chunk;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import java.util.List;
@@ -27,6 +30,13 @@ public record Command(Kind kind, TenantRef tenant, byte[] requestBytes, byte[] a
 
     public static Command of(Kind kind, TenantRef tenant, ByteWriter body) {
         return new Command(kind, tenant, NO_REQUESTS, body.array(), 0, body.size());
+    }
+
+    /** Takes a tenant and a chunk from another shard. Throws if they are malformed, here in place of on every replica. */
+    public static Command ofChunk(Kind kind, ByteReader in) {
+        var command = of(kind, TenantRef.read(in), in);
+        Chunk.read(in);
+        return command;
     }
 
     static Command read(ByteReader in) {

@@ -1,8 +1,11 @@
 package io.idgraph.cluster.shard;
 
-import io.idgraph.cluster.call.Failure;
-import io.idgraph.cluster.call.ServiceException;
 import io.idgraph.cluster.request.RequestPart;
+import io.idgraph.cluster.state.EpochHeader;
+import io.idgraph.cluster.state.HomeOwnership;
+import io.idgraph.cluster.state.HomeReplica;
+import io.idgraph.cluster.state.SliceReplica;
+import io.idgraph.cluster.transfer.Chunk;
 import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.rules.Decided;
 import io.idgraph.graph.rules.Home;
@@ -11,6 +14,8 @@ import io.idgraph.graph.rules.PolicyChange;
 import io.idgraph.graph.rules.RepairProgress;
 import io.idgraph.graph.spread.EpochRun;
 import io.idgraph.graph.table.Memory;
+import io.idgraph.rpc.Failure;
+import io.idgraph.rpc.ServiceException;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import io.idgraph.wire.MalformedException;
@@ -30,7 +35,7 @@ final class CommandRunner {
 
     private final int tenant;
     private final SliceReplica slice;
-    private final Succession succession;
+    private final HomeOwnership ownership;
     private final Histories histories;
     private final Memory memory;
     private final SharedEffects effects;
@@ -44,13 +49,13 @@ final class CommandRunner {
     CommandRunner(
             int tenant,
             SliceReplica slice,
-            Succession succession,
+            HomeOwnership ownership,
             Histories histories,
             Memory memory,
             SharedEffects effects) {
         this.tenant = tenant;
         this.slice = slice;
-        this.succession = succession;
+        this.ownership = ownership;
         this.histories = histories;
         this.memory = memory;
         this.effects = effects;
@@ -58,7 +63,7 @@ final class CommandRunner {
 
     /** Starts or continues the command, and says whether it has ended. */
     boolean step(Command command, long budget, long freshAt) {
-        HomeReplica home = succession.active();
+        HomeReplica home = ownership.active();
         if (home != null && isBetweenCommands()) {
             home.receipts().requireUnsaved(command.requests());
         }
@@ -73,7 +78,7 @@ final class CommandRunner {
         }
         List<RequestPart> saved = command.requests();
         if (!saved.isEmpty()) {
-            succession.require().receipts().file(saved, outcomes);
+            ownership.require().receipts().file(saved, outcomes);
         }
         return true;
     }
@@ -96,7 +101,7 @@ final class CommandRunner {
     void finishEvent(Command command) {
         if (eventIsPaused) {
             decideEvents(EventBatch.of(command.body()), Long.MAX_VALUE);
-        } else if (epochRun != null && succession.require().rules().isMidEvent()) {
+        } else if (epochRun != null && ownership.require().rules().isMidEvent()) {
             epochRun.step(Long.MAX_VALUE, this::record);
         }
     }
@@ -112,11 +117,11 @@ final class CommandRunner {
             case EPOCH -> stepEpoch(EpochHeader.read(body), body, budget, freshAt);
             case POLICY -> changePolicy(PolicyChange.read(body), body);
             case WRITE_SET -> slice.receive(Chunk.read(body));
-            case REPAIRS_DONE -> succession.require().rules().repairsDone(RepairProgress.read(body));
-            case MOVE_GIANT_LINE -> succession.require().rules().giantLine().moveTo(body.smallVarint());
-            case HAND_OVER -> succession.handOver(EpochHeader.read(body), slice);
-            case ADOPT -> succession.adopt(Chunk.read(body));
-            case FORGET -> succession.forget(body.smallVarint());
+            case REPAIRS_DONE -> ownership.require().rules().repairsDone(RepairProgress.read(body));
+            case MOVE_GIANT_LINE -> ownership.require().rules().giantLine().moveTo(body.smallVarint());
+            case HAND_OVER -> ownership.handOver(EpochHeader.read(body), slice);
+            case ADOPT -> ownership.adopt(Chunk.read(body));
+            case FORGET -> ownership.forget(body.smallVarint());
         }
     }
 
@@ -143,7 +148,7 @@ final class CommandRunner {
     void readProgress(ByteReader in) {
         nextEvent = in.smallVarint();
         if (in.bool()) {
-            epochRun = EpochRun.read(in, succession.require().rules(), memory);
+            epochRun = EpochRun.read(in, ownership.require().rules(), memory);
         }
     }
 
@@ -161,7 +166,7 @@ final class CommandRunner {
     }
 
     private void decideEvents(EventBatch batch, long budget) {
-        HomeReplica home = succession.require();
+        HomeReplica home = ownership.require();
         if (!home.isWhole()) {
             throw new ServiceException(Failure.OVERTAKEN, "the tenant has spread");
         }
@@ -174,7 +179,7 @@ final class CommandRunner {
     }
 
     private void stepEpoch(EpochHeader header, ByteReader plan, long budget, long freshAt) {
-        HomeReplica home = succession.require();
+        HomeReplica home = ownership.require();
         EpochRun run = epochRun;
         if (run == null) {
             work += plan.remaining() / PLAN_BYTES_PER_WORK_UNIT;
@@ -197,7 +202,7 @@ final class CommandRunner {
     }
 
     private void changePolicy(PolicyChange change, ByteReader positionSeen) {
-        HomeReplica home = succession.requireOrCreate();
+        HomeReplica home = ownership.requireOrCreate();
         if (positionSeen.hasMore()) { // Version 1 has none.
             home.receipts().requireNoPolicyAfter(positionSeen.varint());
         }

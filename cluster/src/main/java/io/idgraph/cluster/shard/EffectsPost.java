@@ -1,9 +1,9 @@
 package io.idgraph.cluster.shard;
 
-import io.idgraph.cluster.call.Calls;
-import io.idgraph.cluster.call.Method;
 import io.idgraph.graph.rules.Effects;
 import io.idgraph.platform.Loop;
+import io.idgraph.rpc.Calls;
+import io.idgraph.rpc.Method;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import io.idgraph.wire.Checksum;

@@ -1,11 +1,11 @@
 package io.idgraph.cluster.shard;
 
-import io.idgraph.cluster.call.Failure;
-import io.idgraph.cluster.call.Futures;
-import io.idgraph.cluster.call.ServiceException;
 import io.idgraph.graph.rules.Outcomes;
 import io.idgraph.platform.Loop;
 import io.idgraph.replication.Group;
+import io.idgraph.rpc.Failure;
+import io.idgraph.rpc.Futures;
+import io.idgraph.rpc.ServiceException;
 import io.idgraph.wire.ByteWriter;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

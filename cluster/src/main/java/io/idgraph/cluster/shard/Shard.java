@@ -1,10 +1,15 @@
 package io.idgraph.cluster.shard;
 
-import io.idgraph.cluster.call.GroupCalls;
-import io.idgraph.cluster.call.ServiceException;
+import io.idgraph.cluster.state.HomeOwnership;
+import io.idgraph.cluster.state.Leap;
+import io.idgraph.cluster.state.TenantRef;
+import io.idgraph.cluster.transfer.Fragments;
+import io.idgraph.cluster.transfer.Snapshots;
 import io.idgraph.graph.rules.Outcomes;
 import io.idgraph.replication.Group;
 import io.idgraph.replication.StateMachine;
+import io.idgraph.rpc.GroupCalls;
+import io.idgraph.rpc.ServiceException;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import java.util.ArrayList;
@@ -89,7 +94,7 @@ public final class Shard implements StateMachine {
     public TenantReplica knownTenant(int tenantId) {
         TenantReplica tenant = tenants.get(tenantId);
         if (tenant == null) {
-            throw Succession.unknownTenant();
+            throw HomeOwnership.unknownTenant();
         }
         return tenant;
     }

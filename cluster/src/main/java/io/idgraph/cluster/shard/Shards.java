@@ -1,10 +1,11 @@
 package io.idgraph.cluster.shard;
 
-import io.idgraph.cluster.call.GroupCalls;
-import io.idgraph.cluster.call.ServiceException;
-import io.idgraph.cluster.control.ShardLoad;
-import io.idgraph.cluster.control.ShardLoad.TenantLoad;
+import io.idgraph.cluster.state.HomeReplica;
+import io.idgraph.control.api.ShardLoad;
+import io.idgraph.control.api.ShardLoad.TenantLoad;
 import io.idgraph.replication.Replicas;
+import io.idgraph.rpc.GroupCalls;
+import io.idgraph.rpc.ServiceException;
 import java.util.Collection;
 import java.util.List;
 import java.util.SortedMap;
@@ -86,7 +87,7 @@ public final class Shards {
 
     private static TenantLoad load(TenantReplica tenant) {
         int id = tenant.ref().id();
-        HomeReplica home = tenant.succession().active();
+        HomeReplica home = tenant.ownership().active();
         return home != null
                 ? new TenantLoad(
                         id,

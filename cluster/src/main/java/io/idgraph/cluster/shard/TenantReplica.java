@@ -1,8 +1,12 @@
 package io.idgraph.cluster.shard;
 
-import io.idgraph.cluster.call.Failure;
-import io.idgraph.cluster.call.ServiceException;
 import io.idgraph.cluster.request.Receipts;
+import io.idgraph.cluster.state.HomeOwnership;
+import io.idgraph.cluster.state.HomeReplica;
+import io.idgraph.cluster.state.Leap;
+import io.idgraph.cluster.state.SliceReplica;
+import io.idgraph.cluster.state.TenantRef;
+import io.idgraph.cluster.transfer.Snapshots;
 import io.idgraph.graph.rules.Effects;
 import io.idgraph.graph.rules.Home;
 import io.idgraph.graph.rules.Outcomes;
@@ -10,6 +14,8 @@ import io.idgraph.graph.slice.Slice;
 import io.idgraph.graph.table.Keys;
 import io.idgraph.platform.Loop;
 import io.idgraph.replication.StateMachine.Snapshot;
+import io.idgraph.rpc.Failure;
+import io.idgraph.rpc.ServiceException;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import java.util.ArrayDeque;
@@ -33,7 +39,7 @@ public final class TenantReplica implements WorkScheduler.Worker {
     private final Loop loop;
     private final WorkScheduler scheduler;
     private final SliceReplica slice;
-    private final Succession succession;
+    private final HomeOwnership ownership;
     private final CommandRunner runner;
     private final SharedEffects effects;
     private final Patience patience;
@@ -48,11 +54,11 @@ public final class TenantReplica implements WorkScheduler.Worker {
         loop = context.loop();
         scheduler = context.scheduler();
         slice = new SliceReplica(new Slice(keys, context.memory()));
-        succession = new Succession(() -> new HomeReplica(
+        ownership = new HomeOwnership(() -> new HomeReplica(
                 shard.id(), new Home(keys, context.memory()), new Receipts(context.recentOutcomes()), shard.leap()));
         effects = new SharedEffects(ref.id(), shard::group, context);
         patience = new Patience(loop, scheduler, this::wakeIfReady);
-        runner = new CommandRunner(ref.id(), slice, succession, shard.histories(), context.memory(), effects);
+        runner = new CommandRunner(ref.id(), slice, ownership, shard.histories(), context.memory(), effects);
         waiters = new Waiters(loop);
     }
 
@@ -68,14 +74,14 @@ public final class TenantReplica implements WorkScheduler.Worker {
         return slice;
     }
 
-    public Succession succession() {
-        return succession;
+    public HomeOwnership ownership() {
+        return ownership;
     }
 
     /** Asked often, and of thousands of idle tenants, so it is counted again only after a change. */
     public long bytes() {
         if (bytes == UNCOUNTED) {
-            bytes = slice.records().bytes() + succession.bytes();
+            bytes = slice.records().bytes() + ownership.bytes();
         }
         return bytes;
     }
@@ -91,8 +97,8 @@ public final class TenantReplica implements WorkScheduler.Worker {
 
     /** The home, between epochs, once it has reached this position. Fails if it has left. */
     public CompletableFuture<HomeReplica> homeAtLeast(long position) {
-        BooleanSupplier settled = () -> succession.hasReached(position) || succession.hasHandedOver();
-        return orTryElsewhere(until(settled, WAIT_MILLIS_MAX)).thenApply(_ -> succession.require());
+        BooleanSupplier settled = () -> ownership.hasReached(position) || ownership.hasHandedOver();
+        return orTryElsewhere(until(settled, WAIT_MILLIS_MAX)).thenApply(_ -> ownership.require());
     }
 
     /** Completes, between epochs, once every command accepted so far has run. */
@@ -119,7 +125,7 @@ public final class TenantReplica implements WorkScheduler.Worker {
     }
 
     void receive(Effects fromLeader) {
-        HomeReplica home = succession.active();
+        HomeReplica home = ownership.active();
         if (home != null && home.isWhole()) {
             effects.receive(fromLeader, home.rules());
             wakeIfReady();
@@ -146,7 +152,7 @@ public final class TenantReplica implements WorkScheduler.Worker {
     }
 
     void resumeAfterLoss(Leap leap) {
-        HomeReplica home = succession.active();
+        HomeReplica home = ownership.active();
         if (home != null) {
             home.resumeAfterLoss(leap, slice);
         }
@@ -167,7 +173,7 @@ public final class TenantReplica implements WorkScheduler.Worker {
         }
         effects.close();
         runner.close();
-        succession.close();
+        ownership.close();
         slice.records().close();
     }
 
@@ -177,14 +183,14 @@ public final class TenantReplica implements WorkScheduler.Worker {
         }
         var progress = new ByteWriter();
         slice.writeProgress(progress);
-        succession.writeProgress(progress);
+        ownership.writeProgress(progress);
         slice.writeLeap(progress);
         var running = new ByteWriter();
         runner.writeProgress(running);
         List<Snapshot> parts = new ArrayList<>(List.of(
                 Part.PROGRESS.label(Snapshots.of(progress)),
                 Part.SLICE.label(Snapshots.of(slice.records().scan())),
-                Part.HOME.label(succession.snapshotHome()),
+                Part.HOME.label(ownership.snapshotHome()),
                 Part.RUNNING.label(Snapshots.of(running))));
         for (Job job : jobs) {
             var command = new ByteWriter(job.command().byteSize());
@@ -199,13 +205,13 @@ public final class TenantReplica implements WorkScheduler.Worker {
         switch (in.constant(PARTS)) {
             case PROGRESS -> {
                 slice.readProgress(in);
-                succession.readProgress(in);
+                ownership.readProgress(in);
                 if (in.hasMore()) { // Version 1 ends here.
                     slice.readLeap(in);
                 }
             }
             case SLICE -> slice.records().apply(in.raw(in.remaining()));
-            case HOME -> succession.restoreHome(in.raw(in.remaining()));
+            case HOME -> ownership.restoreHome(in.raw(in.remaining()));
             case RUNNING -> runner.readProgress(in);
             case COMMAND -> enqueue(Command.read(in), Long.MIN_VALUE);
         }
@@ -226,7 +232,7 @@ public final class TenantReplica implements WorkScheduler.Worker {
     }
 
     private boolean awaitsEffects(Job job) {
-        HomeReplica home = succession.active();
+        HomeReplica home = ownership.active();
         return job.command().kind() == Command.Kind.EVENTS
                 && home != null
                 && home.isWhole()

@@ -1,7 +1,7 @@
 package io.idgraph.cluster.shard;
 
-import io.idgraph.cluster.call.ServiceException;
 import io.idgraph.platform.Loop;
+import io.idgraph.rpc.ServiceException;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;

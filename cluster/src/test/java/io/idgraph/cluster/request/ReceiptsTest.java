@@ -3,8 +3,8 @@ package io.idgraph.cluster.request;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.idgraph.cluster.call.ServiceException;
 import io.idgraph.graph.rules.Outcomes;
+import io.idgraph.rpc.ServiceException;
 import io.idgraph.wire.ByteWriter;
 import java.util.List;
 import org.junit.jupiter.api.Test;

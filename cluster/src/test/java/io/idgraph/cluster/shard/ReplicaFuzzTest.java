@@ -6,13 +6,18 @@ import static io.idgraph.cluster.TestCluster.operator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
-import io.idgraph.cluster.call.Calls;
 import io.idgraph.cluster.history.ScratchFile;
-import io.idgraph.cluster.read.InquiryRunner;
-import io.idgraph.cluster.read.InquiryRunner.Answer;
 import io.idgraph.cluster.request.RecentOutcomes;
 import io.idgraph.cluster.request.RequestId;
 import io.idgraph.cluster.request.RequestPart;
+import io.idgraph.cluster.slice.InquiryRunner;
+import io.idgraph.cluster.slice.InquiryRunner.Answer;
+import io.idgraph.cluster.state.EpochHeader;
+import io.idgraph.cluster.state.Leap;
+import io.idgraph.cluster.state.Overlap;
+import io.idgraph.cluster.state.TenantRef;
+import io.idgraph.cluster.state.View;
+import io.idgraph.cluster.transfer.Snapshots;
 import io.idgraph.graph.event.Event;
 import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.event.Op;
@@ -35,6 +40,7 @@ import io.idgraph.graph.table.Memory;
 import io.idgraph.platform.Loop;
 import io.idgraph.platform.Platform;
 import io.idgraph.replication.StateMachine.Snapshot;
+import io.idgraph.rpc.Calls;
 import io.idgraph.simulated.Mutator;
 import io.idgraph.simulated.World;
 import io.idgraph.wire.ByteReader;
@@ -222,7 +228,7 @@ class ReplicaFuzzTest {
         EpochDraft early = draft(replica, REPEATS_AND_A_JOIN);
         assertThat(early.plan().settledRepeats()).isPositive();
         commit.accept(epoch(replica, draft(replica, CUT_INTO_TWINS), 0));
-        Home rules = replica.succession().require().rules();
+        Home rules = replica.ownership().require().rules();
         assertThat(rules.counts().profiles())
                 .as("twins share a record")
                 .isEqualTo(1
@@ -233,7 +239,7 @@ class ReplicaFuzzTest {
     }
 
     private static EpochDraft draft(TenantReplica replica, EventBatch batch) {
-        View view = replica.succession().require().view();
+        View view = replica.ownership().require().view();
         return InquiryRunner.run(
                         new EpochPlanner(replica.keys(), view.placement(), List.of(batch)),
                         (_, question) -> CompletableFuture.completedFuture(new Answer(
@@ -244,7 +250,7 @@ class ReplicaFuzzTest {
     }
 
     private static Command epoch(TenantReplica replica, EpochDraft draft, int missed) {
-        View view = replica.succession().require().view();
+        View view = replica.ownership().require().view();
         ByteWriter body = EpochHeader.after(view)
                 .writeTo(new ByteWriter())
                 .add(draft.plan()::writeTo)
@@ -282,7 +288,7 @@ class ReplicaFuzzTest {
     private static void finishAndRead(TenantReplica replica) {
         replica.finishWork();
         drain(new ProfileExport(replica.slice().records()));
-        drain(new ProfileExport(replica.succession().require().rules()));
+        drain(new ProfileExport(replica.ownership().require().rules()));
         chunksOf(replica.snapshot());
     }
 

@@ -1,6 +1,6 @@
 package io.idgraph.server.api;
 
-import io.idgraph.cluster.control.KeyScope;
+import io.idgraph.control.api.KeyScope;
 
 /** Who may make a call, besides the holder of the cluster's admin key, who may make any. */
 enum Access {

@@ -1,9 +1,9 @@
 package io.idgraph.server.api;
 
-import io.idgraph.cluster.IdentityService;
-import io.idgraph.cluster.call.ServiceException;
-import io.idgraph.cluster.control.Administration;
+import io.idgraph.cluster.api.IdentityService;
+import io.idgraph.control.api.Administration;
 import io.idgraph.graph.identifier.InvalidIdentifierException;
+import io.idgraph.rpc.ServiceException;
 import io.idgraph.server.http.Application;
 import io.idgraph.server.http.HttpError;
 import io.idgraph.server.http.Request;

@@ -2,11 +2,11 @@ package io.idgraph.server.api;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.idgraph.cluster.call.Failure;
-import io.idgraph.cluster.call.ServiceException;
-import io.idgraph.cluster.control.Administration;
-import io.idgraph.cluster.control.KeyEntry;
-import io.idgraph.cluster.control.KeyHash;
+import io.idgraph.control.api.Administration;
+import io.idgraph.control.api.KeyEntry;
+import io.idgraph.control.api.KeyHash;
+import io.idgraph.rpc.Failure;
+import io.idgraph.rpc.ServiceException;
 import io.idgraph.server.http.HttpError;
 import io.idgraph.server.http.Request;
 import io.netty.handler.codec.http.HttpHeaderNames;

@@ -1,6 +1,6 @@
 package io.idgraph.server.api;
 
-import io.idgraph.cluster.control.KeyScope;
+import io.idgraph.control.api.KeyScope;
 import io.idgraph.server.http.HttpError;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;

@@ -1,7 +1,7 @@
 package io.idgraph.server.api;
 
 import com.fasterxml.jackson.core.JsonGenerator;
-import io.idgraph.cluster.IdentityService;
+import io.idgraph.cluster.api.IdentityService;
 import io.idgraph.cluster.history.LogEntry;
 import io.idgraph.graph.event.Event;
 import io.idgraph.graph.profile.ProfileView;

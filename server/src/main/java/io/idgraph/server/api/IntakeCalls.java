@@ -2,10 +2,10 @@ package io.idgraph.server.api;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.idgraph.cluster.IdentityService;
-import io.idgraph.cluster.Refusal;
-import io.idgraph.cluster.control.KeyScope;
-import io.idgraph.cluster.control.TenantEntry;
+import io.idgraph.cluster.api.IdentityService;
+import io.idgraph.cluster.api.Refusal;
+import io.idgraph.control.api.KeyScope;
+import io.idgraph.control.api.TenantEntry;
 import io.idgraph.graph.rules.Outcomes;
 import io.idgraph.server.http.RequestBody;
 import io.idgraph.server.http.Response;

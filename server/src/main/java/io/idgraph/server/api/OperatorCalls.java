@@ -4,8 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.idgraph.cluster.control.StallReport;
-import io.idgraph.cluster.control.TenantEntry;
+import io.idgraph.control.api.StallReport;
+import io.idgraph.control.api.TenantEntry;
 import io.idgraph.server.http.HttpError;
 import io.idgraph.server.http.Response;
 import io.idgraph.wire.ByteWriter;

@@ -1,7 +1,7 @@
 package io.idgraph.server.api;
 
-import io.idgraph.cluster.IdentityService;
-import io.idgraph.cluster.read.Query;
+import io.idgraph.cluster.api.IdentityService;
+import io.idgraph.cluster.api.Query;
 import io.idgraph.graph.identifier.Flaw;
 import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.identifier.InvalidIdentifierException;

@@ -1,6 +1,6 @@
 package io.idgraph.server.api;
 
-import io.idgraph.cluster.Refusal;
+import io.idgraph.cluster.api.Refusal;
 import io.idgraph.server.intake.Remark;
 import java.util.ArrayList;
 import java.util.List;

@@ -3,10 +3,10 @@ package io.idgraph.server.api;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.fasterxml.jackson.core.JsonGenerator;
-import io.idgraph.cluster.TenantInfo;
-import io.idgraph.cluster.control.KeyEntry;
-import io.idgraph.cluster.control.KeyHash;
-import io.idgraph.cluster.control.KeyScope;
+import io.idgraph.cluster.api.TenantInfo;
+import io.idgraph.control.api.KeyEntry;
+import io.idgraph.control.api.KeyHash;
+import io.idgraph.control.api.KeyScope;
 import io.idgraph.graph.rules.PolicyChange;
 import io.idgraph.server.http.HttpError;
 import io.idgraph.server.http.Response;

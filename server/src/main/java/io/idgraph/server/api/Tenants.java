@@ -1,8 +1,8 @@
 package io.idgraph.server.api;
 
-import io.idgraph.cluster.IdentityService;
-import io.idgraph.cluster.control.Administration;
-import io.idgraph.cluster.control.TenantEntry;
+import io.idgraph.cluster.api.IdentityService;
+import io.idgraph.control.api.Administration;
+import io.idgraph.control.api.TenantEntry;
 import io.idgraph.graph.identifier.Normaliser;
 import io.idgraph.server.http.Response;
 import java.util.concurrent.CompletableFuture;

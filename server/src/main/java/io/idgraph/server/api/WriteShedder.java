@@ -2,9 +2,9 @@ package io.idgraph.server.api;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import io.idgraph.cluster.call.Failure;
-import io.idgraph.cluster.call.Futures;
-import io.idgraph.cluster.call.ServiceException;
+import io.idgraph.rpc.Failure;
+import io.idgraph.rpc.Futures;
+import io.idgraph.rpc.ServiceException;
 import io.idgraph.server.http.RequestBody;
 import io.idgraph.server.http.Response;
 import java.util.concurrent.CompletableFuture;

@@ -1,6 +1,6 @@
 package io.idgraph.server.http;
 
-import io.idgraph.cluster.call.Futures;
+import io.idgraph.rpc.Futures;
 import io.idgraph.server.http.Application.Admission;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandler;

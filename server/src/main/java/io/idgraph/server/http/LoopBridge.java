@@ -1,6 +1,6 @@
 package io.idgraph.server.http;
 
-import io.idgraph.cluster.call.Futures;
+import io.idgraph.rpc.Futures;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

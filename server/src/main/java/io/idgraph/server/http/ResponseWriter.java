@@ -1,6 +1,6 @@
 package io.idgraph.server.http;
 
-import io.idgraph.cluster.call.Futures;
+import io.idgraph.rpc.Futures;
 import io.idgraph.wire.ByteWriter;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;

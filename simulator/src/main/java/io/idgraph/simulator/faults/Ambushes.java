@@ -1,7 +1,7 @@
 package io.idgraph.simulator.faults;
 
-import io.idgraph.cluster.call.Method;
 import io.idgraph.platform.Network.Lane;
+import io.idgraph.rpc.Method;
 import io.idgraph.simulated.Message;
 import io.idgraph.simulated.World;
 import io.idgraph.simulator.run.SimulatedNode;

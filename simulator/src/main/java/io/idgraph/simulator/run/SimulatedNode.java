@@ -2,13 +2,13 @@ package io.idgraph.simulator.run;
 
 import io.idgraph.cluster.Node;
 import io.idgraph.cluster.NodeSettings;
-import io.idgraph.cluster.call.Failure;
-import io.idgraph.cluster.call.Futures;
-import io.idgraph.cluster.call.ServiceException;
-import io.idgraph.cluster.control.NodeInfo;
+import io.idgraph.control.api.NodeInfo;
 import io.idgraph.platform.Loop;
 import io.idgraph.platform.Platform;
 import io.idgraph.replication.Group;
+import io.idgraph.rpc.Failure;
+import io.idgraph.rpc.Futures;
+import io.idgraph.rpc.ServiceException;
 import io.idgraph.simulated.Machine;
 import io.idgraph.simulated.World;
 import java.io.IOException;

@@ -1,6 +1,6 @@
 package io.idgraph.simulator.traffic;
 
-import io.idgraph.cluster.TenantInfo;
+import io.idgraph.cluster.api.TenantInfo;
 import io.idgraph.simulated.World;
 import io.idgraph.simulator.run.Cluster;
 import io.idgraph.simulator.run.SimulatedNode;

@@ -1,13 +1,13 @@
 package io.idgraph.simulator.traffic;
 
-import io.idgraph.cluster.IdentityService;
-import io.idgraph.cluster.TenantInfo;
-import io.idgraph.cluster.call.Failure;
-import io.idgraph.cluster.call.ServiceException;
-import io.idgraph.cluster.control.TenantEntry;
-import io.idgraph.cluster.read.Query;
+import io.idgraph.cluster.api.IdentityService;
+import io.idgraph.cluster.api.Query;
+import io.idgraph.cluster.api.TenantInfo;
+import io.idgraph.control.api.TenantEntry;
 import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.query.ProfileLinks;
+import io.idgraph.rpc.Failure;
+import io.idgraph.rpc.ServiceException;
 import io.idgraph.simulated.World;
 import io.idgraph.simulator.run.Observer;
 import io.idgraph.simulator.run.SimulatedNode;

@@ -2,8 +2,8 @@ package io.idgraph.experiments.crossshard;
 
 import io.idgraph.cluster.Node;
 import io.idgraph.cluster.NodeSettings;
-import io.idgraph.cluster.control.NodeInfo;
-import io.idgraph.cluster.control.TenantEntry;
+import io.idgraph.control.api.NodeInfo;
+import io.idgraph.control.api.TenantEntry;
 import io.idgraph.graph.event.Event;
 import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.event.Op;

@@ -1,0 +1,2 @@
+/** What a command prints, and how it ends. */
+package io.idgraph.cli.terminal;

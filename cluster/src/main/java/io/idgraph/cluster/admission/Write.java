@@ -1,0 +1,96 @@
+package io.idgraph.cluster.admission;
+
+import io.idgraph.cluster.request.RequestPart;
+import io.idgraph.graph.event.EventBatch;
+import io.idgraph.graph.rules.Outcomes;
+import io.idgraph.rpc.Failure;
+import io.idgraph.rpc.ServiceException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** One request's events on their way into the log. A large request takes several epochs, in order. */
+public final class Write {
+    private final EventBatch batch;
+    private final RequestPart request;
+    private final String phoneRegion;
+    private final long arrivedAt;
+    private final List<Outcomes> outcomes = new ArrayList<>();
+    private final CompletableFuture<Outcomes> result = new CompletableFuture<>();
+    private int taken;
+    private int saved;
+
+    public Write(EventBatch batch, RequestPart request, String phoneRegion, long arrivedAt) {
+        this.request = request;
+        this.batch = batch;
+        this.phoneRegion = phoneRegion;
+        this.arrivedAt = arrivedAt;
+    }
+
+    /** Shares outcomes, which come in pieces and in order, among the parts they are for. */
+    public static void answer(List<Part> parts, CompletableFuture<List<Outcomes>> decided) {
+        decided.whenComplete((pieces, thrown) -> {
+            if (thrown != null) {
+                // Whatever went wrong, the events may be in the log.
+                var unknown = new ServiceException(
+                        Failure.UNAVAILABLE, ServiceException.of(thrown).getMessage());
+                parts.forEach(part -> part.write().result().completeExceptionally(unknown));
+                return;
+            }
+            List<Outcomes> shares = RequestPart.share(requests(parts), pieces);
+            for (int i = 0; i < parts.size(); i++) {
+                parts.get(i).saved(shares.get(i));
+            }
+        });
+    }
+
+    public static List<RequestPart> requests(List<Part> parts) {
+        return parts.stream().map(Part::request).toList();
+    }
+
+    EventBatch batch() {
+        return batch;
+    }
+
+    String phoneRegion() {
+        return phoneRegion;
+    }
+
+    long arrivedAt() {
+        return arrivedAt;
+    }
+
+    public CompletableFuture<Outcomes> result() {
+        return result;
+    }
+
+    boolean isUntouched() {
+        return taken == 0;
+    }
+
+    boolean isAllTaken() {
+        return taken == batch.count();
+    }
+
+    Part take(int eventsMax) {
+        int from = taken;
+        taken += Math.min(eventsMax, batch.count() - from);
+        return new Part(
+                this, taken - from == batch.count() ? batch : batch.slice(from, taken), request.slice(from, taken));
+    }
+
+    /** Some consecutive events of a write. */
+    public record Part(Write write, EventBatch events, RequestPart request) {
+        void putBack() {
+            write.taken -= events.count();
+        }
+
+        void saved(Outcomes outcomes) {
+            write.outcomes.add(outcomes);
+            write.saved += events.count();
+            if (write.saved == write.batch.count()) {
+                write.result.complete(Outcomes.concat(write.outcomes));
+            }
+        }
+    }
+}

@@ -1,0 +1,172 @@
+package io.idgraph.cluster.admission;
+
+import io.idgraph.graph.event.EventBatch;
+import io.idgraph.platform.Loop;
+import io.idgraph.rpc.Failure;
+import io.idgraph.rpc.ServiceException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One tenant's writes that wait for their turn, bounded in bytes and in delay. Batches without links cure the damage
+ * that links do, so they have their own room and go first.
+ */
+public final class WriteQueue {
+    private static final long DELAY_MILLIS_MAX = 150;
+    private static final long EXPIRY_MILLIS = 6_000;
+    private static final int BYTES_MAX = 8 << 20;
+    /** So little waits out an election in place of being refused. */
+    private static final int BYTES_ALWAYS_ADMITTED = 256 << 10;
+
+    private final Loop loop;
+    private final NodeBudget budget;
+    private final Lane retractions = new Lane();
+    private final Lane links = new Lane();
+
+    public WriteQueue(Loop loop, NodeBudget budget) {
+        this.loop = loop;
+        this.budget = budget;
+    }
+
+    public boolean isEmpty() {
+        return retractions.head() == null && links.head() == null;
+    }
+
+    public long bytes() {
+        return retractions.bytes + links.bytes;
+    }
+
+    /** Throws if there is no room. */
+    public void requireRoomFor(EventBatch batch) {
+        Lane lane = laneOf(batch);
+        int bytes = batch.byteSize();
+        Write oldest = lane.head();
+        boolean backedUp = oldest != null
+                && lane.bytes + bytes > BYTES_ALWAYS_ADMITTED
+                && (lane.bytes + bytes > BYTES_MAX || loop.millis() - oldest.arrivedAt() > DELAY_MILLIS_MAX);
+        if (backedUp || !budget.hasRoom(bytes, oldest == null)) {
+            throw new ServiceException(Failure.OVERLOADED, "the tenant is sending more than can be saved just now");
+        }
+    }
+
+    public void add(Write write) {
+        charge(write);
+        laneOf(write).addLast(write);
+    }
+
+    /** For the system's own repairs, which must follow at once on the state they were worked out from. */
+    public void addFirst(Write write) {
+        charge(write);
+        retractions.addFirst(write);
+    }
+
+    /** The next events, within these limits unless the first part alone is over the bytes. */
+    public List<Write.Part> take(int eventsMax, int bytesMax, String phoneRegion) {
+        List<Write.Part> parts = new ArrayList<>();
+        int eventsLeft = eventsMax;
+        int bytesLeft = bytesMax;
+        for (Write write = next(); write != null && eventsLeft > 0 && bytesLeft > 0; write = next()) {
+            if (!write.phoneRegion().equals(phoneRegion)) {
+                write.result()
+                        .completeExceptionally(new ServiceException(Failure.CONFLICT, "phone_region has just changed"));
+                continue;
+            }
+            Write.Part part = write.take(eventsLeft);
+            parts.add(part);
+            eventsLeft -= part.events().count();
+            bytesLeft -= part.events().byteSize();
+            if (write.isAllTaken()) {
+                laneOf(write).removeFirst();
+            }
+        }
+        return parts;
+    }
+
+    public void putBack(List<Write.Part> parts) {
+        for (Write.Part part : parts.reversed()) {
+            if (part.write().isAllTaken()) {
+                laneOf(part.write()).addFirst(part.write());
+            }
+            part.putBack();
+        }
+    }
+
+    /** Drops writes whose senders have given up. */
+    public void expire() {
+        failArrivedBefore(loop.millis() - EXPIRY_MILLIS);
+    }
+
+    public void close() {
+        failArrivedBefore(Long.MAX_VALUE);
+    }
+
+    private void failArrivedBefore(long time) {
+        for (Lane lane : List.of(retractions, links)) {
+            for (Write write = lane.head(); write != null && write.arrivedAt() < time; write = lane.head()) {
+                Failure failure = write.isUntouched() ? Failure.TRY_OTHER_NODE : Failure.UNAVAILABLE;
+                write.result().completeExceptionally(new ServiceException(failure, ""));
+            }
+        }
+    }
+
+    private @Nullable Write next() {
+        return retractions.head() != null ? retractions.head() : links.head();
+    }
+
+    private Lane laneOf(Write write) {
+        return laneOf(write.batch());
+    }
+
+    private Lane laneOf(EventBatch batch) {
+        return batch.hasLinks() ? links : retractions;
+    }
+
+    private void charge(Write write) {
+        int bytes = write.batch().byteSize();
+        budget.used += bytes;
+        write.result().whenComplete((_, _) -> budget.used -= bytes);
+    }
+
+    /** The bytes of all tenants' unfinished writes on a node. The last third is for tenants with none waiting. */
+    public static final class NodeBudget {
+        private static final long SHARED_BYTES = 32 << 20;
+        private static final long ALL_BYTES = 48 << 20;
+
+        private long used;
+
+        private boolean hasRoom(int bytes, boolean firstInLine) {
+            return used + bytes <= (firstInLine ? ALL_BYTES : SHARED_BYTES);
+        }
+    }
+
+    private static final class Lane {
+        private final Deque<Write> writes = new ArrayDeque<>();
+        private long bytes;
+
+        /** Passes over writes that have failed while waiting. */
+        @Nullable
+        Write head() {
+            while (!writes.isEmpty() && writes.getFirst().result().isDone()) {
+                removeFirst();
+            }
+            return writes.peekFirst();
+        }
+
+        void addFirst(Write write) {
+            writes.addFirst(write);
+            bytes += write.batch().byteSize();
+        }
+
+        void addLast(Write write) {
+            writes.addLast(write);
+            bytes += write.batch().byteSize();
+        }
+
+        void removeFirst() {
+            bytes -= writes.removeFirst().batch().byteSize();
+        }
+    }
+}

@@ -1,0 +1,64 @@
+package io.idgraph.cluster.api;
+
+import io.idgraph.cluster.history.LogEntry;
+import io.idgraph.control.api.TenantEntry;
+import io.idgraph.graph.event.EventBatch;
+import io.idgraph.graph.profile.ProfileView;
+import io.idgraph.graph.rules.Change;
+import io.idgraph.graph.rules.Outcomes;
+import io.idgraph.graph.rules.PolicyChange;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Everything a client can do with a tenant, through any node. Call it on the loop unless a method says otherwise.
+ * Futures complete on the loop within 8 seconds; {@code ServiceException.of} classifies their failures.
+ */
+public interface IdentityService {
+    /** In place of a least position: reflect every event acknowledged, and read answered, before the call. */
+    long LATEST = -1;
+
+    CompletableFuture<TenantEntry> tenant(String name);
+
+    /** Creates the tenant if it is new. */
+    CompletableFuture<TenantInfo> putTenant(String name, PolicyChange change);
+
+    CompletableFuture<TenantInfo> describe(TenantEntry tenant);
+
+    /** The region to normalise phones with, or "" for none. */
+    CompletableFuture<String> phoneRegion(TenantEntry tenant);
+
+    /** The same if this node knows that it can no longer change, or else null. Any thread. */
+    @Nullable
+    String fixedPhoneRegion(TenantEntry tenant);
+
+    /** Saves a batch of at least one event, which was normalised with the given region. */
+    CompletableFuture<Outcomes> write(TenantEntry tenant, String phoneRegion, EventBatch batch);
+
+    <R> CompletableFuture<R> read(TenantEntry tenant, Query<R> query, long atLeast);
+
+    /** Up to {@code limit} entries. Empty only at the end. */
+    CompletableFuture<List<LogEntry>> log(TenantEntry tenant, long after, int limit);
+
+    /** Waits this much longer for a change if there is none. The limit never cuts a position in two. */
+    CompletableFuture<List<Change>> changes(TenantEntry tenant, long after, int limit, long waitMillis);
+
+    CompletableFuture<Export> export(TenantEntry tenant);
+
+    /** Keeps a refusal for the operator to see, in memory and as far as there is room. */
+    void noteRefusal(TenantEntry tenant, Refusal refusal);
+
+    /** The most recent, newest first. */
+    CompletableFuture<List<Refusal>> refusals(TenantEntry tenant);
+
+    /** Every profile at one prefix. It holds memory on other nodes until it is closed or has lain idle. */
+    interface Export {
+        long asOf();
+
+        /** The next profiles, perhaps none, or null after the last. One call at a time. */
+        CompletableFuture<@Nullable List<ProfileView>> next();
+
+        void close();
+    }
+}

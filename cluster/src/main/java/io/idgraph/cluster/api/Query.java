@@ -1,0 +1,148 @@
+package io.idgraph.cluster.api;
+
+import io.idgraph.graph.identifier.Identifier;
+import io.idgraph.graph.query.BlockedPage;
+import io.idgraph.graph.query.Explanation;
+import io.idgraph.graph.query.HeldPage;
+import io.idgraph.graph.query.Hotspots;
+import io.idgraph.graph.query.Inquiries;
+import io.idgraph.graph.query.ProfileAnswer;
+import io.idgraph.graph.query.ProfileLinks;
+import io.idgraph.graph.query.Resolution;
+import io.idgraph.graph.spread.Inquiry;
+import io.idgraph.graph.table.Keys;
+import io.idgraph.rpc.Failure;
+import io.idgraph.rpc.ServiceException;
+import io.idgraph.wire.ByteReader;
+import io.idgraph.wire.ByteWriter;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** A read of a tenant's graph, in a form that can be answered here or sent to the tenant's home. */
+public final class Query<R> {
+    private static final Kind[] KINDS = Kind.values();
+
+    private final ByteWriter encoded;
+    private final Function<Inquiries, Inquiry<R>> opener;
+    private final BiConsumer<R, ByteWriter> resultWriter;
+    private final Function<ByteReader, R> resultReader;
+    private @Nullable List<Identifier> resolved;
+    private boolean withMembers;
+
+    private Query(
+            ByteWriter encoded,
+            Function<Inquiries, Inquiry<R>> opener,
+            BiConsumer<R, ByteWriter> resultWriter,
+            Function<ByteReader, R> resultReader) {
+        this.encoded = encoded;
+        this.opener = opener;
+        this.resultWriter = resultWriter;
+        this.resultReader = resultReader;
+    }
+
+    public static Query<Resolution> resolve(List<Identifier> identifiers, boolean members) {
+        var encoded =
+                Kind.RESOLVE.start().list(identifiers, Identifier::writeTo).bool(members);
+        var query =
+                new Query<>(encoded, ask -> ask.resolve(identifiers, members), Resolution::writeTo, Resolution::read);
+        query.resolved = identifiers;
+        query.withMembers = members;
+        return query;
+    }
+
+    public static Query<ProfileAnswer> profile(String id, boolean members) {
+        var encoded = Kind.PROFILE.start().string(id).bool(members);
+        return new Query<>(encoded, ask -> ask.profile(id, members), ProfileAnswer::writeTo, ProfileAnswer::read);
+    }
+
+    public static Query<Explanation> explain(Identifier from, Identifier to) {
+        var encoded = Kind.EXPLAIN.start().raw(from.packed()).raw(to.packed());
+        return new Query<>(encoded, ask -> ask.explain(from, to), Explanation::writeTo, Explanation::read);
+    }
+
+    public static Query<ProfileLinks> links(Identifier member) {
+        var encoded = Kind.LINKS.start().raw(member.packed());
+        return new Query<>(encoded, ask -> ask.links(member), ProfileLinks::writeTo, ProfileLinks::read);
+    }
+
+    public static Query<HeldPage> held(@Nullable Identifier identifier, @Nullable String cursor, int limit) {
+        var encoded = Kind.HELD
+                .start()
+                .optional(identifier, Identifier::writeTo)
+                .optionalString(cursor)
+                .varint(limit);
+        return new Query<>(encoded, ask -> ask.held(identifier, cursor, limit), HeldPage::writeTo, HeldPage::read);
+    }
+
+    public static Query<BlockedPage> blocked(@Nullable String cursor, int limit) {
+        var encoded = Kind.BLOCKED.start().optionalString(cursor).varint(limit);
+        return new Query<>(encoded, ask -> ask.blocked(cursor, limit), BlockedPage::writeTo, BlockedPage::read);
+    }
+
+    public static Query<Hotspots> hotspots() {
+        return new Query<>(Kind.HOTSPOTS.start(), Inquiries::hotspots, Hotspots::writeTo, Hotspots::read);
+    }
+
+    public static Query<?> read(ByteReader in) {
+        return switch (in.constant(KINDS)) {
+            case RESOLVE -> resolve(in.list(Identifier::read), in.bool());
+            case PROFILE -> profile(in.string(), in.bool());
+            case EXPLAIN -> explain(Identifier.read(in), Identifier.read(in));
+            case LINKS -> links(Identifier.read(in));
+            case HELD -> held(in.optional(Identifier::read), in.optional(ByteReader::string), in.smallVarint());
+            case BLOCKED -> blocked(in.optional(ByteReader::string), in.smallVarint());
+            case HOTSPOTS -> hotspots();
+        };
+    }
+
+    public void writeTo(ByteWriter out) {
+        out.raw(encoded.array(), 0, encoded.size());
+    }
+
+    /** The identifiers, if this only asks which profiles they are in. */
+    public @Nullable List<Identifier> plainLookups() {
+        return withMembers ? null : resolved;
+    }
+
+    /** Null unless the result depends only on the members, IDs and versions of these identifiers' profiles. */
+    public long @Nullable [] identifierKeys(Keys keys) {
+        return resolved == null
+                ? null
+                : resolved.stream()
+                        .mapToLong(identifier -> keys.identifier(identifier.packed()))
+                        .toArray();
+    }
+
+    public Inquiry<R> open(Inquiries inquiries) {
+        try {
+            return opener.apply(inquiries);
+        } catch (IllegalArgumentException badArgument) {
+            throw new ServiceException(Failure.INVALID, String.valueOf(badArgument.getMessage()));
+        }
+    }
+
+    public ByteWriter writeResult(R result, ByteWriter out) {
+        resultWriter.accept(result, out);
+        return out;
+    }
+
+    public R readResult(ByteReader in) {
+        return resultReader.apply(in);
+    }
+
+    private enum Kind {
+        RESOLVE,
+        PROFILE,
+        EXPLAIN,
+        LINKS,
+        HELD,
+        BLOCKED,
+        HOTSPOTS;
+
+        ByteWriter start() {
+            return new ByteWriter().constant(this);
+        }
+    }
+}

@@ -1,0 +1,21 @@
+package io.idgraph.cluster.api;
+
+import io.idgraph.graph.rules.Counts;
+import io.idgraph.graph.rules.Policy;
+import io.idgraph.wire.ByteReader;
+import io.idgraph.wire.ByteWriter;
+import java.util.List;
+
+/** A tenant at one position, as its home sees it. */
+public record TenantInfo(Policy policy, long position, Counts counts, int home, List<Integer> shards) {
+    public static TenantInfo read(ByteReader in) {
+        return new TenantInfo(
+                Policy.read(in), in.varint(), Counts.read(in), in.smallVarint(), in.list(ByteReader::smallVarint));
+    }
+
+    public ByteWriter writeTo(ByteWriter out) {
+        policy.writeTo(out);
+        counts.writeTo(out.varint(position));
+        return out.varint(home).list(shards, (shard, to) -> to.varint(shard));
+    }
+}

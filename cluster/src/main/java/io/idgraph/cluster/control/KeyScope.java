@@ -1,8 +1,0 @@
-package io.idgraph.cluster.control;
-
-/** What a tenant's key may do. The ordinal is stored. */
-public enum KeyScope {
-    WRITE,
-    READ,
-    ADMIN
-}

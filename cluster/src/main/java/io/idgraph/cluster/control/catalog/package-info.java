@@ -1,2 +1,0 @@
-/** What the control group stores, and the changes to it. */
-package io.idgraph.cluster.control.catalog;

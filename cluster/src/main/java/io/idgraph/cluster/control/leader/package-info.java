@@ -1,2 +1,0 @@
-/** The control group's state machine, and what its leader does with heartbeats and requests. */
-package io.idgraph.cluster.control.leader;

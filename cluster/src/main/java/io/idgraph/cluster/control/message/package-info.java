@@ -1,2 +1,0 @@
-/** What nodes and the control leader say to each other. */
-package io.idgraph.cluster.control.message;

@@ -1,2 +1,0 @@
-/** Every node's side of control: its copy of the catalog, and its heartbeats. */
-package io.idgraph.cluster.control.node;

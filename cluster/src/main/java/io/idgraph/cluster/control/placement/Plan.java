@@ -1,8 +1,0 @@
-package io.idgraph.cluster.control.placement;
-
-import io.idgraph.cluster.control.catalog.Change;
-import io.idgraph.cluster.control.message.LeaderTransfer;
-import java.util.List;
-
-/** The next steps towards a balanced cluster. Handovers are not recorded: one that is lost is planned again. */
-public record Plan(List<Change> changes, List<LeaderTransfer> handovers) {}

@@ -1,0 +1,30 @@
+package io.idgraph.cluster.epoch;
+
+import io.idgraph.cluster.state.TenantRef;
+import io.idgraph.cluster.transfer.Chunk;
+import io.idgraph.cluster.transfer.Chunk.Ends;
+import io.idgraph.cluster.transfer.Fragments;
+import io.idgraph.rpc.Method;
+import io.idgraph.wire.ByteReader;
+import io.idgraph.wire.ByteWriter;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+
+/** Commits chunks to another shard's log, one after another. */
+public record ChunkSender(LeaderContext context, TenantRef tenant, int target, Method method, long serial) {
+    /** Completes with the reply to the last chunk. There must be at least one array, and each may have any size. */
+    public CompletableFuture<ByteReader> send(Fragments.Source arrays) {
+        var cutter = new Fragments.Cutter(arrays, context.settings().chunkBytes());
+        return sendFrom(cutter, context.loop().random().nextLong(), 0, Objects.requireNonNull(cutter.next()));
+    }
+
+    private CompletableFuture<ByteReader> sendFrom(
+            Fragments.Cutter cutter, long attempt, int index, Fragments.Fragment fragment) {
+        Fragments.Fragment following = cutter.next();
+        Ends ends = following == null ? Ends.TRANSFER : fragment.endsArray() ? Ends.ARRAY : Ends.NOTHING;
+        var request = tenant.writeTo(new ByteWriter(fragment.bytes().length + 64).varint(target));
+        new Chunk(serial, attempt, index, ends, fragment.bytes()).writeTo(request);
+        var reply = context.groups().toLeader(target, method, request, context.deadline());
+        return following == null ? reply : reply.thenCompose(_ -> sendFrom(cutter, attempt, index + 1, following));
+    }
+}

@@ -1,0 +1,65 @@
+package io.idgraph.cluster.epoch;
+
+import io.idgraph.cluster.slice.InquiryRunner;
+import io.idgraph.cluster.state.TenantRef;
+import io.idgraph.cluster.state.View;
+import io.idgraph.graph.event.EventBatch;
+import io.idgraph.graph.spread.EpochDraft;
+import io.idgraph.graph.spread.EpochPlanner;
+import io.idgraph.graph.table.Keys;
+import io.idgraph.rpc.Calls;
+import io.idgraph.rpc.Futures;
+import io.idgraph.rpc.Method;
+import io.idgraph.wire.ByteReader;
+import io.idgraph.wire.ByteWriter;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/** Asks the slices about an epoch's events, here or through a helper. Empty if their answers would be too large. */
+public record Drafting(LeaderContext context) {
+    private static final int HELPERS_MAX = 6;
+
+    public void serve(Calls calls) {
+        calls.serve(Method.DRAFT_EPOCH, (_, in) -> {
+            var tenant = TenantRef.read(in);
+            View view = View.read(in, null);
+            List<EventBatch> batches = in.list(from -> EventBatch.of(from));
+            batches.forEach(EventBatch::check);
+            return draftHere(tenant, view, batches)
+                    .thenApply(draft -> new ByteWriter().optional(draft.orElse(null), EpochDraft::writeFindings));
+        });
+    }
+
+    /** Each slice answers once it has what the view says it must. The turn picks the helper. */
+    CompletableFuture<Optional<EpochDraft>> draft(
+            int home, TenantRef tenant, View view, List<EventBatch> batches, long turn) {
+        int bytes = batches.stream().mapToInt(EventBatch::byteSize).sum();
+        int events = batches.stream().mapToInt(EventBatch::count).sum();
+        List<Integer> slices = view.placement().shards();
+        List<String> helpers = context.helpers().choose(home, slices, bytes, Math.min(events, slices.size()));
+        if (helpers.isEmpty()) {
+            return Futures.attempt(() -> draftHere(tenant, view, batches));
+        }
+        ByteWriter request = tenant.writeTo(new ByteWriter());
+        view.writeTo(request, View.NO_PLACEMENT_KNOWN);
+        request.reserve(bytes + Long.BYTES * (batches.size() + 1));
+        return context.helpers()
+                .delegate(
+                        helpers.get(Math.floorMod(turn, Math.min(HELPERS_MAX, helpers.size()))),
+                        Method.DRAFT_EPOCH,
+                        request.list(batches, EventBatch::writeTo),
+                        reply -> readDraft(reply, batches),
+                        () -> draftHere(tenant, view, batches));
+    }
+
+    private static Optional<EpochDraft> readDraft(ByteReader reply, List<EventBatch> batches) {
+        return Optional.ofNullable(reply.optional(in -> EpochDraft.readFindings(in, batches)));
+    }
+
+    private CompletableFuture<Optional<EpochDraft>> draftHere(TenantRef tenant, View view, List<EventBatch> batches) {
+        return InquiryRunner.run(
+                new EpochPlanner(new Keys(tenant.seed()), view.placement(), batches),
+                context.questions().forPlanner(tenant.id(), view, context.deadline()));
+    }
+}

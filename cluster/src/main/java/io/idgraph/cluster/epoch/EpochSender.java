@@ -1,0 +1,87 @@
+package io.idgraph.cluster.epoch;
+
+import io.idgraph.cluster.state.HomeReplica;
+import io.idgraph.cluster.state.Outbox;
+import io.idgraph.cluster.state.TenantRef;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+
+/** Delivers one tenant's epochs in order, starting with all that an earlier leader may have left owing. */
+public final class EpochSender {
+    private static final long NONE = 0;
+
+    private final LeaderContext context;
+    private final int shard;
+    private final TenantRef tenant;
+    private final Set<Integer> fullShards = new TreeSet<>();
+    private CompletableFuture<Void> allButLast = CompletableFuture.completedFuture(null);
+    private CompletableFuture<Void> all = allButLast;
+    private long begunEpoch = NONE;
+    private long deliveredEpoch = NONE;
+
+    public EpochSender(LeaderContext context, int shard, TenantRef tenant) {
+        this.context = context;
+        this.shard = shard;
+        this.tenant = tenant;
+    }
+
+    /** Completes once every slice has every epoch so far. */
+    public CompletableFuture<Void> deliver(HomeReplica home) {
+        if (hasFailed()) {
+            all = CompletableFuture.completedFuture(null);
+            allButLast = all;
+            begunEpoch = deliveredEpoch;
+        }
+        for (Outbox outbox : home.recent().outboxes()) {
+            if (outbox.epoch() > begunEpoch) {
+                begunEpoch = outbox.epoch();
+                allButLast = all;
+                all = all.thenCompose(_ -> send(outbox));
+            }
+        }
+        return all;
+    }
+
+    CompletableFuture<Void> deliverAllButLast(HomeReplica home) {
+        deliver(home);
+        return allButLast;
+    }
+
+    /** Every slice has this epoch, and perhaps later ones. */
+    public long deliveredEpoch() {
+        return deliveredEpoch;
+    }
+
+    public boolean hasFailed() {
+        return all.isCompletedExceptionally();
+    }
+
+    public boolean isFull(int target) {
+        return fullShards.contains(target);
+    }
+
+    public boolean anySliceIsFull(HomeReplica home) {
+        return !fullShards.isEmpty()
+                && home.view().placement().shards().stream().anyMatch(this::isFull);
+    }
+
+    /** Nothing is delivered to a full shard, so it has to be asked whether it still is. */
+    public void recheckFullShards() {
+        for (int target : List.copyOf(fullShards)) {
+            context.capacity().ask(target).thenAccept(full -> {
+                if (!full) {
+                    fullShards.remove(target);
+                }
+            });
+        }
+    }
+
+    private CompletableFuture<Void> send(Outbox outbox) {
+        return new Delivery(context).send(shard, tenant, outbox).thenAccept(full -> {
+            fullShards.addAll(full);
+            deliveredEpoch = outbox.epoch();
+        });
+    }
+}

@@ -1,0 +1,217 @@
+package io.idgraph.cluster.epoch;
+
+import io.idgraph.cluster.admission.Write;
+import io.idgraph.cluster.admission.WriteQueue;
+import io.idgraph.cluster.shard.Command;
+import io.idgraph.cluster.shard.Shard;
+import io.idgraph.cluster.shard.TenantReplica;
+import io.idgraph.cluster.slice.InquiryRunner;
+import io.idgraph.cluster.state.EpochHeader;
+import io.idgraph.cluster.state.HomeReplica;
+import io.idgraph.cluster.state.Overlap;
+import io.idgraph.cluster.state.View;
+import io.idgraph.graph.event.EventBatch;
+import io.idgraph.graph.spread.EpochDraft;
+import io.idgraph.graph.spread.EpochPlanner;
+import io.idgraph.graph.spread.RangeMove;
+import io.idgraph.rpc.Futures;
+import io.idgraph.rpc.ServiceException;
+import io.idgraph.wire.ByteWriter;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes a spread tenant's writes through epochs: draft, commit, run, deliver. Under load each stage has its own epochs
+ * in hand, so a draft misses those ahead of it. The home's replicas make up for that when they run it.
+ */
+public final class Epochs {
+    private static final int BYTES_MAX = 4 << 20;
+    /** Enough to pay for a slice's messages. Other tenants' writes wait behind an epoch's entry, so no more. */
+    private static final int EVENTS_PER_SLICE = 1_500;
+
+    private static final int DRAFTS_MAX = 3;
+    /** One is committed while another runs. */
+    private static final int PROPOSED_MAX = 2;
+
+    private final LeaderContext context;
+    private final Shard shard;
+    private final TenantReplica tenant;
+    private final WriteQueue queue;
+    private final EpochSender sender;
+    private final Consumer<@Nullable Throwable> onProgress;
+    /** In the order in which they will be proposed. */
+    private final Deque<Draft> drafts = new ArrayDeque<>();
+    /** For each epoch that is proposed and has not run, the state that it will leave. */
+    private final Deque<EpochHeader> proposed = new ArrayDeque<>();
+
+    private @Nullable Throwable failure;
+    private boolean awaitsDelivery;
+    private long begun;
+    private int eventsMax;
+
+    /** {@code onProgress} hears when there may be room for another epoch, or why all under way were given up. */
+    public Epochs(
+            LeaderContext context,
+            Shard shard,
+            TenantReplica tenant,
+            WriteQueue queue,
+            EpochSender sender,
+            Consumer<@Nullable Throwable> onProgress) {
+        this.context = context;
+        this.shard = shard;
+        this.tenant = tenant;
+        this.queue = queue;
+        this.sender = sender;
+        this.onProgress = onProgress;
+        eventsMax = context.settings().epochEventsMax();
+    }
+
+    /** While this holds, nothing else may enter the tenant's log. */
+    public boolean isBusy() {
+        return !drafts.isEmpty() || !proposed.isEmpty();
+    }
+
+    /** Begins as many epochs as are worth having. Their writes are acknowledged when every slice has its part. */
+    public void begin(HomeReplica home) {
+        int slices = home.view().placement().shards().size();
+        while (!queue.isEmpty() && (!isBusy() || isWorthOverlapping())) {
+            List<Write.Part> parts =
+                    queue.take(Math.min(eventsMax, EVENTS_PER_SLICE * slices), BYTES_MAX, home.phoneRegion());
+            if (parts.isEmpty()) {
+                return;
+            }
+            View view = home.view();
+            List<EventBatch> batches = parts.stream().map(Write.Part::events).toList();
+            var result = new Drafting(context).draft(shard.id(), tenant.ref(), view, batches, begun++);
+            drafts.add(new Draft(parts, view.epoch(), result));
+            result.whenCompleteAsync((_, _) -> advance(home), context.loop());
+        }
+    }
+
+    /** Moves the first part of a range to another shard. Every epoch before must have been delivered. */
+    public CompletableFuture<Void> move(HomeReplica home, RangeMove move) {
+        View view = home.view();
+        var planner = EpochPlanner.move(move, context.settings().chunkBytes() / 2);
+        var asker = context.questions().forPlanner(tenant.ref().id(), view, context.deadline());
+        return InquiryRunner.run(planner, asker)
+                .thenCompose(plan -> {
+                    var header = EpochHeader.after(view).moving(move.from(), move.to());
+                    var body = header.writeTo(new ByteWriter()).add(plan::writeTo);
+                    return shard.propose(Command.of(Command.Kind.EPOCH, tenant.ref(), body));
+                })
+                .thenCompose(_ -> sender.deliver(home));
+    }
+
+    /** Puts back the writes of every draft. None can go alone, since the next may hold the rest of a request. */
+    public void dropDrafts() {
+        while (!drafts.isEmpty()) {
+            queue.putBack(drafts.removeLast().parts());
+        }
+    }
+
+    /** Not if a draft is already waiting for its turn: another would only grow stale behind it. */
+    private boolean isWorthOverlapping() {
+        return failure == null
+                && queue.bytes() >= context.settings().busyEpochBytes()
+                && drafts.size() < DRAFTS_MAX
+                && drafts.stream().noneMatch(draft -> draft.result().isDone());
+    }
+
+    private void advance(HomeReplica home) {
+        while (!drafts.isEmpty()
+                && drafts.getFirst().result().isDone()
+                && proposed.size() < PROPOSED_MAX
+                && slicesKeepUp(home)) {
+            proposeFirst(home);
+        }
+        Throwable ending = isBusy() ? null : failure;
+        if (ending != null) {
+            failure = null;
+        }
+        onProgress.accept(ending);
+    }
+
+    /** The home must keep every epoch that a slice lacks. */
+    private boolean slicesKeepUp(HomeReplica home) {
+        CompletableFuture<Void> room = sender.deliverAllButLast(home);
+        if (!room.isDone() && !awaitsDelivery) {
+            awaitsDelivery = true;
+            room.whenCompleteAsync(
+                    (_, thrown) -> {
+                        awaitsDelivery = false;
+                        advanceAfter(home, thrown);
+                    },
+                    context.loop());
+        }
+        return room.state() == Future.State.SUCCESS;
+    }
+
+    private void advanceAfter(HomeReplica home, @Nullable Throwable thrown) {
+        if (thrown != null && isBusy()) {
+            fail(thrown);
+        }
+        advance(home);
+    }
+
+    private void fail(Throwable thrown) {
+        failure = ServiceException.of(thrown);
+        dropDrafts();
+    }
+
+    private void proposeFirst(HomeReplica home) {
+        Draft draft = drafts.getFirst();
+        if (draft.result().isCompletedExceptionally()) {
+            fail(draft.result().exceptionNow());
+            return;
+        }
+        int events =
+                draft.parts().stream().mapToInt(part -> part.events().count()).sum();
+        EpochDraft found = draft.result().resultNow().orElse(null);
+        if (found == null) {
+            eventsMax = Math.max(1, events / 4);
+            dropDrafts();
+            return;
+        }
+        eventsMax = Math.min(context.settings().epochEventsMax(), eventsMax + eventsMax / 4 + 1);
+        drafts.removeFirst();
+        EpochHeader header = proposed.isEmpty() ? EpochHeader.after(home.view()) : proposed.getLast();
+        proposed.add(header.next(proposed.isEmpty() ? home.positionAfter(events) : header.afterPosition() + events));
+        Command command = command(header, draft, found);
+        var committed = Futures.attempt(() -> shard.propose(command));
+        Write.answer(
+                draft.parts(),
+                committed.thenCompose(outcomes -> sender.deliver(home).thenApply(_ -> outcomes)));
+        committed.whenCompleteAsync(
+                (_, thrown) -> {
+                    proposed.removeFirst();
+                    if (thrown != null) {
+                        fail(thrown);
+                    }
+                    advance(home);
+                },
+                context.loop());
+    }
+
+    private Command command(EpochHeader header, Draft draft, EpochDraft found) {
+        var overlap = new Overlap(
+                Math.clamp(header.afterEpoch() - draft.afterEpoch(), 0, Integer.MAX_VALUE),
+                Math.min(draft.afterEpoch(), sender.deliveredEpoch()),
+                found.footprint());
+        ByteWriter body = header.writeTo(new ByteWriter());
+        body.reserve(found.plan().byteSize() + overlap.byteSize());
+        return Command.of(
+                        Command.Kind.EPOCH,
+                        tenant.ref(),
+                        body.add(found.plan()::writeTo).add(overlap::writeTo))
+                .carrying(Write.requests(draft.parts()));
+    }
+
+    /** The slices answer with at least the epoch named. The result is empty if it would be too large. */
+    private record Draft(List<Write.Part> parts, long afterEpoch, CompletableFuture<Optional<EpochDraft>> result) {}
+}

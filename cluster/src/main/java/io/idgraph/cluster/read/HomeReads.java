@@ -1,0 +1,186 @@
+package io.idgraph.cluster.read;
+
+import io.idgraph.cluster.api.IdentityService;
+import io.idgraph.cluster.api.Query;
+import io.idgraph.cluster.api.TenantInfo;
+import io.idgraph.cluster.epoch.LeaderContext;
+import io.idgraph.cluster.home.Sequencer;
+import io.idgraph.cluster.home.Sequencers;
+import io.idgraph.cluster.shard.Shard;
+import io.idgraph.cluster.shard.Shards;
+import io.idgraph.cluster.shard.TenantReplica;
+import io.idgraph.cluster.slice.InquiryRunner;
+import io.idgraph.cluster.slice.SliceQuestions;
+import io.idgraph.cluster.state.Address;
+import io.idgraph.cluster.state.HomeReplica;
+import io.idgraph.cluster.state.RecentEpochs;
+import io.idgraph.cluster.state.View;
+import io.idgraph.graph.identifier.Identifier;
+import io.idgraph.graph.query.Inquiries;
+import io.idgraph.graph.query.WholeResolution;
+import io.idgraph.graph.rules.Home;
+import io.idgraph.rpc.Calls;
+import io.idgraph.rpc.Method;
+import io.idgraph.rpc.ServiceException;
+import io.idgraph.wire.ByteReader;
+import io.idgraph.wire.ByteWriter;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/** Serves the start of every read: picks the position it is for, and answers it outright for a whole tenant. */
+public final class HomeReads {
+    /** The promise is 10 seconds. The rest allows for clocks that run at different rates. */
+    private static final long STALE_MILLIS_MAX = 8_000;
+
+    private final LeaderContext context;
+    private final Shards shards;
+    private final Sequencers sequencers;
+    private final ExportPins exports;
+
+    public HomeReads(LeaderContext context, Shards shards, Sequencers sequencers, ExportPins exports) {
+        this.context = context;
+        this.shards = shards;
+        this.sequencers = sequencers;
+        this.exports = exports;
+    }
+
+    public void serve(Calls calls) {
+        calls.serve(Method.DESCRIBE_TENANT, (_, in) -> describe(in));
+        calls.serve(Method.READ, (_, in) -> read(in));
+        calls.serve(Method.VIEW, (_, in) -> view(in));
+        calls.serve(Method.READ_EXCLUSIVELY, (_, in) -> readExclusively(Address.read(in), Query.read(in)));
+        calls.serve(Method.OPEN_EXPORT, (_, in) -> openExport(Address.read(in)));
+    }
+
+    private CompletableFuture<ByteWriter> describe(ByteReader in) {
+        var address = Address.read(in);
+        return whenReadable(address, in.zigzag(), (_, home) -> {
+            Home rules = home.rules();
+            var info = new TenantInfo(
+                    rules.policy(),
+                    rules.position(),
+                    rules.counts(),
+                    address.shard(),
+                    home.view().placement().shards());
+            return CompletableFuture.completedFuture(info.writeTo(new ByteWriter()));
+        });
+    }
+
+    /** The reply says whether the tenant is whole. If so the result of the query follows, and if not the views. */
+    private CompletableFuture<ByteWriter> read(ByteReader in) {
+        var address = Address.read(in);
+        long atLeast = in.zigzag();
+        long placedEpochKnown = in.zigzag();
+        return whenReadable(address, atLeast, (tenant, home) -> {
+            var reply = new ByteWriter().bool(home.isWhole());
+            if (home.isWhole()) {
+                return answerInPlace(tenant, home, Query.read(in), reply);
+            }
+            writeViews(home, atLeast, placedEpochKnown, reply);
+            return CompletableFuture.completedFuture(reply);
+        });
+    }
+
+    /** The reply has no view for a whole tenant. An early one is followed by the keys for which it is not good. */
+    private CompletableFuture<ByteWriter> view(ByteReader in) {
+        var address = Address.read(in);
+        long placedEpochKnown = in.zigzag();
+        long[] keys = in.optional(HomeReads::readKeys);
+        var affected = new BitSet();
+        Shard shard = shards.leader(address.shard());
+        return shard.group()
+                .readBarrier()
+                .thenCompose(_ -> newestView(shard, shard.knownTenant(address.tenant()), keys, affected))
+                .thenApply(view -> new ByteWriter()
+                        .optional(view.orElse(null), (found, out) -> found.writeTo(out, placedEpochKnown))
+                        .blob(affected.toByteArray()));
+    }
+
+    /** A committed epoch may yet prove void, so even an early view waits until each has begun. */
+    private CompletableFuture<Optional<View>> newestView(
+            Shard shard, TenantReplica tenant, long @Nullable [] keys, BitSet affected) {
+        return tenant.untilBegun().thenCompose(_ -> {
+            RecentEpochs recent = tenant.ownership().require().recent();
+            View early = keys == null
+                    ? null
+                    : recent.earlyView(sequencers.of(shard, tenant).deliveredEpoch(), keys, affected);
+            return early != null
+                    ? CompletableFuture.completedFuture(Optional.of(early))
+                    : tenant.untilCaughtUp()
+                            .thenApply(_ -> Optional.of(tenant.ownership().require())
+                                    .filter(home -> !home.isWhole())
+                                    .map(HomeReplica::view));
+        });
+    }
+
+    private static long[] readKeys(ByteReader in) {
+        return LongStream.generate(in::i64).limit(in.count()).toArray();
+    }
+
+    /** A reader who allows it also gets an older view, which slices can serve while one of them has no leader. */
+    private void writeViews(HomeReplica home, long atLeast, long placedEpochKnown, ByteWriter reply) {
+        View view = home.view();
+        view.writeTo(reply, placedEpochKnown);
+        reply.optional(
+                atLeast == IdentityService.LATEST ? null : home.recent().olderView(atLeast, freshnessRequired()),
+                (older, out) -> older.writeTo(out, view.placedEpoch()));
+    }
+
+    private static <R> CompletableFuture<ByteWriter> answerInPlace(
+            TenantReplica tenant, HomeReplica home, Query<R> query, ByteWriter reply) {
+        List<Identifier> lookups = query.plainLookups();
+        if (lookups != null) {
+            return CompletableFuture.completedFuture(
+                    new WholeResolution(home.rules(), tenant.slice().records()).write(lookups, reply));
+        }
+        var inquiries = new Inquiries(
+                tenant.keys(), home.view().placement(), home.rules().position());
+        return InquiryRunner.run(query.open(inquiries), SliceQuestions.inPlace(tenant, home))
+                .thenApply(result -> query.writeResult(result, reply));
+    }
+
+    private <R> CompletableFuture<ByteWriter> readExclusively(Address address, Query<R> query) {
+        return whenReadable(address, IdentityService.LATEST, (tenant, _) -> {
+            Sequencer sequencer = sequencers.of(shards.leader(address.shard()), tenant);
+            return sequencer
+                    .readExclusively(home -> sequencer.inquire(home, query::open))
+                    .thenApply(result -> query.writeResult(result, new ByteWriter()));
+        });
+    }
+
+    private CompletableFuture<ByteWriter> openExport(Address address) {
+        return whenReadable(
+                address,
+                IdentityService.LATEST,
+                (tenant, _) -> sequencers
+                        .of(shards.leader(address.shard()), tenant)
+                        .readExclusively(home -> {
+                            var reply = new ByteWriter().varint(home.rules().position());
+                            return exports.pinAll(address.shard(), tenant, home, context.deadline())
+                                    .thenApply(pins -> reply.list(pins, ExportPins.Pin::writeTo));
+                        }));
+    }
+
+    private CompletableFuture<ByteWriter> whenReadable(
+            Address address, long atLeast, BiFunction<TenantReplica, HomeReplica, CompletableFuture<ByteWriter>> read) {
+        Shard shard = shards.replica(address.shard());
+        if (atLeast == IdentityService.LATEST) {
+            return shard.latest(address.tenant())
+                    .thenCompose(tenant -> read.apply(tenant, tenant.ownership().require()));
+        }
+        TenantReplica tenant = shard.requireTenant(address.tenant());
+        if (tenant.freshAt(shard.logFreshAt()) < freshnessRequired()) {
+            throw ServiceException.tryOtherNode();
+        }
+        return shard.group().hurryFor(tenant.homeAtLeast(atLeast)).thenCompose(home -> read.apply(tenant, home));
+    }
+
+    private long freshnessRequired() {
+        return context.loop().millis() - STALE_MILLIS_MAX;
+    }
+}

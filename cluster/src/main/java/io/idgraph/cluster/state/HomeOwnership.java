@@ -1,0 +1,182 @@
+package io.idgraph.cluster.state;
+
+import io.idgraph.cluster.transfer.Chunk;
+import io.idgraph.cluster.transfer.ChunkReceiver;
+import io.idgraph.cluster.transfer.Fragments;
+import io.idgraph.cluster.transfer.Snapshots;
+import io.idgraph.replication.StateMachine.Snapshot;
+import io.idgraph.rpc.Failure;
+import io.idgraph.rpc.ServiceException;
+import io.idgraph.wire.ByteReader;
+import io.idgraph.wire.ByteWriter;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Whether a shard is a tenant's home, and how that passes on. The old home stops for good before the new one hears of
+ * it, so there are never two; in between, callers wait.
+ */
+public final class HomeOwnership {
+    private static final Phase[] PHASES = Phase.values();
+
+    private final Supplier<HomeReplica> emptyHome;
+    private final ChunkReceiver moves = new ChunkReceiver();
+    private final Fragments.Joiner fragments = new Fragments.Joiner();
+    private boolean awaitsFirstArray;
+    private Phase phase = Phase.NONE;
+    private @Nullable HomeReplica home;
+    private int successor = EpochHeader.NO_SHARD;
+
+    public HomeOwnership(Supplier<HomeReplica> emptyHome) {
+        this.emptyHome = emptyHome;
+    }
+
+    /** The home, if it is here and in office. */
+    public @Nullable HomeReplica active() {
+        return phase == Phase.ACTIVE ? home : null;
+    }
+
+    /** The home, if it has stopped and its successor has not yet confirmed having it. */
+    public @Nullable HomeReplica leaving() {
+        return phase == Phase.LEAVING ? home : null;
+    }
+
+    public int successor() {
+        return successor;
+    }
+
+    /** Throws the failure that tells the caller where to look, unless the home is here. */
+    public HomeReplica require() {
+        HomeReplica here = active();
+        if (here != null) {
+            return here;
+        }
+        if (phase == Phase.ARRIVING) {
+            throw ServiceException.tryOtherNode();
+        }
+        throw successor == EpochHeader.NO_SHARD
+                ? unknownTenant()
+                : new ServiceException(Failure.HOME_MOVED, Integer.toString(successor));
+    }
+
+    /** Whether the home is here, in office, and at or past this position. */
+    public boolean hasReached(long position) {
+        HomeReplica here = active();
+        return here != null && here.rules().position() >= position;
+    }
+
+    /** Whether the home has left this shard, so that waiting for it here is pointless. */
+    public boolean hasHandedOver() {
+        return phase != Phase.ACTIVE && successor != EpochHeader.NO_SHARD;
+    }
+
+    public static ServiceException unknownTenant() {
+        return new ServiceException(Failure.UNKNOWN_TENANT, "no such tenant");
+    }
+
+    public HomeReplica requireOrCreate() {
+        if (phase == Phase.NONE && successor == EpochHeader.NO_SHARD) {
+            enter(Phase.ACTIVE, emptyHome.get());
+        }
+        return require();
+    }
+
+    public void handOver(EpochHeader header, SliceReplica own) {
+        HomeReplica here = require();
+        here.requireAt(header);
+        here.handOver(own);
+        phase = Phase.LEAVING;
+        successor = header.gaining();
+        moves.skipTo(here.moves());
+    }
+
+    public void forget(int move) {
+        if (phase == Phase.LEAVING && move == moves.completedSerial()) {
+            enter(Phase.NONE, null);
+        }
+    }
+
+    public void adopt(Chunk chunk) {
+        long movesBefore = moves.completedSerial();
+        if (phase == Phase.ACTIVE && chunk.serial() > movesBefore) {
+            throw new ServiceException(Failure.INVALID, "the tenant's home is already here");
+        }
+        if (!moves.admit(chunk)) {
+            return;
+        }
+        if (chunk.index() == 0) {
+            fragments.discard();
+            awaitsFirstArray = true;
+        }
+        byte[] array = fragments.add(chunk.bytes(), chunk.ends() != Chunk.Ends.NOTHING);
+        if (array == null) {
+            return;
+        }
+        HomeReplica arriving = awaitsFirstArray ? emptyHome.get() : Objects.requireNonNull(home);
+        try {
+            arriving.restore(array);
+        } catch (RuntimeException flaw) {
+            // Only the unfinished home was touched, and the next attempt replaces that.
+            if (awaitsFirstArray) {
+                arriving.release();
+            }
+            throw moves.reject(movesBefore);
+        }
+        if (awaitsFirstArray) {
+            awaitsFirstArray = false;
+            enter(Phase.ARRIVING, arriving);
+        }
+        if (chunk.last()) {
+            phase = Phase.ACTIVE;
+        }
+    }
+
+    public long bytes() {
+        return home == null ? 0 : home.rules().bytes();
+    }
+
+    public void close() {
+        enter(Phase.NONE, null);
+    }
+
+    public void writeProgress(ByteWriter out) {
+        moves.writeTo(out.constant(phase).varint(successor));
+        fragments.writeTo(out).bool(awaitsFirstArray);
+    }
+
+    public void readProgress(ByteReader in) {
+        Phase stored = in.constant(PHASES);
+        enter(stored, stored == Phase.NONE ? null : emptyHome.get());
+        successor = in.smallVarint();
+        moves.restore(in);
+        if (in.hasMore()) { // Version 1 ends here.
+            fragments.restore(in);
+            awaitsFirstArray = in.bool();
+        }
+    }
+
+    public Snapshot snapshotHome() {
+        return home == null ? Snapshots.concat(List.of()) : home.snapshot();
+    }
+
+    public void restoreHome(byte[] chunk) {
+        Objects.requireNonNull(home).restore(chunk);
+    }
+
+    private void enter(Phase next, @Nullable HomeReplica replacement) {
+        if (home != null) {
+            home.release();
+        }
+        phase = next;
+        home = replacement;
+    }
+
+    private enum Phase {
+        NONE,
+        ARRIVING,
+        ACTIVE,
+        LEAVING
+    }
+}

@@ -1,0 +1,218 @@
+package io.idgraph.cluster.state;
+
+import io.idgraph.cluster.request.Receipts;
+import io.idgraph.cluster.transfer.Snapshots;
+import io.idgraph.graph.rules.Home;
+import io.idgraph.graph.spread.EpochDraft;
+import io.idgraph.graph.spread.EpochPlan;
+import io.idgraph.graph.spread.Placement;
+import io.idgraph.replication.StateMachine.Snapshot;
+import io.idgraph.rpc.Failure;
+import io.idgraph.rpc.ServiceException;
+import io.idgraph.wire.ByteReader;
+import io.idgraph.wire.ByteWriter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** What only a tenant's home knows: the rules' own state, where the slices are, and what they are still owed. */
+public final class HomeReplica {
+    private final int shard;
+    private final Home rules;
+    private final Receipts receipts;
+    private final List<FormerHome> formerHomes = new ArrayList<>();
+    private final RecentEpochs recent = new RecentEpochs();
+    private View view;
+
+    /** Waits for the next entry, so that the tenant's position is always that of an entry. */
+    private @Nullable Leap pendingLeap;
+
+    private boolean ledgerRestored;
+    private int users = 1;
+
+    /** A home that is made after a loss may be that of a lost tenant, so it too begins with the leap. */
+    public HomeReplica(int shard, Home rules, Receipts receipts, @Nullable Leap leap) {
+        this.shard = shard;
+        this.rules = rules;
+        this.receipts = receipts;
+        this.pendingLeap = leap;
+        this.view = new View(0, leap == null ? 0 : leap.pastEpoch(0), 0, Placement.single(shard), new TreeMap<>());
+    }
+
+    public Home rules() {
+        return rules;
+    }
+
+    public Receipts receipts() {
+        return receipts;
+    }
+
+    /** Empty for none. */
+    public String phoneRegion() {
+        return Objects.requireNonNullElse(rules.policy().phoneRegion(), "");
+    }
+
+    /** Right only between epochs. */
+    public View view() {
+        return view.at(rules.position());
+    }
+
+    /** Whether the only slice is on this shard, so that batches need no epochs. */
+    public boolean isWhole() {
+        List<Integer> shards = view.placement().shards();
+        return shards.size() == 1 && shards.getFirst() == shard;
+    }
+
+    public RecentEpochs recent() {
+        return recent;
+    }
+
+    public List<FormerHome> formerHomes() {
+        return formerHomes;
+    }
+
+    public int moves() {
+        return formerHomes.size();
+    }
+
+    void requireAt(EpochHeader header) {
+        if (header.afterEpoch() != view.epoch() || header.afterPosition() != rules.position()) {
+            throw outdated();
+        }
+    }
+
+    /** Reads the rest of an epoch's entry, and gives its plan for the present state. */
+    public EpochPlan beginEpoch(EpochHeader header, ByteReader entry, long freshAt) {
+        requireAt(header);
+        EpochPlan plan = EpochPlan.read(entry);
+        if (entry.hasMore()) {
+            Overlap overlap = Overlap.read(entry);
+            if (overlap.missed() > recent.size() || view.epoch() - overlap.missed() < view.placedEpoch()) {
+                throw outdated();
+            }
+            plan = new EpochDraft(plan, overlap.footprint()).finish(rules.keys(), recent.last(overlap.missed()));
+            recent.forgetThrough(overlap.neededAfter());
+            recent.began(view(), positionAfter(plan.events()), overlap.footprint(), freshAt);
+        } else {
+            recent.forgetThrough(view.epoch());
+        }
+        if (header.losing() == EpochHeader.NO_SHARD) {
+            takePendingLeap();
+        }
+        return plan;
+    }
+
+    public void finishEpoch(
+            EpochHeader header, Placement placement, Map<Integer, ByteReader> mutations, SliceReplica own) {
+        addEpoch(view.epoch() + 1, header, placement, mutations, own);
+    }
+
+    /**
+     * Adds an empty epoch for every slice. One that has gone back, or has epochs that were lost here, refuses it, and is
+     * then never read or written again.
+     */
+    public void resumeAfterLoss(Leap leap, SliceReplica own) {
+        pendingLeap = leap;
+        recent.interrupt();
+        Map<Integer, ByteReader> nothing = new TreeMap<>();
+        view.placement().shards().forEach(slice -> nothing.put(slice, noMutations()));
+        addEpoch(leap.pastEpoch(view.epoch()), EpochHeader.after(view()), view.placement(), nothing, own);
+    }
+
+    /** Where the tenant will be after its next entries. */
+    public long positionAfter(int entries) {
+        return (pendingLeap == null ? rules.position() : pendingLeap.pastPosition(rules.position())) + entries;
+    }
+
+    /** To be called before anything that takes a position. */
+    public void takePendingLeap() {
+        if (pendingLeap != null) {
+            pendingLeap.applyTo(rules);
+            pendingLeap = null;
+        }
+    }
+
+    /** This shard's own part is applied at once, and the others wait in the outbox. */
+    private void addEpoch(
+            long epoch, EpochHeader header, Placement placement, Map<Integer, ByteReader> mutations, SliceReplica own) {
+        boolean movesRange = header.losing() != EpochHeader.NO_SHARD;
+        var written = new TreeMap<>(mutations);
+        if (movesRange) {
+            written.putIfAbsent(header.losing(), noMutations());
+            written.putIfAbsent(header.gaining(), noMutations());
+        }
+        var sliceEpochs = new TreeMap<>(view.sliceEpochs());
+        Outbox outbox = Outbox.empty(epoch);
+        recent.ended(outbox);
+        written.forEach((target, bytes) -> {
+            sliceEpochs.put(target, epoch);
+            outbox.writeSets()
+                    .put(
+                            target,
+                            WriteSet.encode(rules.position(), target == header.losing(), view.epochOf(target), bytes));
+        });
+        byte[] ownPart = outbox.writeSets().get(shard);
+        if (ownPart != null) {
+            own.take(epoch, WriteSet.read(new ByteReader(ownPart)));
+        }
+        view = new View(rules.position(), epoch, movesRange ? epoch : view.placedEpoch(), placement, sliceEpochs);
+    }
+
+    /** Ends with an empty epoch on the own slice, by which the successor can tell a replica that has everything. */
+    void handOver(SliceReplica own) {
+        finishEpoch(EpochHeader.after(view()), view.placement(), Map.of(shard, noMutations()), own);
+        recent.forgetThrough(view.epoch());
+        formerHomes.add(new FormerHome(shard, rules.position()));
+    }
+
+    /** The first chunk is the ledger kept here, and the rest are the rules' state. */
+    public Snapshot snapshot() {
+        var ledger = new ByteWriter();
+        view.writeTo(ledger, View.NO_PLACEMENT_KNOWN);
+        ledger.list(formerHomes, FormerHome::writeTo);
+        Outbox.empty(view.epoch()).writeTo(ledger); // In place of version 1's only outbox.
+        receipts.writeTo(ledger);
+        recent.writeTo(ledger);
+        ledger.optional(pendingLeap, Leap::writeTo);
+        users++;
+        return Snapshots.concat(
+                List.of(Snapshots.of(ledger), Snapshots.of(rules.scan()), Snapshots.onClose(this::release)));
+    }
+
+    /** The home may be replaced while a snapshot is still reading it. The last to let go frees it. */
+    void release() {
+        if (--users == 0) {
+            rules.close();
+        }
+    }
+
+    void restore(byte[] chunk) {
+        if (ledgerRestored) {
+            rules.restore(chunk);
+            return;
+        }
+        ledgerRestored = true;
+        var in = new ByteReader(chunk);
+        view = View.read(in, null);
+        formerHomes.addAll(in.list(FormerHome::read));
+        Outbox ofVersion1 = Outbox.read(view.epoch(), in);
+        if (in.hasMore()) {
+            receipts.restore(in);
+            recent.restore(in);
+            pendingLeap = in.optional(Leap::read);
+        } else {
+            recent.ended(ofVersion1);
+        }
+    }
+
+    private static ByteReader noMutations() {
+        return new ByteReader(new byte[0]);
+    }
+
+    private static ServiceException outdated() {
+        return new ServiceException(Failure.OVERTAKEN, "the epoch was planned against an older state");
+    }
+}

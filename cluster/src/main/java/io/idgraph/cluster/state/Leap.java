@@ -1,0 +1,41 @@
+package io.idgraph.cluster.state;
+
+import io.idgraph.graph.rules.Home;
+import io.idgraph.replication.Counters;
+import io.idgraph.wire.ByteReader;
+import io.idgraph.wire.ByteWriter;
+
+/**
+ * How far a tenant's counters jump once its shard has lost entries, so that nothing which clients or other shards may
+ * have seen is given out again. The jump follows the clock, since one backup may be restored many times.
+ *
+ * @param seconds from the start of 2025 to the loss
+ */
+public record Leap(long seconds) {
+    /** The jump for a wrong clock, and the least for an epoch, by which a slice knows a leap. */
+    static final long LEAST = 1L << 32;
+
+    // After 2^30 seconds these fill a quarter of the positions below 2^53, and half of the IDs.
+    private static final long POSITIONS_PER_SECOND = 1L << 21;
+    private static final long IDS_PER_SECOND = 1L << 15;
+
+    public static Leap read(ByteReader in) {
+        return new Leap(in.varint());
+    }
+
+    public void writeTo(ByteWriter out) {
+        out.varint(seconds);
+    }
+
+    long pastEpoch(long epoch) {
+        return Math.max(epoch + LEAST, seconds * LEAST);
+    }
+
+    long pastPosition(long position) {
+        return Counters.leap(position, seconds * POSITIONS_PER_SECOND, LEAST);
+    }
+
+    void applyTo(Home rules) {
+        rules.skipTo(pastPosition(rules.position()), Counters.leap(rules.lastId(), seconds * IDS_PER_SECOND, LEAST));
+    }
+}

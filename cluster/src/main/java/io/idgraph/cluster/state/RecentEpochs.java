@@ -1,0 +1,101 @@
+package io.idgraph.cluster.state;
+
+import io.idgraph.graph.spread.Footprint;
+import io.idgraph.graph.spread.Written;
+import io.idgraph.wire.ByteReader;
+import io.idgraph.wire.ByteWriter;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** What a home keeps of its last few epochs: for slices that lack them, for drafts that missed them, and for readers. */
+public final class RecentEpochs {
+    private final List<Outbox> outboxes = new ArrayList<>();
+
+    // Not stored: a restored replica can do without them.
+    private final NavigableMap<Long, Written> writtenByEpoch = new TreeMap<>();
+    /** Of epochs of events that follow one another at once, up to the newest that has begun. */
+    private final List<Trace> traces = new ArrayList<>();
+
+    /** Oldest first. Every slice has the epochs before them. */
+    public List<Outbox> outboxes() {
+        return List.copyOf(outboxes);
+    }
+
+    /**
+     * The oldest recent view that has this position and was still the newest at the given time. If a write at that
+     * position was acknowledged, every slice can serve it.
+     */
+    public @Nullable View olderView(long atLeast, long freshAtLeast) {
+        return traces.stream()
+                .filter(trace -> trace.before().position() >= atLeast && trace.freshAt() >= freshAtLeast)
+                .map(Trace::before)
+                .findFirst()
+                .orElse(null);
+    }
+
+    /**
+     * A busy tenant always has an epoch running or on its way, but that affects few identifiers. For any others, this
+     * view at the end of the newest epoch asks of the slices only what they have. Null if there is none to give.
+     *
+     * @param affected gets the places of the keys for which the view is not good
+     */
+    public @Nullable View earlyView(long deliveredEpoch, long[] identifierKeys, BitSet affected) {
+        List<Trace> undelivered = traces.stream()
+                .filter(trace -> trace.before().epoch() >= deliveredEpoch)
+                .toList();
+        for (Trace trace : undelivered) {
+            for (int i = 0; i < identifierKeys.length; i++) {
+                if (trace.footprint().mayAffect(identifierKeys[i])) {
+                    affected.set(i);
+                }
+            }
+        }
+        return undelivered.isEmpty()
+                ? null
+                : undelivered.getFirst().before().at(undelivered.getLast().endPosition());
+    }
+
+    int size() {
+        return outboxes.size();
+    }
+
+    /** Oldest first. */
+    List<Written> last(int epochs) {
+        return outboxes.subList(outboxes.size() - epochs, outboxes.size()).stream()
+                .map(outbox -> writtenByEpoch.computeIfAbsent(outbox.epoch(), _ -> new Written(outbox.mutations())))
+                .toList();
+    }
+
+    void began(View before, long endPosition, Footprint footprint, long freshAt) {
+        traces.add(new Trace(before, endPosition, footprint, freshAt));
+    }
+
+    void ended(Outbox outbox) {
+        outboxes.add(outbox);
+    }
+
+    void forgetThrough(long epoch) {
+        outboxes.removeIf(outbox -> outbox.epoch() <= epoch);
+        writtenByEpoch.headMap(epoch, true).clear();
+        traces.removeIf(trace -> trace.before().epoch() < epoch);
+    }
+
+    /** Something other than an epoch of events has changed the tenant. */
+    public void interrupt() {
+        traces.clear();
+    }
+
+    public void writeTo(ByteWriter out) {
+        out.list(outboxes, (outbox, to) -> outbox.writeTo(to.varint(outbox.epoch())));
+    }
+
+    void restore(ByteReader in) {
+        outboxes.addAll(in.list(item -> Outbox.read(item.varint(), item)));
+    }
+
+    private record Trace(View before, long endPosition, Footprint footprint, long freshAt) {}
+}

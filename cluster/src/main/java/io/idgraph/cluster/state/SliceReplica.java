@@ -1,0 +1,151 @@
+package io.idgraph.cluster.state;
+
+import io.idgraph.cluster.transfer.Chunk;
+import io.idgraph.cluster.transfer.ChunkReceiver;
+import io.idgraph.cluster.transfer.Fragments;
+import io.idgraph.graph.slice.Mutations;
+import io.idgraph.graph.slice.Slice;
+import io.idgraph.rpc.Failure;
+import io.idgraph.rpc.ServiceException;
+import io.idgraph.wire.ByteReader;
+import io.idgraph.wire.ByteWriter;
+import io.idgraph.wire.MalformedException;
+
+/** A tenant's records on one shard, and how far they have got. */
+public final class SliceReplica {
+    private final Slice records;
+    private final ChunkReceiver writeSets = new ChunkReceiver();
+    private final Fragments.Joiner arriving = new Fragments.Joiner();
+    private ByteReader unapplied = new ByteReader(new byte[0]);
+    private long position;
+    private long lostRangeEpoch;
+
+    // The epochs between these two were leapt over after a loss, so they belong to another history.
+    private long leapFromEpoch;
+    private long leapToEpoch;
+
+    public SliceReplica(Slice records) {
+        this.records = records;
+    }
+
+    public Slice records() {
+        return records;
+    }
+
+    /** The last epoch applied. */
+    public long epoch() {
+        return writeSets.completedSerial();
+    }
+
+    public boolean has(long epoch) {
+        return epoch <= epoch() && !wasLeaptOver(epoch);
+    }
+
+    /** The tenant's position when these records last changed. */
+    public long position() {
+        return position;
+    }
+
+    /** False if a range has left since then, when a missing record would prove nothing. */
+    public boolean holdsAllItHadAt(long viewEpoch) {
+        return lostRangeEpoch <= viewEpoch;
+    }
+
+    /** Takes a chunk of the {@link WriteSet} of an epoch. After the last, it waits for {@link #applySome}. */
+    public void receive(Chunk chunk) {
+        long epochBefore = epoch();
+        if (wasLeaptOver(chunk.serial())) {
+            throw otherHistory();
+        }
+        if (!writeSets.admit(chunk)) {
+            return;
+        }
+        if (chunk.index() == 0) {
+            arriving.discard();
+        }
+        byte[] whole = arriving.add(chunk.bytes(), chunk.last());
+        if (whole != null) {
+            take(epoch(), checkArrived(whole, epochBefore));
+        }
+    }
+
+    /** The same for a whole write set that this replica made itself. */
+    void take(long epoch, WriteSet writeSet) {
+        if (epoch - writeSet.afterEpoch() >= Leap.LEAST) {
+            leapFromEpoch = writeSet.afterEpoch();
+            leapToEpoch = epoch;
+        }
+        writeSets.skipTo(epoch);
+        unapplied = writeSet.mutations();
+        position = writeSet.position();
+        if (writeSet.losesRange()) {
+            lostRangeEpoch = epoch;
+        }
+    }
+
+    /** While this holds, the records are between two epochs and must not be read. */
+    public boolean isMidWriteSet() {
+        return unapplied.hasMore();
+    }
+
+    /** Returns how many bytes of the write set were applied. */
+    public int applySome(long aboutBytes) {
+        int before = unapplied.remaining();
+        records.applySome(unapplied, aboutBytes);
+        int applied = before - unapplied.remaining();
+        if (!unapplied.hasMore()) {
+            unapplied = new ByteReader(new byte[0]);
+        }
+        return applied;
+    }
+
+    /** The rules have run on the records in place. */
+    public void changedInPlace(long newPosition) {
+        position = newPosition;
+    }
+
+    /** Chunks are cut anywhere, so a write set can be checked only here, once it is whole. */
+    private WriteSet checkArrived(byte[] whole, long epochBefore) {
+        try {
+            Mutations.checkWriteSet(WriteSet.read(new ByteReader(whole)).mutations());
+        } catch (MalformedException flaw) {
+            throw writeSets.reject(epochBefore);
+        }
+        WriteSet writeSet = WriteSet.read(new ByteReader(whole));
+        if (writeSet.afterEpoch() != epochBefore && writeSet.afterEpoch() != WriteSet.UNSTATED) {
+            writeSets.rewind(epochBefore);
+            throw otherHistory();
+        }
+        return writeSet;
+    }
+
+    private boolean wasLeaptOver(long epoch) {
+        return leapFromEpoch < epoch && epoch < leapToEpoch;
+    }
+
+    private static ServiceException otherHistory() {
+        return new ServiceException(Failure.UNAVAILABLE, "the tenant's shards disagree, since one has lost data");
+    }
+
+    public void writeLeap(ByteWriter out) {
+        out.zigzag(leapFromEpoch).varint(leapToEpoch);
+    }
+
+    public void readLeap(ByteReader in) {
+        leapFromEpoch = in.zigzag();
+        leapToEpoch = in.varint();
+    }
+
+    public void writeProgress(ByteWriter out) {
+        writeSets.writeTo(arriving.writeTo(out.varint(position).varint(lostRangeEpoch)));
+        out.varint(unapplied.remaining()).raw(unapplied.array(), unapplied.position(), unapplied.remaining());
+    }
+
+    public void readProgress(ByteReader in) {
+        position = in.varint();
+        lostRangeEpoch = in.varint();
+        arriving.restore(in);
+        writeSets.restore(in);
+        unapplied = new ByteReader(in.blob());
+    }
+}

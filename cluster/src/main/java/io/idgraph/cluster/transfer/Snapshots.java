@@ -1,0 +1,92 @@
+package io.idgraph.cluster.transfer;
+
+import io.idgraph.graph.slice.Scan;
+import io.idgraph.replication.StateMachine.Snapshot;
+import io.idgraph.wire.ByteWriter;
+import java.util.ArrayDeque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Builds one snapshot out of many parts, all begun at the same instant. */
+public final class Snapshots {
+    private Snapshots() {}
+
+    public static Snapshot of(ByteWriter onlyChunk) {
+        var remaining = new ArrayDeque<>(List.of(onlyChunk.toBytes()));
+        return of(remaining::poll, () -> {});
+    }
+
+    public static Snapshot of(Scan scan) {
+        return of(scan::next, scan::close);
+    }
+
+    public static Snapshot onClose(Runnable action) {
+        return of(() -> null, action);
+    }
+
+    /** Puts the label before each chunk, so that restoring can tell whose it is. */
+    public static Snapshot labelled(ByteWriter label, Snapshot part) {
+        return of(
+                () -> {
+                    byte[] chunk = part.next();
+                    return chunk == null
+                            ? null
+                            : new ByteWriter(label.size() + chunk.length)
+                                    .raw(label.toBytes())
+                                    .raw(chunk)
+                                    .array();
+                },
+                part::close);
+    }
+
+    /** Gives a chunk of over {@code bytesMax} in fragments, each after the label and whether it is the last. */
+    public static Snapshot cut(Snapshot whole, int bytesMax, ByteWriter label) {
+        var cutter = new Fragments.Cutter(whole::next, bytesMax);
+        Fragments.Source labelled = () -> {
+            boolean continues = cutter.isMidArray();
+            Fragments.Fragment fragment = cutter.next();
+            if (fragment == null || (fragment.endsArray() && !continues)) {
+                return fragment == null ? null : fragment.bytes();
+            }
+            return new ByteWriter()
+                    .raw(label.toBytes())
+                    .bool(fragment.endsArray())
+                    .raw(fragment.bytes())
+                    .toBytes();
+        };
+        return of(labelled, whole::close);
+    }
+
+    public static Snapshot concat(List<Snapshot> parts) {
+        var remaining = new ArrayDeque<>(parts);
+        return of(
+                () -> {
+                    while (!remaining.isEmpty()) {
+                        byte[] chunk = remaining.getFirst().next();
+                        if (chunk != null) {
+                            return chunk;
+                        }
+                        remaining.removeFirst().close();
+                    }
+                    return null;
+                },
+                () -> {
+                    remaining.forEach(Snapshot::close);
+                    remaining.clear();
+                });
+    }
+
+    private static Snapshot of(Fragments.Source chunks, Runnable release) {
+        return new Snapshot() {
+            @Override
+            public byte @Nullable [] next() {
+                return chunks.next();
+            }
+
+            @Override
+            public void close() {
+                release.run();
+            }
+        };
+    }
+}

@@ -1,0 +1,123 @@
+package io.idgraph.control;
+
+import io.idgraph.control.api.Administration;
+import io.idgraph.control.api.ControlSettings;
+import io.idgraph.control.api.Directory;
+import io.idgraph.control.api.NodeInfo;
+import io.idgraph.control.api.ShardLoad;
+import io.idgraph.control.catalog.ShardEntry;
+import io.idgraph.control.catalog.Update;
+import io.idgraph.control.leader.ControlMachine;
+import io.idgraph.control.leader.Coordinator;
+import io.idgraph.control.leader.LeaderRequests;
+import io.idgraph.control.message.Ask;
+import io.idgraph.control.node.CatalogCopy;
+import io.idgraph.control.node.ControlLink;
+import io.idgraph.control.node.Heartbeats;
+import io.idgraph.control.node.LocalAdministration;
+import io.idgraph.control.node.LocalDirectory;
+import io.idgraph.control.node.LocalReplicas;
+import io.idgraph.control.node.StallSurvey;
+import io.idgraph.platform.Loop;
+import io.idgraph.platform.Platform;
+import io.idgraph.replication.Replicas;
+import io.idgraph.replication.StateMachine;
+import io.idgraph.rpc.Calls;
+import io.idgraph.rpc.GroupCalls;
+import io.idgraph.rpc.Method;
+import io.idgraph.rpc.ServiceException;
+import io.idgraph.wire.ByteReader;
+import io.idgraph.wire.ByteWriter;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One node's part in membership, placement, tenant names and keys.
+ *
+ * <p>The facts live in a {@code catalog}, kept by the control group. Every {@code node} has a copy, and sends one
+ * heartbeat to the group's {@code leader}, which runs {@code placement} on what it hears.
+ */
+public final class Control {
+    private final Loop loop;
+    private final NodeInfo self;
+    private final List<String> seeds;
+    private final ControlSettings settings;
+    private final CatalogCopy copy;
+    private final ControlLink link;
+    private final LocalDirectory directory;
+    private final Heartbeats heartbeats;
+    private final Administration administration;
+    private @Nullable Replicas replicas;
+    private @Nullable Coordinator coordinator;
+
+    /**
+     * Reads the saved directory, and tells the network every address known so far.
+     *
+     * @param seeds node IDs and their addresses: for a founder the three founders, for others any nodes of the cluster
+     */
+    public Control(Platform platform, Calls calls, NodeInfo self, Map<String, String> seeds, ControlSettings settings) {
+        loop = platform.loop();
+        this.self = self;
+        this.seeds = seeds.keySet().stream().sorted().toList();
+        this.settings = settings;
+        copy = new CatalogCopy(platform);
+        // After the saved addresses, so that an operator can correct those.
+        new TreeMap<>(seeds).forEach(platform.network()::learn);
+        link = new ControlLink(loop, calls, copy, this.seeds);
+        directory = new LocalDirectory(copy, link, this.seeds);
+        heartbeats = new Heartbeats(loop, settings, copy, link);
+        administration = new LocalAdministration(loop, copy, link, directory, heartbeats.firstContact());
+        calls.serve(Method.CONTROL, this::answer);
+    }
+
+    /** An empty state machine for the control group. */
+    public StateMachine newMachine() {
+        return new ControlMachine(loop, settings, elected -> coordinator = elected);
+    }
+
+    public void start(Replicas replicas, GroupCalls groupCalls, Supplier<List<ShardLoad>> loads) {
+        this.replicas = replicas;
+        link.start(groupCalls);
+        heartbeats.start(new LocalReplicas(self, seeds, replicas, loads));
+    }
+
+    public Directory directory() {
+        return directory;
+    }
+
+    public Administration administration() {
+        return administration;
+    }
+
+    /** Whether this node knows enough of the cluster to take requests. May be called from any thread. */
+    public boolean isReady() {
+        return heartbeats.isReady();
+    }
+
+    private CompletableFuture<ByteWriter> answer(String from, ByteReader in) {
+        Ask ask = in.constant(Ask.values());
+        long knownVersion = in.varint();
+        return switch (ask) {
+            case FETCH -> CompletableFuture.completedFuture(Update.write(copy.catalog(), knownVersion));
+            case CATCH_UP ->
+                link.catchUpWith(from, knownVersion).thenApply(_ -> Update.write(copy.catalog(), knownVersion));
+            case STALLS, ACCEPT_LOSS ->
+                CompletableFuture.completedFuture(StallSurvey.answer(
+                        ask, in, Objects.requireNonNull(replicas), Update.write(copy.catalog(), knownVersion)));
+            default -> new LeaderRequests(loop, requireLeading()).answer(ask, knownVersion, in);
+        };
+    }
+
+    private Coordinator requireLeading() {
+        GroupCalls.requireLeader(replicas == null ? null : replicas.group(ShardEntry.CONTROL_GROUP));
+        if (coordinator == null || !coordinator.isLeading()) {
+            throw ServiceException.tryOtherNode();
+        }
+        return coordinator;
+    }
+}

@@ -1,0 +1,49 @@
+package io.idgraph.control.api;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the HTTP layer needs from the control group. The {@code cached} methods may be called from any thread; the
+ * others only on the loop. Their futures complete within 8 seconds, and fail only with a {@code ServiceException}.
+ */
+public interface Administration {
+    /** Null means only that {@link #key} must be asked. */
+    @Nullable
+    KeyEntry cachedKey(KeyHash hash);
+
+    /** Null means only that {@link Directory#tenant} must be asked. */
+    @Nullable
+    TenantEntry cachedTenant(String name);
+
+    /** Fails with {@code NOT_FOUND} once the control group has confirmed that there is no such key. */
+    CompletableFuture<KeyEntry> key(KeyHash hash);
+
+    /** Fails with {@code UNKNOWN_TENANT}, or with {@code CONFLICT} if the tenant has too many keys. */
+    CompletableFuture<KeyEntry> createKey(String tenant, KeyHash hash, KeyScope scope);
+
+    /** Oldest first. */
+    CompletableFuture<List<KeyEntry>> keys(String tenant);
+
+    /** Completes once every node that can be reached has dropped the key. Fails with {@code NOT_FOUND}. */
+    CompletableFuture<Void> revokeKey(String tenant, String keyId);
+
+    /** In order of name. */
+    CompletableFuture<List<TenantEntry>> tenants();
+
+    /** Never fails: see {@link ClusterView#controlLeader}. */
+    CompletableFuture<ClusterView> cluster();
+
+    /**
+     * Starts moving everything off a node. Fails with {@code NOT_FOUND}, or with {@code CONFLICT} if fewer than three
+     * nodes would be left.
+     */
+    CompletableFuture<Void> decommission(String node);
+
+    /** Never fails. */
+    CompletableFuture<StallReport> stalls();
+
+    /** Has every node {@linkplain io.idgraph.replication.Replicas#acceptLoss reopen} what it can. Never fails. */
+    CompletableFuture<StallReport> acceptLoss(List<String> gone);
+}

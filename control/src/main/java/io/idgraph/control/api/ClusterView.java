@@ -1,0 +1,30 @@
+package io.idgraph.control.api;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The nodes and shards, for operators.
+ *
+ * @param controlLeader null if the control group did not answer, in which case this is the asked node's last knowledge
+ */
+public record ClusterView(
+        List<Node> nodes, List<Shard> shards, @Nullable String controlLeader, List<String> controlReplicas) {
+    /** One node. {@code bytes} is what its replicas hold. */
+    public record Node(String id, String url, String zone, State state, long bytes) {}
+
+    /** One shard. {@code leader} is null while none is known. */
+    public record Shard(int id, @Nullable String leader, List<String> replicas, long bytes) {}
+
+    /** A node's state. The ordinal travels between nodes. */
+    public enum State {
+        UP,
+        /** Running, but it does not yet trust its disk, or some of its replicas are still catching up. */
+        RECOVERING,
+        DOWN,
+        /** Being decommissioned. It leaves the list once it holds nothing. */
+        DRAINING,
+        /** The control group could not be asked. */
+        UNKNOWN
+    }
+}

@@ -1,0 +1,23 @@
+package io.idgraph.control.api;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** What the data path needs from the control group, served from this node's copy so that it outlasts an outage. */
+public interface Directory {
+    /** The nodes believed to hold a group's replicas. Empty if unknown. */
+    List<String> nodesOf(int group);
+
+    @Nullable
+    TenantEntry cachedTenant(int id);
+
+    /** Asks the control group only on a miss, and fails with {@code UNKNOWN_TENANT} only if that confirms it. */
+    CompletableFuture<TenantEntry> tenant(String name, long deadline);
+
+    /** Throws if the cluster is too small to give the tenant this many shards. */
+    void requireRoomFor(String name, int partitions);
+
+    /** Creates the tenant if it is new, and sees that at least this many shards are wanted for it. */
+    CompletableFuture<TenantEntry> ensureTenant(String name, int partitions, long deadline);
+}

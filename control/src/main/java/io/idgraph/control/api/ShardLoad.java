@@ -1,0 +1,15 @@
+package io.idgraph.control.api;
+
+import java.util.List;
+
+/** What one shard replica holds and how busy it is, for placement. */
+public record ShardLoad(int shard, long bytes, List<TenantLoad> tenants) {
+    /**
+     * One tenant's part.
+     *
+     * @param homeMoves how often the tenant's home has moved, or -1 if this shard is not its home
+     * @param events the tenant's position, if this is its home
+     * @param slices the shards that hold the tenant's data now, if this is its home
+     */
+    public record TenantLoad(int tenant, long bytes, int homeMoves, long events, List<Integer> slices) {}
+}

@@ -1,0 +1,12 @@
+package io.idgraph.control.api;
+
+import java.util.List;
+
+/**
+ * What the control group knows of a tenant. Only {@code id}, {@code name} and {@code seed} are facts. The rest is a
+ * hint and a wish: the home's own log says where the tenant's data is, and the home works towards the wish.
+ *
+ * @param seed the secret that keys the tenant's hashes
+ * @param home a shard that is, or once was, the home; a former home names its successor
+ */
+public record TenantEntry(int id, String name, long seed, int home, int wantedHome, List<Integer> wantedShards) {}

@@ -1,0 +1,65 @@
+package io.idgraph.control.catalog;
+
+import io.idgraph.control.api.KeyEntry;
+import io.idgraph.control.api.KeyHash;
+import io.idgraph.wire.ByteReader;
+import io.idgraph.wire.ByteWriter;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedSet;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** The tenants' keys. Only {@link #find} may be called off the loop. */
+public final class ApiKeys {
+    public static final int PER_TENANT_MAX = 1_000;
+    public static final int TOTAL_MAX = 100_000;
+    private static final int REVOKED_KEPT = 1_024;
+
+    private final Map<KeyHash, KeyEntry> byHash = new ConcurrentHashMap<>();
+    private final Map<String, List<KeyEntry>> byTenant = new TreeMap<>();
+
+    /** Keeps a late repeat of the request that created a key from bringing it back. */
+    private final SequencedSet<KeyHash> revoked = new LinkedHashSet<>();
+
+    public @Nullable KeyEntry find(KeyHash hash) {
+        return byHash.get(hash);
+    }
+
+    /** Oldest first. */
+    public List<KeyEntry> of(String tenant) {
+        return List.copyOf(byTenant.getOrDefault(tenant, List.of()));
+    }
+
+    void add(KeyEntry key) {
+        boolean hasRoom = byHash.size() < TOTAL_MAX
+                && byTenant.getOrDefault(key.tenant(), List.of()).size() < PER_TENANT_MAX;
+        if (hasRoom && !revoked.contains(key.hash()) && byHash.putIfAbsent(key.hash(), key) == null) {
+            byTenant.computeIfAbsent(key.tenant(), _ -> new ArrayList<>()).add(key);
+        }
+    }
+
+    void revoke(KeyHash hash) {
+        KeyEntry key = byHash.remove(hash);
+        if (key != null) {
+            byTenant.getOrDefault(key.tenant(), new ArrayList<>()).remove(key);
+            revoked.add(hash);
+            if (revoked.size() > REVOKED_KEPT) {
+                revoked.removeFirst();
+            }
+        }
+    }
+
+    void restore(ByteReader in) {
+        in.list(KeyEntry::read).forEach(this::add);
+        revoked.addAll(in.list(KeyHash::read));
+    }
+
+    void writeTo(ByteWriter out) {
+        out.list(byTenant.values().stream().flatMap(List::stream).toList(), KeyEntry::writeTo);
+        out.list(revoked, KeyHash::writeTo);
+    }
+}

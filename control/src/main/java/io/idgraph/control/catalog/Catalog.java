@@ -1,0 +1,207 @@
+package io.idgraph.control.catalog;
+
+import io.idgraph.control.api.NodeInfo;
+import io.idgraph.control.api.TenantEntry;
+import io.idgraph.control.catalog.NodeEntry.Standing;
+import io.idgraph.wire.ByteReader;
+import io.idgraph.wire.ByteWriter;
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Everything the control group stores: nodes, shards, tenants and keys. It is a pure function of its changes, so the
+ * group's replicas and every node's copy are the same thing at different versions. Only {@link #tenant(String)} and
+ * {@link ApiKeys#find} may be called off the loop.
+ */
+public final class Catalog {
+    public static final int TENANTS_MAX = 50_000;
+    private static final int FORMAT = 1;
+    private static final int CHANGES_KEPT = 4_096;
+
+    /** The version's top bits count the {@linkplain #resumeAfterLoss losses}, and each has its own range of IDs. */
+    private static final int LOSS_SHIFT = 40;
+
+    private static final int IDS_PER_LOSS = 100_000;
+
+    private final NavigableMap<String, NodeEntry> nodes = new TreeMap<>();
+    private final NavigableMap<Integer, ShardEntry> groups = new TreeMap<>();
+    private final NavigableMap<Integer, TenantRecord> tenants = new TreeMap<>();
+    private final Map<String, TenantRecord> tenantsByName = new ConcurrentHashMap<>();
+    private final ApiKeys keys = new ApiKeys();
+    private final Deque<Change> recent = new ArrayDeque<>();
+    private long version;
+
+    public static Catalog read(ByteReader in) {
+        in.requireVersion("the directory", FORMAT);
+        var catalog = new Catalog();
+        catalog.version = in.varint();
+        in.list(NodeEntry::read).forEach(node -> catalog.nodes.put(node.id(), node));
+        in.list(ShardEntry::read).forEach(shard -> catalog.groups.put(shard.id(), shard));
+        in.list(TenantRecord::read).forEach(catalog::put);
+        catalog.keys.restore(in);
+        return catalog;
+    }
+
+    public ByteWriter writeTo(ByteWriter out) {
+        out.u8(FORMAT).varint(version);
+        out.list(nodes.values(), NodeEntry::writeTo);
+        out.list(groups.values(), ShardEntry::writeTo);
+        out.list(tenants.values(), TenantRecord::writeTo);
+        keys.writeTo(out);
+        return out;
+    }
+
+    /** Rises by one with each change. */
+    public long version() {
+        return version;
+    }
+
+    /** The changes after a version, or null if they are no longer all kept. */
+    public @Nullable List<Change> changesAfter(long known) {
+        long missing = Math.max(0, version - known);
+        return missing > recent.size()
+                ? null
+                : recent.reversed().stream().limit(missing).toList().reversed();
+    }
+
+    public @Nullable NodeEntry node(String id) {
+        return nodes.get(id);
+    }
+
+    /** In order of ID, retired ones included. */
+    public Collection<NodeEntry> nodes() {
+        return Collections.unmodifiableCollection(nodes.values());
+    }
+
+    public int activeNodeCount() {
+        return (int) nodes.values().stream().filter(NodeEntry::isActive).count();
+    }
+
+    public boolean canSpareNode() {
+        return activeNodeCount() > ShardEntry.REPLICAS;
+    }
+
+    public @Nullable ShardEntry group(int id) {
+        return groups.get(id);
+    }
+
+    /** The control group and all shards, in order of ID. */
+    public Collection<ShardEntry> groups() {
+        return Collections.unmodifiableCollection(groups.values());
+    }
+
+    /** The shards that may be given tenants. */
+    public List<ShardEntry> openShards() {
+        return groups.tailMap(ShardEntry.CONTROL_GROUP, false).values().stream()
+                .filter(ShardEntry::open)
+                .toList();
+    }
+
+    public int nextShardId() {
+        return nextId(groups);
+    }
+
+    public @Nullable TenantRecord tenant(int id) {
+        return tenants.get(id);
+    }
+
+    public @Nullable TenantRecord tenant(String name) {
+        return tenantsByName.get(name);
+    }
+
+    /** In order of ID. */
+    public Collection<TenantRecord> tenants() {
+        return Collections.unmodifiableCollection(tenants.values());
+    }
+
+    public ApiKeys keys() {
+        return keys;
+    }
+
+    public void apply(Change change) {
+        switch (change) {
+            case Change.NodeJoined(var info, long incarnation) -> join(info, incarnation);
+            case Change.NodeDraining(var id) -> {
+                if (canSpareNode()) {
+                    advance(id, Standing.ACTIVE, Standing.DRAINING);
+                }
+            }
+            case Change.NodeRetired(var id) -> advance(id, Standing.DRAINING, Standing.RETIRED);
+            case Change.ShardCreated(var shard) -> groups.putIfAbsent(shard.id(), shard);
+            case Change.ReplicasSeen(int id, var seen) ->
+                groups.computeIfPresent(id, (_, old) -> new ShardEntry(id, old.founders(), true, seen, old.wanted()));
+            case Change.ReplicasWanted(int id, var wanted) ->
+                groups.computeIfPresent(
+                        id, (_, old) -> new ShardEntry(id, old.founders(), old.open(), old.replicas(), wanted));
+            case Change.TenantAsked asked -> ask(asked);
+            case Change.HomeSeen(int id, int home, int moves) -> {
+                TenantRecord old = tenant(id);
+                if (old != null && moves > old.homeMoves()) {
+                    put(old.withHome(home, moves));
+                }
+            }
+            case Change.PlacementWanted(int id, int home, var shards) -> {
+                TenantRecord old = tenant(id);
+                if (old != null) {
+                    put(old.withWish(home, shards));
+                }
+            }
+            case Change.KeyCreated(var key) -> keys.add(key);
+            case Change.KeyRevoked(var hash) -> keys.revoke(hash);
+        }
+        version++;
+        recent.addLast(change);
+        if (recent.size() > CHANGES_KEPT) {
+            recent.removeFirst();
+        }
+    }
+
+    /**
+     * Leaps past every version and ID that lost changes may have used. Copies that have those changes are then replaced,
+     * and no new tenant meets a lost one's records.
+     */
+    public void resumeAfterLoss() {
+        version = ((version >>> LOSS_SHIFT) + 1) << LOSS_SHIFT;
+        recent.clear();
+    }
+
+    private int nextId(NavigableMap<Integer, ?> used) {
+        return 1 + Math.max(used.isEmpty() ? 0 : used.lastKey(), (int) (version >>> LOSS_SHIFT) * IDS_PER_LOSS);
+    }
+
+    /** A retired node's ID may be used again, but only with another disk. */
+    private void join(NodeInfo info, long incarnation) {
+        NodeEntry old = nodes.get(info.id());
+        Standing standing =
+                old == null || (old.isRetired() && old.hadOtherDisk(incarnation)) ? Standing.ACTIVE : old.standing();
+        nodes.put(info.id(), new NodeEntry(info, incarnation, standing));
+    }
+
+    private void advance(String id, Standing from, Standing to) {
+        nodes.computeIfPresent(id, (_, node) -> node.standing() == from ? node.with(to) : node);
+    }
+
+    private void ask(Change.TenantAsked asked) {
+        TenantRecord old = tenant(asked.name());
+        if (old != null) {
+            put(new TenantRecord(old.entry(), Math.max(old.partitions(), asked.partitions()), old.homeMoves()));
+        } else if (tenants.size() < TENANTS_MAX) {
+            int home = asked.home();
+            var entry = new TenantEntry(nextId(tenants), asked.name(), asked.seed(), home, home, List.of(home));
+            put(new TenantRecord(entry, asked.partitions(), 0));
+        }
+    }
+
+    private void put(TenantRecord tenant) {
+        tenants.put(tenant.entry().id(), tenant);
+        tenantsByName.put(tenant.entry().name(), tenant);
+    }
+}

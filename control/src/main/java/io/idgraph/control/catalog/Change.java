@@ -1,0 +1,82 @@
+package io.idgraph.control.catalog;
+
+import io.idgraph.control.api.KeyEntry;
+import io.idgraph.control.api.KeyHash;
+import io.idgraph.control.api.NodeInfo;
+import io.idgraph.wire.ByteReader;
+import io.idgraph.wire.ByteWriter;
+import io.idgraph.wire.MalformedException;
+import java.util.List;
+
+/**
+ * One step of the catalog's history: the unit both of the control group's log and of the deltas sent to every node.
+ * A change that no longer makes sense when it is applied does nothing, so any of them may be proposed twice.
+ */
+public sealed interface Change {
+    /** A node is new, or has another address, size or disk. */
+    record NodeJoined(NodeInfo info, long incarnation) implements Change {}
+
+    record NodeDraining(String node) implements Change {}
+
+    record NodeRetired(String node) implements Change {}
+
+    record ShardCreated(ShardEntry shard) implements Change {}
+
+    /** A shard's leader has reported these voters. */
+    record ReplicasSeen(int shard, List<String> nodes) implements Change {}
+
+    record ReplicasWanted(int shard, List<String> nodes) implements Change {}
+
+    /** Creates the tenant if it is new. Otherwise only {@code partitions} counts, and only upwards. */
+    record TenantAsked(String name, long seed, int home, int partitions) implements Change {}
+
+    record HomeSeen(int tenant, int home, int homeMoves) implements Change {}
+
+    record PlacementWanted(int tenant, int home, List<Integer> shards) implements Change {}
+
+    record KeyCreated(KeyEntry key) implements Change {}
+
+    record KeyRevoked(KeyHash hash) implements Change {}
+
+    static Change read(ByteReader in) {
+        int tag = in.u8();
+        return switch (tag) {
+            case 0 -> new NodeJoined(NodeInfo.read(in), in.i64());
+            case 1 -> new NodeDraining(in.string());
+            case 2 -> new NodeRetired(in.string());
+            case 3 -> new ShardCreated(ShardEntry.read(in));
+            case 4 -> new ReplicasSeen(in.smallVarint(), Lists.readNodes(in));
+            case 5 -> new ReplicasWanted(in.smallVarint(), Lists.readNodes(in));
+            case 6 -> new TenantAsked(in.string(), in.i64(), in.smallVarint(), in.smallVarint());
+            case 7 -> new HomeSeen(in.smallVarint(), in.smallVarint(), in.smallVarint());
+            case 8 -> new PlacementWanted(in.smallVarint(), in.smallVarint(), Lists.readShards(in));
+            case 9 -> new KeyCreated(KeyEntry.read(in));
+            case 10 -> new KeyRevoked(KeyHash.read(in));
+            default -> throw new MalformedException("unknown catalog change " + tag);
+        };
+    }
+
+    default void writeTo(ByteWriter out) {
+        switch (this) {
+            case NodeJoined(var info, long incarnation) -> {
+                info.writeTo(out.u8(0));
+                out.i64(incarnation);
+            }
+            case NodeDraining(var node) -> out.u8(1).string(node);
+            case NodeRetired(var node) -> out.u8(2).string(node);
+            case ShardCreated(var shard) -> shard.writeTo(out.u8(3));
+            case ReplicasSeen(int shard, var nodes) ->
+                Lists.writeNodes(nodes, out.u8(4).varint(shard));
+            case ReplicasWanted(int shard, var nodes) ->
+                Lists.writeNodes(nodes, out.u8(5).varint(shard));
+            case TenantAsked(var name, long seed, int home, int partitions) ->
+                out.u8(6).string(name).i64(seed).varint(home).varint(partitions);
+            case HomeSeen(int tenant, int home, int moves) ->
+                out.u8(7).varint(tenant).varint(home).varint(moves);
+            case PlacementWanted(int tenant, int home, var shards) ->
+                Lists.writeShards(shards, out.u8(8).varint(tenant).varint(home));
+            case KeyCreated(var key) -> key.writeTo(out.u8(9));
+            case KeyRevoked(var hash) -> hash.writeTo(out.u8(10));
+        }
+    }
+}

@@ -1,0 +1,59 @@
+package io.idgraph.control.catalog;
+
+import io.idgraph.control.api.NodeInfo;
+import io.idgraph.replication.Member;
+import io.idgraph.wire.ByteReader;
+import io.idgraph.wire.ByteWriter;
+
+/** A node that has joined, and the incarnation of the disk it last had. */
+public record NodeEntry(NodeInfo info, long incarnation, Standing standing) {
+    /** Stands for the incarnation until a node has one. */
+    public static final long NO_DISK = 0;
+
+    /** A node that a group names but that has never joined. */
+    public static NodeEntry absent(String id) {
+        return new NodeEntry(new NodeInfo(id, "", "", "", 0, 0), NO_DISK, Standing.ACTIVE);
+    }
+
+    static NodeEntry read(ByteReader in) {
+        return new NodeEntry(NodeInfo.read(in), in.i64(), in.constant(Standing.values()));
+    }
+
+    void writeTo(ByteWriter out) {
+        info.writeTo(out);
+        out.i64(incarnation).constant(standing);
+    }
+
+    public String id() {
+        return info.id();
+    }
+
+    public Member member() {
+        return new Member(id(), incarnation);
+    }
+
+    public boolean isActive() {
+        return standing == Standing.ACTIVE;
+    }
+
+    public boolean isRetired() {
+        return standing == Standing.RETIRED;
+    }
+
+    /** A node that named no disk before may simply not have finished reading this one. */
+    boolean hadOtherDisk(long presentIncarnation) {
+        return incarnation != NO_DISK && incarnation != presentIncarnation;
+    }
+
+    NodeEntry with(Standing next) {
+        return new NodeEntry(info, incarnation, next);
+    }
+
+    /** The ordinal is stored. */
+    public enum Standing {
+        ACTIVE,
+        DRAINING,
+        /** Remembered so that the process, if it is still running, does not join again. */
+        RETIRED
+    }
+}

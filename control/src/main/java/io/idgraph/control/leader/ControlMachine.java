@@ -1,0 +1,100 @@
+package io.idgraph.control.leader;
+
+import io.idgraph.control.api.ControlSettings;
+import io.idgraph.control.catalog.Catalog;
+import io.idgraph.control.catalog.Change;
+import io.idgraph.platform.Loop;
+import io.idgraph.replication.Group;
+import io.idgraph.replication.StateMachine;
+import io.idgraph.wire.ByteReader;
+import io.idgraph.wire.ByteWriter;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The control group's state machine. An entry is a list of changes to the catalog. */
+public final class ControlMachine implements StateMachine {
+    private static final int ENTRY_FORMAT_VERSION = 1;
+    private static final int CHUNK_BYTES = 1 << 20;
+
+    private final Loop loop;
+    private final ControlSettings settings;
+    private final Consumer<Coordinator> onElected;
+
+    private ByteWriter restored = new ByteWriter();
+    private Catalog catalog = new Catalog();
+    private @Nullable Group group;
+    private @Nullable Coordinator coordinator;
+
+    public ControlMachine(Loop loop, ControlSettings settings, Consumer<Coordinator> onElected) {
+        this.loop = loop;
+        this.settings = settings;
+        this.onElected = onElected;
+    }
+
+    static byte[] entryOf(List<Change> changes) {
+        return new ByteWriter()
+                .u8(ENTRY_FORMAT_VERSION)
+                .list(changes, Change::writeTo)
+                .toBytes();
+    }
+
+    @Override
+    public @Nullable Object apply(byte[] entry) {
+        var in = new ByteReader(entry);
+        in.requireVersion("an entry of the control log", ENTRY_FORMAT_VERSION);
+        in.list(Change::read).forEach(catalog::apply);
+        return null;
+    }
+
+    @Override
+    public Snapshot snapshot() {
+        var rest = new ByteReader(catalog.writeTo(new ByteWriter()).toBytes());
+        return new Snapshot() {
+            @Override
+            public byte @Nullable [] next() {
+                return rest.hasMore() ? rest.raw(Math.min(CHUNK_BYTES, rest.remaining())) : null;
+            }
+
+            @Override
+            public void close() {}
+        };
+    }
+
+    @Override
+    public void resumeAfterLoss(int seconds) {
+        catalog.resumeAfterLoss();
+    }
+
+    @Override
+    public void restore(byte[] chunk) {
+        restored.raw(chunk);
+    }
+
+    @Override
+    public void start(Group started) {
+        group = started;
+        if (restored.size() > 0) {
+            catalog = Catalog.read(new ByteReader(restored.toBytes()));
+            restored = new ByteWriter();
+        }
+    }
+
+    @Override
+    public void leadershipChanged(boolean leading) {
+        close();
+        if (leading) {
+            coordinator = new Coordinator(loop, settings, Objects.requireNonNull(group), catalog);
+            onElected.accept(coordinator);
+        }
+    }
+
+    @Override
+    public void close() {
+        if (coordinator != null) {
+            coordinator.stop();
+            coordinator = null;
+        }
+    }
+}

@@ -1,0 +1,173 @@
+package io.idgraph.control.leader;
+
+import io.idgraph.control.api.ClusterView;
+import io.idgraph.control.api.ControlSettings;
+import io.idgraph.control.catalog.Catalog;
+import io.idgraph.control.catalog.Change;
+import io.idgraph.control.catalog.ShardEntry;
+import io.idgraph.control.message.LeaderTransfer;
+import io.idgraph.control.message.Report;
+import io.idgraph.control.placement.HomeChooser;
+import io.idgraph.control.placement.Observations;
+import io.idgraph.control.placement.Plan;
+import io.idgraph.control.placement.Planner;
+import io.idgraph.platform.Loop;
+import io.idgraph.replication.Group;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The control leader for one term. In each round it records what the reports have shown or, if there is nothing to
+ * record, runs the planner. A round waits for the previous one to commit, so no plan is made twice.
+ */
+public final class Coordinator {
+    private static final Logger LOG = LoggerFactory.getLogger(Coordinator.class);
+    private static final long HURRY_MILLIS = 20;
+
+    private final Loop loop;
+    private final ControlSettings settings;
+    private final Group group;
+    private final Catalog catalog;
+    private final Reports reports;
+    private final Map<Integer, LeaderTransfer> handovers = new HashMap<>();
+    private Loop.Timer timer = () -> {};
+    private @Nullable HomeChooser homes;
+    private boolean caughtUp;
+    private boolean committing;
+    private boolean hurried;
+    private boolean stopped;
+    private long nextBalance;
+
+    Coordinator(Loop loop, ControlSettings settings, Group group, Catalog catalog) {
+        this.loop = loop;
+        this.settings = settings;
+        this.group = group;
+        this.catalog = catalog;
+        reports = new Reports(settings, catalog, loop.millis());
+        // Rates need two load reports from every node. A new cluster has none to wait for.
+        nextBalance = loop.millis()
+                + (catalog.tenants().isEmpty() ? 2 * settings.heartbeatMillis() : 3 * settings.balanceMillis());
+        hurry();
+    }
+
+    public boolean isLeading() {
+        return !stopped && group.isLeader();
+    }
+
+    void stop() {
+        stopped = true;
+        timer.cancel();
+    }
+
+    Catalog catalog() {
+        return catalog;
+    }
+
+    /** Completes once the catalog has everything committed before the call. */
+    CompletableFuture<Void> barrier() {
+        return group.readBarrier();
+    }
+
+    /** Completes once the catalog has everything that earlier leaders committed. Free after the first time. */
+    CompletableFuture<Void> whenCaughtUp() {
+        return caughtUp ? CompletableFuture.completedFuture(null) : barrier().thenRun(() -> caughtUp = true);
+    }
+
+    CompletableFuture<Void> commit(List<Change> changes) {
+        return group.propose(ControlMachine.entryOf(changes)).thenAccept(_ -> {});
+    }
+
+    /** Takes a heartbeat, and gives the handovers that its sender is to make. */
+    List<LeaderTransfer> hear(Report report) {
+        reports.take(report, loop.millis());
+        if (reports.isNews(report)) {
+            hurry();
+        }
+        List<LeaderTransfer> orders = new ArrayList<>();
+        for (Report.Lead lead : report.leads()) {
+            LeaderTransfer handover = handovers.remove(lead.group());
+            if (handover != null) {
+                orders.add(handover);
+            }
+        }
+        return orders;
+    }
+
+    ClusterView view() {
+        return reports.observe(loop.millis()).view(catalog, group.leader());
+    }
+
+    /** A shard for a new tenant. Some shard must be open. */
+    int chooseHome() {
+        if (homes == null || homes.shardCount() != catalog.openShards().size()) {
+            homes = new HomeChooser(catalog, reports.observe(loop.millis()), settings);
+        }
+        return homes.next();
+    }
+
+    /** Brings the next round forward. A large cluster's rounds cost more, so it waits longer. */
+    void hurry() {
+        if (!hurried && !stopped) {
+            hurried = true;
+            scheduleRound(Math.min(
+                    settings.heartbeatMillis(), HURRY_MILLIS + catalog.nodes().size()));
+        }
+    }
+
+    private void scheduleRound(long delayMillis) {
+        timer.cancel();
+        timer = loop.schedule(delayMillis, this::round);
+    }
+
+    private void round() {
+        hurried = false;
+        scheduleRound(settings.heartbeatMillis());
+        reports.stillListening(loop.millis());
+        if (committing) {
+            hurry();
+        } else if (!caughtUp) {
+            await(whenCaughtUp());
+        } else {
+            List<Change> news = reports.unrecorded(loop.millis());
+            record(news.isEmpty() ? plan() : news);
+        }
+    }
+
+    private List<Change> plan() {
+        Observations seen = reports.observe(loop.millis());
+        homes = null;
+        if (catalog.group(ShardEntry.CONTROL_GROUP) == null) {
+            return List.of(new Change.ShardCreated(ShardEntry.founding(group.voters())));
+        }
+        List<Change> urgent = Planner.repair(catalog, seen, settings);
+        if (!urgent.isEmpty() || loop.millis() < nextBalance) {
+            return urgent;
+        }
+        nextBalance = loop.millis() + settings.balanceMillis();
+        Plan plan = Planner.balance(catalog, seen, settings);
+        handovers.clear();
+        plan.handovers().forEach(handover -> handovers.put(handover.shard(), handover));
+        return plan.changes();
+    }
+
+    private void record(List<Change> changes) {
+        if (!changes.isEmpty()) {
+            changes.forEach(change -> LOG.info("{}", change));
+            await(commit(changes));
+        }
+    }
+
+    private void await(CompletableFuture<Void> step) {
+        committing = true;
+        step.whenComplete((_, _) -> {
+            committing = false;
+            hurry();
+        });
+    }
+}

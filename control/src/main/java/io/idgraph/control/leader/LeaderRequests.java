@@ -1,0 +1,109 @@
+package io.idgraph.control.leader;
+
+import io.idgraph.control.api.KeyEntry;
+import io.idgraph.control.api.KeyHash;
+import io.idgraph.control.catalog.ApiKeys;
+import io.idgraph.control.catalog.Catalog;
+import io.idgraph.control.catalog.Change;
+import io.idgraph.control.catalog.TenantRecord;
+import io.idgraph.control.catalog.Update;
+import io.idgraph.control.message.Ask;
+import io.idgraph.control.message.ClusterViews;
+import io.idgraph.control.message.LeaderTransfer;
+import io.idgraph.control.message.Report;
+import io.idgraph.control.placement.Sizing;
+import io.idgraph.platform.Loop;
+import io.idgraph.rpc.Failure;
+import io.idgraph.rpc.ServiceException;
+import io.idgraph.wire.ByteReader;
+import io.idgraph.wire.ByteWriter;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/** Answers the calls that only the control leader can. */
+public final class LeaderRequests {
+    private static final long SHARDS_WAIT_MILLIS = 3_000;
+    private static final long POLL_MILLIS = 25;
+
+    private final Loop loop;
+    private final Coordinator coordinator;
+    private final Catalog catalog;
+
+    public LeaderRequests(Loop loop, Coordinator coordinator) {
+        this.loop = loop;
+        this.coordinator = coordinator;
+        catalog = coordinator.catalog();
+    }
+
+    public CompletableFuture<ByteWriter> answer(Ask ask, long knownVersion, ByteReader in) {
+        Supplier<ByteWriter> update = () -> Update.write(catalog, knownVersion);
+        if (ask == Ask.HEARTBEAT) {
+            List<LeaderTransfer> handovers = coordinator.hear(Report.read(in));
+            return coordinator.whenCaughtUp().thenApply(_ -> update.get().list(handovers, LeaderTransfer::writeTo));
+        }
+        return coordinator
+                .barrier()
+                .thenCompose(_ -> perform(ask, in))
+                .thenApply(_ -> ask == Ask.VIEW ? ClusterViews.write(coordinator.view(), update.get()) : update.get());
+    }
+
+    private CompletableFuture<Void> perform(Ask ask, ByteReader in) {
+        return switch (ask) {
+            case ENSURE_TENANT -> ensureTenant(in.string(), in.smallVarint());
+            case CREATE_KEY -> createKey(KeyEntry.read(in));
+            case REVOKE_KEY -> commit(new Change.KeyRevoked(KeyHash.read(in)));
+            case DECOMMISSION -> commit(new Change.NodeDraining(in.string()));
+            default -> CompletableFuture.completedFuture(null);
+        };
+    }
+
+    private CompletableFuture<Void> ensureTenant(String name, int partitions) {
+        Sizing.requireRoomFor(partitions, catalog.activeNodeCount());
+        require(!catalog.openShards().isEmpty(), Failure.UNAVAILABLE, "the cluster has no shard yet");
+        return commit(new Change.TenantAsked(name, loop.random().nextLong(), coordinator.chooseHome(), partitions))
+                .thenCompose(_ -> {
+                    require(
+                            catalog.tenant(name) != null,
+                            Failure.CONFLICT,
+                            "a cluster may have at most " + Catalog.TENANTS_MAX + " tenants");
+                    var placed = new CompletableFuture<Void>();
+                    awaitShards(name, loop.millis() + SHARDS_WAIT_MILLIS, placed);
+                    return placed;
+                });
+    }
+
+    /** The wish is saved either way. Waiting lets a new tenant start out spread, with nothing to move. */
+    private void awaitShards(String name, long deadline, CompletableFuture<Void> placed) {
+        TenantRecord tenant = catalog.tenant(name);
+        if (tenant != null && tenant.entry().wantedShards().size() < tenant.partitions() && loop.millis() < deadline) {
+            coordinator.hurry();
+            loop.schedule(POLL_MILLIS, () -> awaitShards(name, deadline, placed));
+        } else {
+            placed.complete(null);
+        }
+    }
+
+    private CompletableFuture<Void> createKey(KeyEntry key) {
+        require(
+                catalog.tenant(key.tenant()) != null,
+                Failure.UNKNOWN_TENANT,
+                "there is no tenant named " + key.tenant());
+        return commit(new Change.KeyCreated(key))
+                .thenRun(() -> require(
+                        catalog.keys().find(key.hash()) != null,
+                        Failure.CONFLICT,
+                        "a tenant may have at most " + ApiKeys.PER_TENANT_MAX + " keys, and a cluster "
+                                + ApiKeys.TOTAL_MAX));
+    }
+
+    private CompletableFuture<Void> commit(Change change) {
+        return coordinator.commit(List.of(change));
+    }
+
+    private static void require(boolean condition, Failure failure, String message) {
+        if (!condition) {
+            throw new ServiceException(failure, message);
+        }
+    }
+}

@@ -1,0 +1,30 @@
+package io.idgraph.control.message;
+
+import io.idgraph.wire.ByteWriter;
+
+/**
+ * The kinds of control call. A request starts with its kind and the version of the caller's copy of the catalog, and
+ * every reply starts with the update that this copy lacks. The ordinal travels between nodes.
+ */
+public enum Ask {
+    /** To any node: only the update, from that node's copy. */
+    FETCH,
+    /** To any node: it answers once its copy is as new as the caller's, and saved. */
+    CATCH_UP,
+    /** To any node: the stalled groups whose best log it has. */
+    STALLS,
+    /** The same, after it has reopened those that it can. */
+    ACCEPT_LOSS,
+    /** To the control leader, like all below: an update that has everything committed before the call. */
+    REFRESH,
+    HEARTBEAT,
+    ENSURE_TENANT,
+    CREATE_KEY,
+    REVOKE_KEY,
+    DECOMMISSION,
+    VIEW;
+
+    public ByteWriter request(long knownVersion) {
+        return new ByteWriter().constant(this).varint(knownVersion);
+    }
+}

@@ -1,0 +1,42 @@
+package io.idgraph.control.message;
+
+import io.idgraph.control.api.ClusterView;
+import io.idgraph.control.api.ClusterView.Node;
+import io.idgraph.control.api.ClusterView.Shard;
+import io.idgraph.control.api.ClusterView.State;
+import io.idgraph.control.catalog.Lists;
+import io.idgraph.wire.ByteReader;
+import io.idgraph.wire.ByteWriter;
+
+/** The encoding of a {@link ClusterView}. */
+public final class ClusterViews {
+    private ClusterViews() {}
+
+    public static ClusterView read(ByteReader in) {
+        return new ClusterView(
+                in.list(node -> new Node(
+                        node.string(), node.string(), node.string(), node.constant(State.values()), node.varint())),
+                in.list(shard -> new Shard(
+                        shard.smallVarint(),
+                        shard.optional(ByteReader::string),
+                        Lists.readNodes(shard),
+                        shard.varint())),
+                in.optional(ByteReader::string),
+                Lists.readNodes(in));
+    }
+
+    public static ByteWriter write(ClusterView view, ByteWriter out) {
+        out.list(
+                view.nodes(),
+                (node, item) -> item.string(node.id())
+                        .string(node.url())
+                        .string(node.zone())
+                        .constant(node.state())
+                        .varint(node.bytes()));
+        out.list(view.shards(), (shard, item) -> {
+            item.varint(shard.id()).optionalString(shard.leader());
+            item.strings(shard.replicas()).varint(shard.bytes());
+        });
+        return out.optionalString(view.controlLeader()).strings(view.controlReplicas());
+    }
+}

@@ -1,0 +1,84 @@
+package io.idgraph.control.node;
+
+import io.idgraph.control.catalog.Catalog;
+import io.idgraph.platform.Disk;
+import io.idgraph.platform.DiskFile;
+import io.idgraph.wire.ByteReader;
+import io.idgraph.wire.ByteWriter;
+import io.idgraph.wire.Checksum;
+import io.idgraph.wire.MalformedException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A node's saved copy of the catalog: a CRC-32C, then the catalog, which starts with its format version. */
+final class CatalogFile {
+    private static final Logger LOG = LoggerFactory.getLogger(CatalogFile.class);
+    private static final String NAME = "directory";
+    private static final String DRAFT = "directory.new";
+
+    private final Disk disk;
+
+    CatalogFile(Disk disk) {
+        this.disk = disk;
+    }
+
+    /** A missing or damaged file gives an empty catalog, since any other node can supply a copy. */
+    Catalog load() {
+        try {
+            return disk.list().contains(NAME) ? decode(readAll()) : new Catalog();
+        } catch (IOException | MalformedException e) {
+            LOG.warn("The saved directory is unreadable and will be fetched again: {}", e.getMessage());
+            return new Catalog();
+        }
+    }
+
+    /** One at a time. */
+    CompletableFuture<Void> save(Catalog catalog) {
+        byte[] body = catalog.writeTo(new ByteWriter()).toBytes();
+        ByteWriter content =
+                new ByteWriter().i32(Checksum.of(body, 0, body.length)).raw(body);
+        try {
+            DiskFile draft = disk.open(DRAFT);
+            try {
+                draft.truncate(0);
+                draft.write(0, content.array(), 0, content.size());
+                return draft.sync().thenCompose(_ -> publishDraft());
+            } finally {
+                draft.close();
+            }
+        } catch (IOException e) {
+            return CompletableFuture.failedFuture(e);
+        }
+    }
+
+    private CompletableFuture<Void> publishDraft() {
+        try {
+            disk.rename(DRAFT, NAME);
+            return disk.syncDirectory();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private byte[] readAll() throws IOException {
+        DiskFile file = disk.open(NAME);
+        try {
+            byte[] content = new byte[Math.toIntExact(file.size())];
+            file.read(0, content, 0, content.length);
+            return content;
+        } finally {
+            file.close();
+        }
+    }
+
+    private static Catalog decode(byte[] content) {
+        var in = new ByteReader(content);
+        if (in.i32() != Checksum.of(content, in.position(), in.remaining())) {
+            throw new MalformedException("its checksum is wrong");
+        }
+        return Catalog.read(in);
+    }
+}

@@ -1,0 +1,103 @@
+package io.idgraph.control.node;
+
+import io.idgraph.control.api.ControlSettings;
+import io.idgraph.control.catalog.Catalog;
+import io.idgraph.control.message.Ask;
+import io.idgraph.control.message.LeaderTransfer;
+import io.idgraph.control.message.Report;
+import io.idgraph.control.placement.Sizing;
+import io.idgraph.platform.Loop;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A node's only regular control traffic: one call to the control leader, which carries its report and brings back
+ * news and orders. Joining is nothing more than the first of them.
+ */
+public final class Heartbeats {
+    private static final long FIRST_CONTACT_MILLIS = 3_000;
+    private static final long CALL_MILLIS = 1_000;
+
+    /** How much faster a node beats until it is ready, as founding a cluster takes several exchanges. */
+    private static final int STARTING_PACE = 5;
+
+    private final Loop loop;
+    private final ControlSettings settings;
+    private final CatalogCopy copy;
+    private final ControlLink link;
+    private final CompletableFuture<Void> firstContact = new CompletableFuture<>();
+    private volatile boolean ready;
+    private @Nullable Report lastHeard;
+    private boolean calling;
+    private long nextBeat;
+    private long nextLoads;
+
+    public Heartbeats(Loop loop, ControlSettings settings, CatalogCopy copy, ControlLink link) {
+        this.loop = loop;
+        this.settings = settings;
+        this.copy = copy;
+        this.link = link;
+        nextBeat = loop.millis();
+        nextLoads = nextBeat;
+    }
+
+    public void start(LocalReplicas replicas) {
+        loop.schedule(FIRST_CONTACT_MILLIS, () -> firstContact.complete(null));
+        if (copy.catalog().version() == 0) {
+            link.fetchFromSomePeer();
+        }
+        tick(replicas);
+    }
+
+    /** Completes when the control leader first answers, or has had a fair chance to. */
+    public CompletableFuture<Void> firstContact() {
+        return firstContact;
+    }
+
+    public boolean isReady() {
+        return ready;
+    }
+
+    private void tick(LocalReplicas replicas) {
+        Catalog catalog = copy.catalog();
+        ready = ready || (firstContact.isDone() && catalog.openShards().size() >= Sizing.SHARDS_MIN);
+        int pace = ready ? 1 : STARTING_PACE;
+        replicas.foundGroups(catalog);
+        Report report = replicas.report(catalog);
+        // Looking costs nothing, and lets the end of a recovery be told at once.
+        loop.schedule(settings.heartbeatMillis() / (report.healthy() ? pace : STARTING_PACE), () -> tick(replicas));
+        if (!calling && (loop.millis() >= nextBeat || !report.equals(lastHeard))) {
+            // Half a tick early, so that a timer's jitter does not put the beat off by a whole one.
+            nextBeat = loop.millis()
+                    + (settings.beatMillis(catalog.nodes().size()) - settings.heartbeatMillis() / 2) / pace;
+            beat(replicas, report);
+        }
+    }
+
+    private void beat(LocalReplicas replicas, Report report) {
+        Report sent = report;
+        if (loop.millis() >= nextLoads) {
+            nextLoads = loop.millis() + settings.balanceMillis();
+            sent = report.withLoads(replicas.loadsOfLedShards());
+        }
+        calling = true;
+        // Taken as a task of its own, so that a future cannot swallow a failure.
+        link.askLeader(Ask.HEARTBEAT, sent::writeTo, loop.millis() + CALL_MILLIS)
+                .whenComplete((reply, thrown) -> loop.execute(() -> {
+                    calling = false;
+                    if (thrown != null) {
+                        link.fetchFromSomePeer();
+                        return;
+                    }
+                    lastHeard = report;
+                    firstContact.complete(null);
+                    replicas.foundGroups(copy.catalog());
+                    replicas.obey(copy.catalog(), reply.list(LeaderTransfer::read));
+                    if (replicas.mayLackGroups()) {
+                        // A heartbeat may have been answered by a leader that is out of date.
+                        link.refresh(loop.millis() + CALL_MILLIS)
+                                .thenRun(() -> loop.execute(() -> replicas.recordPastGroups(copy.catalog())));
+                    }
+                }));
+    }
+}

@@ -1,0 +1,169 @@
+package io.idgraph.control.node;
+
+import io.idgraph.control.api.Administration;
+import io.idgraph.control.api.ClusterView;
+import io.idgraph.control.api.KeyEntry;
+import io.idgraph.control.api.KeyHash;
+import io.idgraph.control.api.KeyScope;
+import io.idgraph.control.api.StallReport;
+import io.idgraph.control.api.TenantEntry;
+import io.idgraph.control.catalog.NodeEntry;
+import io.idgraph.control.catalog.TenantRecord;
+import io.idgraph.control.message.Ask;
+import io.idgraph.control.message.ClusterViews;
+import io.idgraph.control.placement.Observations;
+import io.idgraph.platform.Loop;
+import io.idgraph.rpc.Failure;
+import io.idgraph.rpc.ServiceException;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Keys, tenant lists and cluster operations, as asked of this node. */
+public final class LocalAdministration implements Administration {
+    /** Leaves time, within the 8 seconds promised, for the steps that come before or after a call. */
+    private static final long CALL_MILLIS = 4_500;
+
+    private static final long VIEW_MILLIS = 2_500;
+
+    private final Loop loop;
+    private final CatalogCopy copy;
+    private final ControlLink link;
+    private final LocalDirectory directory;
+    private final CompletableFuture<Void> firstContact;
+
+    /** Keys wait for {@code firstContact}, since the saved copy may hold some revoked while this node was stopped. */
+    public LocalAdministration(
+            Loop loop,
+            CatalogCopy copy,
+            ControlLink link,
+            LocalDirectory directory,
+            CompletableFuture<Void> firstContact) {
+        this.loop = loop;
+        this.copy = copy;
+        this.link = link;
+        this.directory = directory;
+        this.firstContact = firstContact;
+    }
+
+    @Override
+    public @Nullable KeyEntry cachedKey(KeyHash hash) {
+        return firstContact.isDone() ? copy.catalog().keys().find(hash) : null;
+    }
+
+    @Override
+    public @Nullable TenantEntry cachedTenant(String name) {
+        return directory.cachedTenant(name);
+    }
+
+    @Override
+    public CompletableFuture<KeyEntry> key(KeyHash hash) {
+        long deadline = deadline();
+        return firstContact
+                .thenCompose(_ -> cachedKey(hash) != null
+                        ? firstContact
+                        : link.refreshUnless(() -> cachedKey(hash) != null, deadline))
+                .thenApply(_ -> require(hash));
+    }
+
+    @Override
+    public CompletableFuture<KeyEntry> createKey(String tenant, KeyHash hash, KeyScope scope) {
+        var key = new KeyEntry(hash, tenant, scope, loop.wallMillis());
+        return link.askLeader(Ask.CREATE_KEY, key::writeTo, deadline()).thenApply(_ -> key);
+    }
+
+    @Override
+    public CompletableFuture<List<KeyEntry>> keys(String tenant) {
+        return link.refresh(deadline())
+                .thenApply(
+                        _ -> copy.catalog().keys().of(directory.require(tenant).name()));
+    }
+
+    @Override
+    public CompletableFuture<Void> revokeKey(String tenant, String keyId) {
+        long deadline = deadline();
+        return keys(tenant)
+                .thenApply(keys -> keys.stream()
+                        .filter(key -> key.id().equals(keyId))
+                        .findFirst()
+                        .orElseThrow(LocalAdministration::noSuchKey))
+                .thenCompose(key -> link.askLeader(Ask.REVOKE_KEY, key.hash()::writeTo, deadline))
+                .thenCompose(_ -> link.spreadToAll());
+    }
+
+    @Override
+    public CompletableFuture<List<TenantEntry>> tenants() {
+        return link.refresh(deadline())
+                .thenApply(_ -> copy.catalog().tenants().stream()
+                        .map(TenantRecord::entry)
+                        .sorted(Comparator.comparing(TenantEntry::name))
+                        .toList());
+    }
+
+    @Override
+    public CompletableFuture<ClusterView> cluster() {
+        return link.askLeader(Ask.VIEW, _ -> {}, loop.millis() + VIEW_MILLIS)
+                .thenApply(ClusterViews::read)
+                .exceptionally(_ -> Observations.NONE.view(copy.catalog(), null));
+    }
+
+    /** A request that would be refused is not sent, since a late repeat of it might succeed after the refusal. */
+    @Override
+    public CompletableFuture<Void> decommission(String node) {
+        long deadline = deadline();
+        return link.refresh(deadline)
+                .thenRun(() -> requireCanLeave(node))
+                .thenCompose(_ -> link.askLeader(Ask.DECOMMISSION, out -> out.string(node), deadline))
+                .thenRun(() -> {
+                    if (isActive(node)) {
+                        throw tooFewNodes(node);
+                    }
+                });
+    }
+
+    @Override
+    public CompletableFuture<StallReport> stalls() {
+        return StallSurvey.run(link, Ask.STALLS, List.of());
+    }
+
+    @Override
+    public CompletableFuture<StallReport> acceptLoss(List<String> gone) {
+        return StallSurvey.run(link, Ask.ACCEPT_LOSS, gone);
+    }
+
+    private void requireCanLeave(String node) {
+        if (isActive(node) && !copy.catalog().canSpareNode()) {
+            throw tooFewNodes(node);
+        }
+    }
+
+    private boolean isActive(String id) {
+        NodeEntry node = copy.catalog().node(id);
+        if (node == null) {
+            throw new ServiceException(Failure.NOT_FOUND, "there is no node named " + id);
+        }
+        return node.isActive();
+    }
+
+    private KeyEntry require(KeyHash hash) {
+        KeyEntry key = cachedKey(hash);
+        if (key == null) {
+            throw noSuchKey();
+        }
+        return key;
+    }
+
+    private long deadline() {
+        return loop.millis() + CALL_MILLIS;
+    }
+
+    private static ServiceException tooFewNodes(String node) {
+        return new ServiceException(
+                Failure.CONFLICT, "a cluster needs three nodes; add one before decommissioning " + node);
+    }
+
+    private static ServiceException noSuchKey() {
+        return new ServiceException(Failure.NOT_FOUND, "there is no such key");
+    }
+}

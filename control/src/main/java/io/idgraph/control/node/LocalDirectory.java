@@ -1,0 +1,87 @@
+package io.idgraph.control.node;
+
+import io.idgraph.control.api.Directory;
+import io.idgraph.control.api.TenantEntry;
+import io.idgraph.control.catalog.ShardEntry;
+import io.idgraph.control.catalog.TenantRecord;
+import io.idgraph.control.message.Ask;
+import io.idgraph.control.placement.Sizing;
+import io.idgraph.rpc.Failure;
+import io.idgraph.rpc.ServiceException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** The directory, answered from this node's copy of the catalog wherever that will do. */
+public final class LocalDirectory implements Directory {
+    private final CatalogCopy copy;
+    private final ControlLink link;
+    private final List<String> seeds;
+
+    public LocalDirectory(CatalogCopy copy, ControlLink link, List<String> seeds) {
+        this.copy = copy;
+        this.link = link;
+        this.seeds = seeds;
+    }
+
+    @Override
+    public List<String> nodesOf(int group) {
+        ShardEntry shard = copy.catalog().group(group);
+        if (shard != null) {
+            return shard.nodes();
+        }
+        if (group == ShardEntry.CONTROL_GROUP) {
+            return seeds;
+        }
+        link.refreshSoon();
+        return List.of();
+    }
+
+    @Override
+    public @Nullable TenantEntry cachedTenant(int id) {
+        return entryOf(copy.catalog().tenant(id));
+    }
+
+    @Nullable
+    TenantEntry cachedTenant(String name) {
+        return entryOf(copy.catalog().tenant(name));
+    }
+
+    @Override
+    public CompletableFuture<TenantEntry> tenant(String name, long deadline) {
+        TenantEntry cached = cachedTenant(name);
+        return cached != null
+                ? CompletableFuture.completedFuture(cached)
+                : link.refreshUnless(() -> cachedTenant(name) != null, deadline).thenApply(_ -> require(name));
+    }
+
+    @Override
+    public void requireRoomFor(String name, int partitions) {
+        TenantRecord cached = copy.catalog().tenant(name);
+        if (cached == null || cached.partitions() < partitions) {
+            Sizing.requireRoomFor(partitions, copy.catalog().activeNodeCount());
+        }
+    }
+
+    @Override
+    public CompletableFuture<TenantEntry> ensureTenant(String name, int partitions, long deadline) {
+        TenantRecord cached = copy.catalog().tenant(name);
+        if (cached != null && cached.partitions() >= partitions) {
+            return CompletableFuture.completedFuture(cached.entry());
+        }
+        return link.askLeader(Ask.ENSURE_TENANT, out -> out.string(name).varint(partitions), deadline)
+                .thenApply(_ -> require(name));
+    }
+
+    TenantEntry require(String name) {
+        TenantEntry tenant = cachedTenant(name);
+        if (tenant == null) {
+            throw new ServiceException(Failure.UNKNOWN_TENANT, "there is no tenant named " + name);
+        }
+        return tenant;
+    }
+
+    private static @Nullable TenantEntry entryOf(@Nullable TenantRecord tenant) {
+        return tenant == null ? null : tenant.entry();
+    }
+}

@@ -1,0 +1,117 @@
+package io.idgraph.control.node;
+
+import io.idgraph.control.api.NodeInfo;
+import io.idgraph.control.api.ShardLoad;
+import io.idgraph.control.catalog.Catalog;
+import io.idgraph.control.catalog.ShardEntry;
+import io.idgraph.control.message.LeaderTransfer;
+import io.idgraph.control.message.Report;
+import io.idgraph.replication.Group;
+import io.idgraph.replication.Member;
+import io.idgraph.replication.Replicas;
+import java.util.List;
+import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.function.Supplier;
+
+/** Reports on this node's replicas, and makes them follow the catalog. */
+public final class LocalReplicas {
+    private final NodeInfo self;
+    private final List<String> seeds;
+    private final Replicas replicas;
+    private final Supplier<List<ShardLoad>> loads;
+    private List<ShardEntry> assigned = List.of();
+    private long assignedAtVersion;
+
+    public LocalReplicas(NodeInfo self, List<String> seeds, Replicas replicas, Supplier<List<ShardLoad>> loads) {
+        this.self = self;
+        this.seeds = seeds;
+        this.replicas = replicas;
+        this.loads = loads;
+    }
+
+    /**
+     * Founds the groups that name this node and its present disk as a founder, even those about to leave it: until then
+     * it is one of their three voters.
+     */
+    void foundGroups(Catalog catalog) {
+        Member member = replicas.self();
+        List<ShardEntry> groups = assigned(catalog);
+        if (catalog.group(ShardEntry.CONTROL_GROUP) == null && seeds.size() == ShardEntry.REPLICAS) {
+            groups = List.of(ShardEntry.founding(seeds));
+        }
+        for (ShardEntry group : groups) {
+            if (member != null
+                    && replicas.group(group.id()) == null
+                    && group.founders().contains(member)) {
+                replicas.found(group.id(), group.founders());
+            }
+        }
+    }
+
+    boolean mayLackGroups() {
+        return replicas.mayLackGroups();
+    }
+
+    /** Only for a catalog that has all that was committed before this process started. */
+    void recordPastGroups(Catalog catalog) {
+        foundGroups(catalog);
+        replicas.recordPastGroups(catalog.groups().stream()
+                .filter(group -> group.founders().contains(Objects.requireNonNull(replicas.self())))
+                .map(ShardEntry::id)
+                .toList());
+    }
+
+    Report report(Catalog catalog) {
+        Member member = replicas.self();
+        boolean complete = assigned(catalog).stream()
+                .allMatch(shard -> !shard.open() || !shard.staysOn(self.id()) || replicas.group(shard.id()) != null);
+        return new Report(
+                self,
+                member == null ? OptionalLong.empty() : OptionalLong.of(member.incarnation()),
+                member != null && complete && replicas.canWrite(),
+                led().stream()
+                        .map(group -> new Report.Lead(group.id(), sortedVoters(group), group.isSettled()))
+                        .toList(),
+                List.of());
+    }
+
+    List<ShardLoad> loadsOfLedShards() {
+        List<Integer> led = led().stream().map(Group::id).toList();
+        return loads.get().stream().filter(load -> led.contains(load.shard())).toList();
+    }
+
+    /** Only for a catalog fresh from the control leader: an old one would move replicas back. */
+    void obey(Catalog catalog, List<LeaderTransfer> handovers) {
+        for (Group group : led()) {
+            ShardEntry shard = catalog.group(group.id());
+            if (shard != null && !(group.isSettled() && shard.wanted().equals(sortedVoters(group)))) {
+                group.moveTo(shard.wanted());
+            }
+        }
+        for (LeaderTransfer handover : handovers) {
+            Group group = replicas.group(handover.shard());
+            if (group != null && group.isLeader()) {
+                group.transferLeadership(handover.to());
+            }
+        }
+    }
+
+    private List<Group> led() {
+        return replicas.groups().stream().filter(Group::isLeader).toList();
+    }
+
+    private List<ShardEntry> assigned(Catalog catalog) {
+        if (assignedAtVersion != catalog.version()) {
+            assignedAtVersion = catalog.version();
+            assigned = catalog.groups().stream()
+                    .filter(group -> group.replicas().contains(self.id()))
+                    .toList();
+        }
+        return assigned;
+    }
+
+    private static List<String> sortedVoters(Group group) {
+        return group.voters().stream().sorted().toList();
+    }
+}

@@ -1,0 +1,139 @@
+package io.idgraph.control.placement;
+
+import io.idgraph.control.api.ControlSettings;
+import io.idgraph.control.api.TenantEntry;
+import io.idgraph.control.catalog.Catalog;
+import io.idgraph.control.catalog.Change;
+import io.idgraph.control.catalog.NodeEntry;
+import io.idgraph.control.catalog.ShardEntry;
+import io.idgraph.control.catalog.TenantRecord;
+import io.idgraph.control.placement.Observations.Leadership;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** The cluster as it will be once every wish so far has come true. A plan is made by changing it. */
+final class Layout {
+    private static final double NEGLIGIBLE_BYTES = 4 << 20;
+    private static final double NEGLIGIBLE_SHARE_OF_CORE = 0.02;
+
+    final ControlSettings settings;
+    final Sizing sizing;
+    final List<Host> hosts = new ArrayList<>();
+    final List<Host> availableHosts;
+    final List<PlannedShard> groups = new ArrayList<>();
+    final List<PlannedShard> openShards;
+    final List<PlannedTenant> tenants = new ArrayList<>();
+    final List<Change> changes = new ArrayList<>();
+
+    private final Map<String, Host> hostsById = new HashMap<>();
+    private final Map<Integer, PlannedShard> groupsById = new HashMap<>();
+
+    Layout(Catalog catalog, Observations seen, ControlSettings settings) {
+        this.settings = settings;
+        sizing = Sizing.of(catalog.nodes().stream()
+                .filter(node -> node.isActive() && seen.healthOf(node.id()) != Health.GONE)
+                .map(NodeEntry::info)
+                .toList());
+        catalog.nodes().forEach(node -> add(new Host(node, seen.healthOf(node.id()))));
+        catalog.groups().forEach(group -> add(group, seen));
+        catalog.tenants().forEach(tenant -> add(tenant, seen));
+        groups.forEach(group -> weigh(group, seen.bytesOf(group.id())));
+        availableHosts = hosts.stream().filter(Host::isAvailable).toList();
+        openShards = groups.stream().filter(PlannedShard::takesTenants).toList();
+        Bin.share(availableHosts.stream().map(host -> host.replicas).toList(), floor());
+        Bin.share(openShards.stream().map(shard -> shard.contents).toList(), floor());
+    }
+
+    /** The least averages that are worth evening out. */
+    Weight floor() {
+        return new Weight(NEGLIGIBLE_BYTES, NEGLIGIBLE_SHARE_OF_CORE * settings.eventsPerCore(), 1);
+    }
+
+    Host host(String id) {
+        return Objects.requireNonNull(hostsById.get(id));
+    }
+
+    /** Whether the shard's leader has the capacity to send one more copy. */
+    boolean canSend(PlannedShard shard) {
+        return shard.leader != null && !shard.moving && shard.leader.sending < settings.movesPerNode();
+    }
+
+    boolean canReceive(Host host, PlannedShard shard) {
+        return host.receiving < settings.movesPerNode() && host.hasRoomFor(shard.weight) && !shard.hosts.contains(host);
+    }
+
+    void moveReplica(PlannedShard shard, Host from, Host to) {
+        from.replicas.remove(shard.weight);
+        from.shards.remove(shard);
+        shard.hosts.remove(from);
+        place(shard, to);
+        startCopy(shard, to);
+        changes.add(new Change.ReplicasWanted(
+                shard.id(), shard.hosts.stream().map(Host::id).toList()));
+    }
+
+    void place(PlannedShard shard, Host host) {
+        shard.hosts.add(host);
+        host.shards.add(shard);
+        host.replicas.add(shard.weight);
+    }
+
+    private void startCopy(PlannedShard shard, Host to) {
+        shard.moving = true;
+        to.receiving++;
+        if (shard.leader != null) {
+            shard.leader.sending++;
+        }
+    }
+
+    private void add(Host host) {
+        hosts.add(host);
+        hostsById.put(host.id(), host);
+    }
+
+    private void add(ShardEntry entry, Observations seen) {
+        // A founder of the control group may never have joined.
+        for (String node : entry.nodes()) {
+            if (!hostsById.containsKey(node)) {
+                add(new Host(NodeEntry.absent(node), seen.healthOf(node)));
+            }
+        }
+        @Nullable Leadership lead = seen.leaders().get(entry.id());
+        var shard = new PlannedShard(
+                entry, lead == null ? null : hostsById.get(lead.node()), lead != null && lead.settled());
+        groups.add(shard);
+        groupsById.put(entry.id(), shard);
+    }
+
+    private void add(TenantRecord record, Observations seen) {
+        TenantEntry entry = record.entry();
+        List<PlannedShard> slices =
+                entry.wantedShards().stream().map(this::group).toList();
+        var tenant = new PlannedTenant(record, seen.tenants().get(entry.id()), group(entry.wantedHome()), slices);
+        tenants.add(tenant);
+        tenant.addToShards();
+        tenant.home.leaderWork += tenant.rate;
+    }
+
+    private void weigh(PlannedShard shard, long reportedBytes) {
+        Weight contents = shard.contents.load();
+        shard.weight = new Weight(
+                Math.max((double) reportedBytes, contents.bytes()),
+                contents.work(),
+                shard.id() == ShardEntry.CONTROL_GROUP ? 0 : 1);
+        for (String node : shard.entry.wanted()) {
+            place(shard, host(node));
+            if (!shard.entry.replicas().contains(node)) {
+                startCopy(shard, host(node));
+            }
+        }
+    }
+
+    private PlannedShard group(int id) {
+        return Objects.requireNonNull(groupsById.get(id));
+    }
+}

@@ -1,0 +1,70 @@
+package io.idgraph.control.placement;
+
+import io.idgraph.control.api.ClusterView;
+import io.idgraph.control.api.ClusterView.State;
+import io.idgraph.control.catalog.Catalog;
+import io.idgraph.control.catalog.NodeEntry;
+import io.idgraph.control.catalog.ShardEntry;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** What the heartbeats show at one moment, by node, shard and tenant ID. The maps are for look-up, in no order. */
+public record Observations(
+        Map<String, Health> health,
+        Map<Integer, Leadership> leaders,
+        Map<Integer, Long> shardBytes,
+        Map<Integer, Usage> tenants) {
+    public static final Observations NONE = new Observations(Map.of(), Map.of(), Map.of(), Map.of());
+
+    /** Who leads a shard, and whether its replicas are all in place. */
+    public record Leadership(String node, boolean settled) {}
+
+    /** A tenant's total size, its rate, and the shards that hold its data now. */
+    public record Usage(long bytes, double eventsPerSecond, List<Integer> slices) {}
+
+    public ClusterView view(Catalog catalog, @Nullable String controlLeader) {
+        Map<String, Long> nodeBytes = new HashMap<>();
+        List<ClusterView.Shard> shards = new ArrayList<>();
+        for (ShardEntry shard : catalog.openShards()) {
+            long bytes = bytesOf(shard.id());
+            Leadership lead = leaders.get(shard.id());
+            String leader = lead == null ? null : lead.node();
+            shards.add(new ClusterView.Shard(shard.id(), leader, shard.replicas(), bytes));
+            shard.replicas().forEach(node -> nodeBytes.merge(node, bytes, Long::sum));
+        }
+        List<ClusterView.Node> nodes = catalog.nodes().stream()
+                .filter(node -> !node.isRetired())
+                .map(node -> new ClusterView.Node(
+                        node.id(),
+                        node.info().url(),
+                        node.info().zone(),
+                        stateOf(node),
+                        nodeBytes.getOrDefault(node.id(), 0L)))
+                .toList();
+        ShardEntry control = catalog.group(ShardEntry.CONTROL_GROUP);
+        return new ClusterView(nodes, shards, controlLeader, control == null ? List.of() : control.replicas());
+    }
+
+    Health healthOf(String node) {
+        return health.getOrDefault(node, Health.UNHEARD);
+    }
+
+    long bytesOf(int shard) {
+        return shardBytes.getOrDefault(shard, 0L);
+    }
+
+    private State stateOf(NodeEntry node) {
+        if (!node.isActive()) {
+            return State.DRAINING;
+        }
+        return switch (healthOf(node.id())) {
+            case UP -> State.UP;
+            case RECOVERING -> State.RECOVERING;
+            case UNHEARD -> State.UNKNOWN;
+            case LATE, DOWN, GONE -> State.DOWN;
+        };
+    }
+}

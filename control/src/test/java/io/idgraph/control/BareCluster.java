@@ -1,0 +1,176 @@
+package io.idgraph.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.idgraph.control.api.Administration;
+import io.idgraph.control.api.ClusterView;
+import io.idgraph.control.api.ControlSettings;
+import io.idgraph.control.api.NodeInfo;
+import io.idgraph.control.api.ShardLoad;
+import io.idgraph.control.api.TenantEntry;
+import io.idgraph.control.catalog.ShardEntry;
+import io.idgraph.platform.Loop;
+import io.idgraph.platform.Platform;
+import io.idgraph.replication.Group;
+import io.idgraph.replication.ReplicationSettings;
+import io.idgraph.replication.StateMachine;
+import io.idgraph.replication.replica.ReplicaHost;
+import io.idgraph.rpc.Calls;
+import io.idgraph.rpc.Failure;
+import io.idgraph.rpc.GroupCalls;
+import io.idgraph.rpc.ServiceException;
+import io.idgraph.simulated.Machine;
+import io.idgraph.simulated.World;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Predicate;
+
+/** Simulated nodes with a real control plane and real replication, whose shards hold nothing. */
+final class BareCluster {
+    static final int FOUNDERS = 3;
+    static final long CALL_MILLIS = 8_000;
+
+    final World world;
+
+    /** What every node reports for the shards it leads. */
+    final List<ShardLoad> loads = new ArrayList<>();
+
+    private final Map<String, Control> controls = new TreeMap<>();
+    private final Map<String, ReplicaHost> hosts = new TreeMap<>();
+    private final Map<String, Loop> loops = new TreeMap<>();
+
+    BareCluster(long seed) {
+        world = new World(seed);
+        world.network().requireAddresses();
+        for (int i = 0; i < FOUNDERS; i++) {
+            Machine founder = world.addMachine("n" + i);
+            world.await(ReplicaHost.format(founder.start().disk()), CALL_MILLIS);
+            founder.kill();
+        }
+    }
+
+    /** Starts every node of the first {@code size} that is not running, and waits until all are up. */
+    BareCluster up(int size) {
+        for (int i = 0; i < size; i++) {
+            if (i == world.machines().size()) {
+                world.addMachine("n" + i);
+            }
+            if (!world.machine("n" + i).isRunning()) {
+                start("n" + i);
+            }
+        }
+        assertThat(world.runUntil(() -> controls.values().stream().allMatch(Control::isReady), 60_000))
+                .isTrue();
+        awaitView("n0", 60_000, view -> count(view, ClusterView.State.UP) == size);
+        return this;
+    }
+
+    /** Founders are given each other as seeds, and the others only the second founder. */
+    void start(String node) {
+        Machine machine = world.machine(node);
+        Platform platform = machine.start();
+        List<Machine> founders = world.machines().subList(0, FOUNDERS);
+        Map<String, String> seeds = new TreeMap<>();
+        (founders.contains(machine) ? founders : founders.subList(1, 2))
+                .forEach(seed -> seeds.put(seed.name(), seed.address()));
+        var calls = new Calls(platform.loop(), platform.network());
+        var self = new NodeInfo(node, machine.address(), "http://" + node, "", 1, 4L << 30);
+        var control = new Control(platform, calls, self, seeds, ControlSettings.defaults());
+        var host = new ReplicaHost(
+                platform,
+                ReplicationSettings.tiny(),
+                group -> group == ShardEntry.CONTROL_GROUP ? control.newMachine() : new EmptyMachine());
+        host.start();
+        control.start(host, new GroupCalls(platform.loop(), calls, host, control.directory()::nodesOf), () -> loads);
+        controls.put(node, control);
+        hosts.put(node, host);
+        loops.put(node, platform.loop());
+    }
+
+    Control control(String node) {
+        return controls.get(node);
+    }
+
+    List<Group> groupsOn(String node) {
+        return List.copyOf(hosts.get(node).groups());
+    }
+
+    <T> T ask(String node, Function<Administration, CompletableFuture<T>> call) {
+        return world.await(call.apply(control(node).administration()), CALL_MILLIS);
+    }
+
+    /** Why the call failed, or null if it did not. */
+    Failure failureOf(String node, Function<Administration, CompletableFuture<?>> call) {
+        return ask(
+                node,
+                admin -> call.apply(admin)
+                        .handle((_, thrown) -> thrown == null
+                                ? null
+                                : ServiceException.of(thrown).failure()));
+    }
+
+    TenantEntry ensureTenant(String node, String name, int partitions) {
+        return ask(node, _ -> control(node).directory().ensureTenant(name, partitions, deadline(node)));
+    }
+
+    long deadline(String node) {
+        return loops.get(node).millis() + CALL_MILLIS - 1_000;
+    }
+
+    ClusterView awaitView(String node, long limitMillis, Predicate<ClusterView> condition) {
+        long end = world.millis() + limitMillis;
+        ClusterView view = ask(node, Administration::cluster);
+        while (!condition.test(view)) {
+            assertThat(world.millis()).as("time, with the cluster at %s", view).isLessThan(end);
+            world.runFor(250);
+            view = ask(node, Administration::cluster);
+        }
+        return view;
+    }
+
+    static long count(ClusterView view, ClusterView.State state) {
+        return view.nodes().stream().filter(node -> node.state() == state).count();
+    }
+
+    static long replicasOn(ClusterView view, String node) {
+        return view.shards().stream()
+                .filter(shard -> shard.replicas().contains(node))
+                .count();
+    }
+
+    private static final class EmptyMachine implements StateMachine {
+        @Override
+        public Object apply(byte[] entry) {
+            return null;
+        }
+
+        @Override
+        public Snapshot snapshot() {
+            return new Snapshot() {
+                @Override
+                public byte[] next() {
+                    return null;
+                }
+
+                @Override
+                public void close() {}
+            };
+        }
+
+        @Override
+        public void restore(byte[] chunk) {}
+
+        @Override
+        public void start(Group group) {}
+
+        @Override
+        public void leadershipChanged(boolean leading) {}
+
+        @Override
+        public void close() {}
+    }
+}

@@ -1,0 +1,114 @@
+package io.idgraph.control.catalog;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.idgraph.control.api.KeyEntry;
+import io.idgraph.control.api.KeyHash;
+import io.idgraph.control.api.KeyScope;
+import io.idgraph.control.api.NodeInfo;
+import io.idgraph.replication.Member;
+import io.idgraph.simulated.Mutator;
+import io.idgraph.wire.ByteReader;
+import io.idgraph.wire.ByteWriter;
+import io.idgraph.wire.MalformedException;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class CatalogTest {
+    private static final List<Change> EVERY_KIND = List.of(
+            new Change.NodeJoined(new NodeInfo("a", "a:1", "http://a", "east", 2, 1L << 33), -7),
+            new Change.NodeDraining("a"),
+            new Change.NodeRetired("a"),
+            new Change.ShardCreated(ShardEntry.foundedBy(1, List.of(new Member("a", -7), new Member("b", 1)))),
+            new Change.ReplicasSeen(1, List.of("a", "b", "c")),
+            new Change.ReplicasWanted(1, List.of("a", "b", "d")),
+            new Change.TenantAsked("shop", -1, 1, 4),
+            new Change.HomeSeen(1, 2, 1),
+            new Change.PlacementWanted(1, 3, List.of(4, 2)),
+            created("kept"),
+            created("revoked"),
+            new Change.KeyRevoked(KeyHash.of("revoked")));
+
+    private final Catalog catalog = new Catalog();
+
+    @Test
+    void aCopyThatIsALittleBehindGetsOnlyTheChanges() {
+        EVERY_KIND.forEach(catalog::apply);
+        assertThat(updateAfter(0)).isEqualTo(new Update.Delta(0, EVERY_KIND));
+        assertThat(updateAfter(11)).isEqualTo(new Update.Delta(11, List.of(EVERY_KIND.getLast())));
+        assertThat(updateAfter(99)).isEqualTo(new Update.Delta(99, List.of()));
+    }
+
+    @Test
+    void aCopyThatIsFarBehindGetsTheWhole() {
+        IntStream.range(0, 400).forEach(_ -> EVERY_KIND.forEach(catalog::apply));
+        Catalog whole = ((Update.Whole) updateAfter(0)).catalog();
+
+        assertThat(whole.version()).isEqualTo(catalog.version());
+        assertThat(whole.nodes()).containsExactlyElementsOf(catalog.nodes());
+        assertThat(whole.groups()).containsExactlyElementsOf(catalog.groups());
+        assertThat(whole.tenants()).containsExactlyElementsOf(catalog.tenants());
+        whole.apply(created("revoked"));
+        assertThat(whole.keys().of("shop")).extracting(KeyEntry::hash).containsExactly(KeyHash.of("kept"));
+    }
+
+    @Test
+    void askingForATenantAgainKeepsItsSeedHomeAndPartitions() {
+        catalog.apply(new Change.TenantAsked("shop", 1, 1, 4));
+        TenantRecord first = catalog.tenant("shop");
+        catalog.apply(new Change.TenantAsked("shop", 2, 2, 1));
+        assertThat(catalog.tenants()).containsExactly(first);
+    }
+
+    @Test
+    void aNodeRetiredBeforeItNamedItsDiskStaysRetiredUntilItHasAnother() {
+        List.of("a", "b", "c", "d").forEach(id -> catalog.apply(joined(id, NodeEntry.NO_DISK)));
+        List.of(new Change.NodeDraining("d"), new Change.NodeRetired("d"), joined("d", 5))
+                .forEach(catalog::apply);
+        assertThat(catalog.node("d").isRetired()).isTrue();
+        catalog.apply(joined("d", 6));
+        assertThat(catalog.node("d").isActive()).isTrue();
+    }
+
+    @Test
+    void keysStopAtTheLimit() {
+        IntStream.rangeClosed(0, ApiKeys.PER_TENANT_MAX).forEach(i -> catalog.apply(created("key " + i)));
+        assertThat(catalog.keys().of("shop")).hasSize(ApiKeys.PER_TENANT_MAX);
+    }
+
+    /** This is also all that is in the directory file behind its checksum. */
+    @Test
+    void aDamagedUpdateIsTakenOrFailsAsMalformed() {
+        EVERY_KIND.forEach(catalog::apply);
+        List<byte[]> samples = List.of(
+                Update.write(catalog, 0).toBytes(),
+                catalog.writeTo(new ByteWriter().bool(false)).toBytes());
+        var mutator = new Mutator(new SplittableRandom(1));
+        int refused = 0;
+        for (int i = 0; i < 5_000 * Mutator.EFFORT; i++) {
+            try {
+                if (Update.read(new ByteReader(mutator.mutate(samples.get(i % 2)))) instanceof Update.Delta delta) {
+                    delta.changes().forEach(new Catalog()::apply);
+                }
+            } catch (MalformedException e) {
+                refused++;
+            }
+        }
+        assertThat(refused).isStrictlyBetween(0, 5_000 * Mutator.EFFORT);
+    }
+
+    private Update updateAfter(long version) {
+        ByteWriter written = Update.write(catalog, version);
+        return Update.read(new ByteReader(written.toBytes()));
+    }
+
+    private static Change joined(String id, long incarnation) {
+        return new Change.NodeJoined(new NodeInfo(id, id, id, "", 1, 1), incarnation);
+    }
+
+    private static Change created(String key) {
+        return new Change.KeyCreated(new KeyEntry(KeyHash.of(key), "shop", KeyScope.ADMIN, 5));
+    }
+}

@@ -1,0 +1,41 @@
+package io.idgraph.control.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.idgraph.control.catalog.Catalog;
+import io.idgraph.control.catalog.Change;
+import io.idgraph.platform.Disk;
+import io.idgraph.simulated.Machine;
+import io.idgraph.simulated.World;
+import java.io.IOException;
+import org.junit.jupiter.api.Test;
+
+class CatalogFileTest {
+    private final World world = new World(1);
+    private final Machine machine = world.addMachine("a");
+    private final Catalog catalog = new Catalog();
+
+    @Test
+    void aPowerLossWhileSavingLeavesTheOldCopyOrTheNew() {
+        var file = new CatalogFile(machine.start().disk());
+        for (int delay = 0; delay < 40; delay++) {
+            world.await(file.save(catalog), 1_000);
+            catalog.apply(new Change.TenantAsked("t" + delay, 1, 1, 1));
+            file.save(catalog);
+            world.runFor(delay / 8);
+            machine.losePower();
+            file = new CatalogFile(machine.start().disk());
+            assertThat(file.load().version()).isBetween(catalog.version() - 1, catalog.version());
+        }
+    }
+
+    @Test
+    void aDamagedCopyIsNotBelieved() throws IOException {
+        Disk disk = machine.start().disk();
+        catalog.apply(new Change.TenantAsked("shop", 1, 1, 1));
+        world.await(new CatalogFile(disk).save(catalog), 1_000);
+        disk.open("directory").write(12, new byte[] {'x'}, 0, 1);
+
+        assertThat(new CatalogFile(disk).load().version()).isZero();
+    }
+}

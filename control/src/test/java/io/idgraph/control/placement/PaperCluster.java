@@ -1,0 +1,179 @@
+package io.idgraph.control.placement;
+
+import io.idgraph.control.api.ControlSettings;
+import io.idgraph.control.api.NodeInfo;
+import io.idgraph.control.api.TenantEntry;
+import io.idgraph.control.catalog.Catalog;
+import io.idgraph.control.catalog.Change;
+import io.idgraph.control.catalog.ShardEntry;
+import io.idgraph.control.catalog.TenantRecord;
+import io.idgraph.control.placement.Observations.Leadership;
+import io.idgraph.control.placement.Observations.Usage;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.function.ToDoubleFunction;
+
+/** A cluster that is only numbers. Whatever the planner wishes for in one round has come true by the next. */
+final class PaperCluster {
+    static final long GIB = 1L << 30;
+
+    final ControlSettings settings = ControlSettings.defaults();
+    final Catalog catalog = new Catalog();
+    final Map<String, Health> health = new TreeMap<>();
+    final Map<Integer, String> leaders = new TreeMap<>();
+    final Map<String, Double> tenantBytes = new HashMap<>();
+    final Map<String, Double> tenantRates = new HashMap<>();
+
+    /** How far each reported rate may stray from the true one, as a share of it. */
+    double noise;
+
+    int replicaMoves;
+    int tenantMoves;
+    int handovers;
+
+    private final SplittableRandom random = new SplittableRandom(1);
+
+    /** Adds nodes with 4 GiB a core, dealt out over the zones if any are given. */
+    PaperCluster addNodes(int count, int cores, String... zones) {
+        for (int i = 0; i < count; i++) {
+            String id = "n" + health.size();
+            String zone = zones.length == 0 ? "" : zones[i % zones.length];
+            catalog.apply(new Change.NodeJoined(new NodeInfo(id, id, id, zone, cores, 4 * GIB * cores), 1));
+            health.put(id, Health.UP);
+        }
+        return this;
+    }
+
+    void addTenants(int count) {
+        var homes = new HomeChooser(catalog, observe(), settings);
+        for (int i = 0; i < count; i++) {
+            catalog.apply(new Change.TenantAsked("t" + catalog.tenants().size(), i, homes.next(), 1));
+        }
+    }
+
+    /** Shares the totals among the tenants by Zipf's law. Of 2,400, the first gets 15%. */
+    void setZipfTotals(double bytes, double eventsPerSecond) {
+        int count = catalog.tenants().size();
+        double sum = 0;
+        for (int rank = 1; rank <= count; rank++) {
+            sum += Math.pow(rank, -1.07);
+        }
+        for (int rank = 1; rank <= count; rank++) {
+            double share = Math.pow(rank, -1.07) / sum;
+            tenantBytes.put("t" + (rank - 1), bytes * share);
+            tenantRates.put("t" + (rank - 1), eventsPerSecond * share);
+        }
+    }
+
+    TenantEntry tenant(String name) {
+        return catalog.tenant(name).entry();
+    }
+
+    /** Runs rounds until one plans nothing, and says how many it took. */
+    int settle() {
+        for (int rounds = 0; rounds < 500; rounds++) {
+            if (!round()) {
+                return rounds;
+            }
+        }
+        throw new AssertionError("the planner never came to rest");
+    }
+
+    boolean round() {
+        List<Change> repairs = repair();
+        carryOut(repairs);
+        Plan plan = Planner.balance(catalog, observe(), settings);
+        plan.handovers().forEach(handover -> leaders.put(handover.shard(), handover.to()));
+        handovers += plan.handovers().size();
+        carryOut(plan.changes());
+        return repairs.size() + plan.changes().size() + plan.handovers().size() > 0;
+    }
+
+    List<Change> repair() {
+        return Planner.repair(catalog, observe(), settings);
+    }
+
+    /** Sums something over each node's replicas. */
+    Map<String, Double> byNode(ToDoubleFunction<ShardEntry> amount) {
+        Map<String, Double> totals = zeroForEachNodeUp();
+        catalog.openShards()
+                .forEach(shard ->
+                        shard.replicas().forEach(node -> totals.merge(node, amount.applyAsDouble(shard), Double::sum)));
+        return totals;
+    }
+
+    Map<String, Double> bytesByNode() {
+        Observations seen = observe();
+        return byNode(shard -> seen.bytesOf(shard.id()));
+    }
+
+    Map<String, Double> leadersByNode() {
+        Map<String, Double> totals = zeroForEachNodeUp();
+        leaders.values().forEach(node -> totals.merge(node, 1.0, Double::sum));
+        return totals;
+    }
+
+    /** The events a second that each node orders. */
+    Map<String, Double> orderingByNode() {
+        Map<String, Double> totals = zeroForEachNodeUp();
+        tenantRates.forEach(
+                (name, rate) -> totals.merge(leaders.get(tenant(name).home()), rate, Double::sum));
+        return totals;
+    }
+
+    Observations observe() {
+        Map<Integer, Leadership> leading = new HashMap<>();
+        for (ShardEntry shard : catalog.openShards()) {
+            List<String> alive = new ArrayList<>(shard.replicas());
+            alive.removeIf(node -> health.get(node) != Health.UP);
+            if (alive.size() >= 2) {
+                String leader = leaders.compute(
+                        shard.id(), (_, old) -> alive.contains(old) ? old : alive.get(random.nextInt(alive.size())));
+                leading.put(shard.id(), new Leadership(leader, true));
+            }
+        }
+        Map<Integer, Long> shardBytes = new HashMap<>();
+        Map<Integer, Usage> usage = new HashMap<>();
+        for (TenantRecord record : catalog.tenants()) {
+            TenantEntry tenant = record.entry();
+            long bytes = tenantBytes.getOrDefault(tenant.name(), 0.0).longValue();
+            double rate = tenantRates.getOrDefault(tenant.name(), 0.0) * (1 + noise * random.nextDouble(-1, 1));
+            tenant.wantedShards()
+                    .forEach(shard -> shardBytes.merge(
+                            shard, bytes / tenant.wantedShards().size(), Long::sum));
+            usage.put(tenant.id(), new Usage(bytes, rate, tenant.wantedShards()));
+        }
+        return new Observations(health, leading, shardBytes, usage);
+    }
+
+    private Map<String, Double> zeroForEachNodeUp() {
+        Map<String, Double> totals = new TreeMap<>();
+        health.keySet().stream().filter(node -> health.get(node) == Health.UP).forEach(node -> totals.put(node, 0.0));
+        return totals;
+    }
+
+    private void carryOut(List<Change> changes) {
+        for (Change change : changes) {
+            catalog.apply(change);
+            switch (change) {
+                case Change.ShardCreated(var shard) ->
+                    catalog.apply(new Change.ReplicasSeen(shard.id(), shard.wanted()));
+                case Change.ReplicasWanted(int shard, var nodes) -> {
+                    replicaMoves++;
+                    catalog.apply(new Change.ReplicasSeen(shard, nodes));
+                }
+                case Change.PlacementWanted wish -> {
+                    tenantMoves++;
+                    int tenant = wish.tenant();
+                    catalog.apply(new Change.HomeSeen(
+                            tenant, wish.home(), catalog.tenant(tenant).homeMoves() + 1));
+                }
+                default -> {}
+            }
+        }
+    }
+}

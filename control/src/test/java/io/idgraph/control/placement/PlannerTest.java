@@ -1,0 +1,167 @@
+package io.idgraph.control.placement;
+
+import static io.idgraph.control.placement.PaperCluster.GIB;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.idgraph.control.api.TenantEntry;
+import io.idgraph.control.catalog.Change;
+import io.idgraph.control.catalog.ShardEntry;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class PlannerTest {
+    private final PaperCluster cluster = new PaperCluster();
+
+    @Test
+    void noShardIsMadeUntilThereAreThreeNodes() {
+        assertThat(cluster.addNodes(2, 1).repair()).isEmpty();
+        cluster.addNodes(1, 1).settle();
+        assertThat(cluster.catalog.openShards()).hasSize(4);
+    }
+
+    @Test
+    void newNodesTakeTheirShareOfReplicasBytesAndLeaders() {
+        cluster.addNodes(3, 2).settle();
+        cluster.addTenants(24);
+        cluster.catalog
+                .tenants()
+                .forEach(tenant -> cluster.tenantBytes.put(tenant.entry().name(), 50e6));
+        cluster.addNodes(3, 2).settle();
+
+        assertThat(cluster.byNode(_ -> 1).values()).hasSize(6).containsOnly(6.0);
+        assertThat(cluster.bytesByNode().values()).containsOnly(600e6);
+        assertThat(cluster.leadersByNode().values())
+                .allSatisfy(count -> assertThat(count).isBetween(1.0, 3.0));
+    }
+
+    @Test
+    void aNodeIsRebuiltOnlyOnceGoneAndAtALimitedRate() {
+        cluster.addNodes(3, 2).settle();
+        cluster.health.put("n0", Health.DOWN);
+        assertThat(cluster.repair()).isEmpty();
+
+        cluster.health.put("n0", Health.GONE);
+        cluster.addNodes(1, 2);
+        List<Change> first = cluster.repair();
+        assertThat(first).hasSize(cluster.settings.movesPerNode()).hasOnlyElementsOfType(Change.ReplicasWanted.class);
+        first.forEach(cluster.catalog::apply);
+        assertThat(cluster.repair()).isEmpty();
+    }
+
+    @Test
+    void aMoveIsCalledOffIfItsTargetOrAStayingReplicaFallsSilent() {
+        cluster.addNodes(3, 1).settle();
+        cluster.addNodes(1, 1);
+        cluster.catalog.apply(new Change.ReplicasWanted(1, List.of("n1", "n2", "n3")));
+        var back = new Change.ReplicasWanted(1, List.of("n0", "n1", "n2"));
+        for (String node : List.of("n3", "n1")) {
+            cluster.health.put(node, Health.DOWN);
+            assertThat(cluster.repair()).containsExactly(back);
+            cluster.health.put(node, Health.UP);
+        }
+        cluster.health.put("n0", Health.DOWN);
+        assertThat(cluster.repair()).isEmpty();
+    }
+
+    @Test
+    void aShardWhoseFoundersLostTheirDisksIsReplacedAndGetsNoTenant() {
+        cluster.addNodes(3, 1).repair().forEach(cluster.catalog::apply);
+        assertThat(cluster.repair()).isEmpty();
+        for (String node : List.of("n0", "n1")) {
+            cluster.catalog.apply(
+                    new Change.NodeJoined(cluster.catalog.node(node).info(), 2));
+        }
+        cluster.settle();
+        cluster.addTenants(8);
+
+        assertThat(cluster.catalog.openShards()).extracting(ShardEntry::id).containsExactly(5, 6, 7, 8);
+        assertThat(cluster.catalog.tenants()).allMatch(tenant -> tenant.entry().home() > 4);
+    }
+
+    @Test
+    void aShardThatHasNotOpenedIsReplacedOnceAFounderIsGone() {
+        cluster.addNodes(4, 1).repair().forEach(cluster.catalog::apply);
+        assertThat(cluster.repair()).isEmpty();
+
+        cluster.health.put("n3", Health.GONE);
+
+        assertThat(cluster.repair()).hasSize(3).allMatch(Change.ShardCreated.class::isInstance);
+    }
+
+    @Test
+    void replicasPartWhenZonesAppearAndStayApartThroughARebuild() {
+        cluster.addNodes(4, 1, "a").settle();
+        cluster.addNodes(8, 1, "b", "c").settle();
+        cluster.health.put("n5", Health.GONE);
+        cluster.settle();
+
+        assertThat(cluster.catalog.openShards())
+                .allSatisfy(shard -> assertThat(shard.replicas())
+                        .doesNotContain("n5")
+                        .extracting(node -> cluster.catalog.node(node).info().zone())
+                        .containsExactlyInAnyOrder("a", "b", "c"));
+    }
+
+    @Test
+    void aRebuildNeverOverfillsANode() {
+        cluster.addNodes(4, 1).settle();
+        cluster.addTenants(4);
+        cluster.catalog
+                .tenants()
+                .forEach(tenant -> cluster.tenantBytes.put(tenant.entry().name(), 0.8 * GIB));
+        cluster.health.put("n0", Health.GONE);
+        assertThat(cluster.repair()).isEmpty();
+
+        cluster.addNodes(1, 1).settle();
+        assertThat(cluster.bytesByNode()).doesNotContainKey("n0");
+    }
+
+    @Test
+    void partitionsAddsShardsAndKeepsTheSlicesThereAre() {
+        cluster.addNodes(3, 1).settle();
+        cluster.addTenants(1);
+        int home = cluster.tenant("t0").home();
+        cluster.catalog.apply(new Change.TenantAsked("t0", 0, 0, 7));
+        cluster.settle();
+
+        assertThat(cluster.tenant("t0").wantedShards())
+                .hasSize(7)
+                .doesNotHaveDuplicates()
+                .startsWith(home);
+    }
+
+    @Test
+    void aTenantSpreadsOnlyWhenOtherNodesCanTakeItsBytesOrItsLoad() {
+        cluster.addNodes(3, 1).settle();
+        cluster.addTenants(2);
+        cluster.tenantBytes.put("t0", 1.5 * GIB);
+        cluster.tenantRates.put("t1", 450_000.0);
+        cluster.settle();
+        assertThat(cluster.tenantMoves).isZero();
+
+        cluster.addNodes(3, 1).settle();
+        assertThat(cluster.tenant("t0").wantedShards()).hasSize(4);
+        assertThat(cluster.tenant("t1").wantedShards()).hasSize(1);
+
+        cluster.addNodes(12, 1).settle();
+        TenantEntry busy = cluster.tenant("t1");
+        assertThat(busy.wantedShards()).hasSize(4).doesNotContain(busy.wantedHome());
+    }
+
+    @Test
+    void smallTenantsLeaveAHotShardAndTheHotOneStays() {
+        cluster.addNodes(8, 1).settle();
+        cluster.addTenants(40);
+        cluster.catalog
+                .tenants()
+                .forEach(tenant -> cluster.tenantRates.put(tenant.entry().name(), 2_000.0));
+        cluster.tenantRates.put("t0", 200_000.0);
+        int hot = cluster.tenant("t0").home();
+        cluster.settle();
+
+        assertThat(cluster.catalog.tenants())
+                .filteredOn(tenant -> tenant.entry().home() == hot)
+                .extracting(tenant -> tenant.entry().name())
+                .containsExactly("t0");
+    }
+}

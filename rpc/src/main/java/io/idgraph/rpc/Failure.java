@@ -1,0 +1,22 @@
+package io.idgraph.rpc;
+
+/** Why a call failed. The ordinal travels between nodes. */
+public enum Failure {
+    /** It may or may not have taken effect. */
+    UNAVAILABLE,
+    /** It had no effect. */
+    OVERLOADED,
+    INVALID,
+    UNKNOWN_TENANT,
+    NOT_FOUND,
+    CONFLICT,
+    /** That part of the log or changes is no longer kept. */
+    GONE,
+    TOO_LARGE,
+    /** Between nodes only: this node did nothing, and the message names a better one, or is empty. */
+    TRY_OTHER_NODE,
+    /** Between nodes only: the tenant's home is now the shard that the message names. */
+    HOME_MOVED,
+    /** Between nodes only: the state has moved past what the caller planned for, so it must plan again. */
+    OVERTAKEN
+}

@@ -1,0 +1,227 @@
+package io.idgraph.rpc;
+
+import io.idgraph.platform.Loop;
+import io.idgraph.replication.Group;
+import io.idgraph.replication.Replicas;
+import io.idgraph.wire.ByteReader;
+import io.idgraph.wire.ByteWriter;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+
+/** Calls a Raft group: finds a replica that will answer, and waits out elections until a deadline. */
+public final class GroupCalls {
+    private static final long PAUSE_MILLIS_MAX = 80;
+    private static final long SECOND_OPINION_MILLIS = 400;
+    private static final long HEDGE_MILLIS = 20;
+
+    private final Loop loop;
+    private final Calls calls;
+    private final Detours detours;
+
+    /** The loop's own generator is a secure one, and too slow to ask for every call. */
+    private final SplittableRandom firstTurns;
+
+    private final Replicas replicas;
+    private final IntFunction<List<String>> nodesOfGroup;
+    private final Map<Integer, String> leaders = new HashMap<>();
+    private final Map<Integer, String> quickReplicas = new HashMap<>();
+
+    public GroupCalls(Loop loop, Calls calls, Replicas replicas, IntFunction<List<String>> nodesOfGroup) {
+        this.loop = loop;
+        this.firstTurns = new SplittableRandom(loop.random().nextLong());
+        this.calls = calls;
+        this.detours = new Detours(loop, calls);
+        this.replicas = replicas;
+        this.nodesOfGroup = nodesOfGroup;
+        calls.serve(Method.NAME_LEADER, (_, request) -> {
+            String leader = localBelief(request.smallVarint());
+            return CompletableFuture.completedFuture(new ByteWriter().string(Objects.requireNonNullElse(leader, "")));
+        });
+    }
+
+    /** For handlers: this node's replica if it leads. Otherwise throws the failure that sends the caller onward. */
+    public static Group requireLeader(@Nullable Group group) {
+        if (group == null || !group.isLeader()) {
+            String leader = group == null ? null : group.leader();
+            throw new ServiceException(Failure.TRY_OTHER_NODE, Objects.requireNonNullElse(leader, ""));
+        }
+        return group;
+    }
+
+    /** The deadline is in {@link Loop#millis}. */
+    public CompletableFuture<ByteReader> toLeader(int group, Method method, ByteWriter request, long deadline) {
+        var call = new LeaderCall(group, method, request, deadline);
+        call.attempt();
+        return call.result;
+    }
+
+    /** For reads only: the first answer from any replica. A silent replica costs a short wait, not a timeout. */
+    public CompletableFuture<ByteReader> toAnyReplica(int group, Method method, ByteWriter request, long deadline) {
+        var call = new ReplicaCall(group, method, request, deadline);
+        call.attempt(replicas.group(group) != null ? calls.localNode() : quickReplicas.get(group));
+        return call.result;
+    }
+
+    private @Nullable String localBelief(int group) {
+        Group local = replicas.group(group);
+        return local == null ? null : local.leader();
+    }
+
+    /** The state that both kinds of call share. */
+    private abstract class GroupCall {
+        final CompletableFuture<ByteReader> result = new CompletableFuture<>();
+        final int group;
+        final Method method;
+        final ByteWriter request;
+        final long deadline;
+        int attempts;
+        private int turn = firstTurns.nextInt(Short.MAX_VALUE);
+        private boolean mayHaveRun;
+
+        GroupCall(int group, Method method, ByteWriter request, long deadline) {
+            this.group = group;
+            this.method = method;
+            this.request = request;
+            this.deadline = deadline;
+        }
+
+        /** Each replica in turn, passing over the given one. This node stands in while none is known. */
+        String nextNode(@Nullable String except) {
+            List<String> nodes = nodesOfGroup.apply(group).stream()
+                    .filter(node -> !node.equals(except))
+                    .toList();
+            return nodes.isEmpty() ? calls.localNode() : nodes.get(turn++ % nodes.size());
+        }
+
+        long millisLeft() {
+            return deadline - loop.millis();
+        }
+
+        long pauseMillis() {
+            return Math.min(PAUSE_MILLIS_MAX, Math.max(0, attempts - 2) * 5L);
+        }
+
+        /** Ends the call if this failure is final or time is up. */
+        boolean endsWith(ServiceException error) {
+            mayHaveRun |= error.failure() == Failure.UNAVAILABLE;
+            boolean passing = error.failure() == Failure.UNAVAILABLE || error.failure() == Failure.TRY_OTHER_NODE;
+            // "Overloaded" promises that nothing was saved, which an unanswered attempt makes unknowable.
+            boolean unknowable = mayHaveRun && error.failure() == Failure.OVERLOADED;
+            if (unknowable || (passing && millisLeft() <= pauseMillis())) {
+                result.completeExceptionally(
+                        new ServiceException(Failure.UNAVAILABLE, "shard " + group + " did not answer in time"));
+            } else if (!passing) {
+                result.completeExceptionally(error);
+            }
+            return result.isDone();
+        }
+    }
+
+    private final class LeaderCall extends GroupCall {
+        private Loop.Timer secondOpinion = () -> {};
+
+        LeaderCall(int group, Method method, ByteWriter request, long deadline) {
+            super(group, method, request, deadline);
+        }
+
+        void attempt() {
+            String believed = localBelief(group);
+            String node = believed != null ? believed : leaders.get(group);
+            String target = node != null ? node : nextNode(null);
+            attempts++;
+            CompletableFuture<ByteReader> reply = detours.call(target, method, request, millisLeft());
+            watch(target, reply);
+            reply.whenComplete((body, thrown) -> {
+                secondOpinion.cancel();
+                if (thrown == null) {
+                    leaders.put(group, target);
+                    result.complete(body);
+                } else {
+                    retry(target, ServiceException.of(thrown));
+                }
+            });
+        }
+
+        private void retry(String target, ServiceException error) {
+            if (endsWith(error)) {
+                return;
+            }
+            leaders.remove(group, target);
+            if (error.failure() == Failure.UNAVAILABLE) {
+                lookForDetour(target);
+            }
+            if (error.failure() == Failure.TRY_OTHER_NODE && !error.getMessage().isEmpty()) {
+                leaders.put(group, error.getMessage());
+            }
+            loop.schedule(pauseMillis(), this::attempt);
+        }
+
+        private void lookForDetour(String target) {
+            nodesOfGroup.apply(group).stream()
+                    .filter(node -> !node.equals(target) && !node.equals(calls.localNode()))
+                    .findFirst()
+                    .ifPresent(relay -> detours.suspect(target, relay));
+        }
+
+        /** A busy leader and a paused one look alike. Asking another replica avoids resending to the busy one. */
+        private void watch(String target, CompletableFuture<ByteReader> reply) {
+            secondOpinion = loop.schedule(SECOND_OPINION_MILLIS, () -> {
+                watch(target, reply);
+                lookForDetour(target);
+                calls.call(nextNode(target), Method.NAME_LEADER, new ByteWriter().varint(group), SECOND_OPINION_MILLIS)
+                        .thenApply(ByteReader::string)
+                        .thenAccept(leader -> {
+                            if (!leader.isEmpty() && !leader.equals(target) && !reply.isDone()) {
+                                leaders.put(group, leader);
+                                reply.completeExceptionally(
+                                        new ServiceException(Failure.UNAVAILABLE, "the shard's leader changed"));
+                            }
+                        });
+            });
+        }
+    }
+
+    private final class ReplicaCall extends GroupCall {
+        private final Set<String> waitingFor = new HashSet<>();
+        private Loop.Timer nextAttempt = () -> {};
+
+        ReplicaCall(int group, Method method, ByteWriter request, long deadline) {
+            super(group, method, request, deadline);
+            result.whenComplete((_, _) -> nextAttempt.cancel());
+        }
+
+        void attempt(@Nullable String preferred) {
+            String target = preferred != null ? preferred : nextNode(null);
+            attempts++;
+            if (millisLeft() > 0) {
+                attemptAgain(target, HEDGE_MILLIS + pauseMillis());
+            }
+            if (!waitingFor.add(target)) {
+                return;
+            }
+            calls.call(target, method, request, millisLeft()).whenComplete((body, thrown) -> {
+                waitingFor.remove(target);
+                if (thrown != null) {
+                    if (!endsWith(ServiceException.of(thrown))) {
+                        attemptAgain(target, pauseMillis());
+                    }
+                } else if (result.complete(body)) {
+                    quickReplicas.put(group, target);
+                }
+            });
+        }
+
+        private void attemptAgain(String except, long delayMillis) {
+            nextAttempt.cancel();
+            nextAttempt = loop.schedule(delayMillis, () -> attempt(nextNode(except)));
+        }
+    }
+}

@@ -1,0 +1,32 @@
+package io.idgraph.rpc;
+
+/** What one node can ask of another. The ordinal travels between nodes, so new ones go at the end. */
+public enum Method {
+    /** Anything for the control group or a node's copy of the directory. The body says what. */
+    CONTROL,
+    NAME_LEADER,
+    WRITE_EVENTS,
+    CHANGE_POLICY,
+    DESCRIBE_TENANT,
+    READ,
+    READ_HISTORY,
+    ASK_HOME,
+    ASK_SLICE,
+    PLAN_EPOCH,
+    DELIVER_WRITE_SET,
+    OPEN_EXPORT,
+    PIN_EXPORT,
+    PULL_EXPORT,
+    ADOPT_HOME,
+    REFUSALS,
+    READ_EXCLUSIVELY,
+    READ_FORMER_HISTORY,
+    CLOSE_EXPORT,
+    SHARD_FULL,
+    PING,
+    RELAY,
+    DRAFT_EPOCH,
+    PASS_ON_WRITE_SETS,
+    SHARE_EFFECTS,
+    VIEW
+}
