@@ -6,9 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.event.Op;
-import io.idgraph.graph.rules.Home;
 import io.idgraph.graph.rules.Rules;
 import io.idgraph.graph.slice.Slice;
+import io.idgraph.graph.state.Home;
 import io.idgraph.graph.table.Keys;
 import io.idgraph.graph.table.Memory;
 import io.idgraph.simulated.Mutator;

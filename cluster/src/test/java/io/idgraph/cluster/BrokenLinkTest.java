@@ -4,7 +4,7 @@ import static io.idgraph.cluster.TestCluster.link;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.idgraph.control.api.TenantEntry;
-import io.idgraph.graph.rules.Status;
+import io.idgraph.graph.result.Status;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;

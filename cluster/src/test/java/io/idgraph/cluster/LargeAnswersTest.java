@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.idgraph.cluster.history.LogEntry;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.graph.event.Event;
-import io.idgraph.graph.rules.Outcomes;
+import io.idgraph.graph.result.Outcomes;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;

@@ -2,7 +2,7 @@ package io.idgraph.simulator;
 
 import io.idgraph.cluster.api.TenantInfo;
 import io.idgraph.control.api.ClusterView;
-import io.idgraph.graph.query.Link;
+import io.idgraph.graph.answer.Link;
 import io.idgraph.simulated.World;
 import io.idgraph.simulator.run.Cluster;
 import io.idgraph.simulator.run.Observer;

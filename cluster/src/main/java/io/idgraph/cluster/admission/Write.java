@@ -2,7 +2,7 @@ package io.idgraph.cluster.admission;
 
 import io.idgraph.cluster.request.RequestPart;
 import io.idgraph.graph.event.EventBatch;
-import io.idgraph.graph.rules.Outcomes;
+import io.idgraph.graph.result.Outcomes;
 import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.ServiceException;
 import java.util.ArrayList;

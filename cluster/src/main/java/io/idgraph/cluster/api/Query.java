@@ -1,15 +1,15 @@
 package io.idgraph.cluster.api;
 
+import io.idgraph.graph.answer.BlockedPage;
+import io.idgraph.graph.answer.Explanation;
+import io.idgraph.graph.answer.HeldPage;
+import io.idgraph.graph.answer.Hotspots;
+import io.idgraph.graph.answer.ProfileAnswer;
+import io.idgraph.graph.answer.ProfileLinks;
+import io.idgraph.graph.answer.Resolution;
 import io.idgraph.graph.identifier.Identifier;
-import io.idgraph.graph.query.BlockedPage;
-import io.idgraph.graph.query.Explanation;
-import io.idgraph.graph.query.HeldPage;
-import io.idgraph.graph.query.Hotspots;
-import io.idgraph.graph.query.Inquiries;
-import io.idgraph.graph.query.ProfileAnswer;
-import io.idgraph.graph.query.ProfileLinks;
-import io.idgraph.graph.query.Resolution;
-import io.idgraph.graph.spread.Inquiry;
+import io.idgraph.graph.placement.ScatterGather;
+import io.idgraph.graph.query.ReadPlanner;
 import io.idgraph.graph.table.Keys;
 import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.ServiceException;
@@ -25,7 +25,7 @@ public final class Query<R> {
     private static final Kind[] KINDS = Kind.values();
 
     private final ByteWriter encoded;
-    private final Function<Inquiries, Inquiry<R>> opener;
+    private final Function<ReadPlanner, ScatterGather<R>> opener;
     private final BiConsumer<R, ByteWriter> resultWriter;
     private final Function<ByteReader, R> resultReader;
     private @Nullable List<Identifier> resolved;
@@ -33,7 +33,7 @@ public final class Query<R> {
 
     private Query(
             ByteWriter encoded,
-            Function<Inquiries, Inquiry<R>> opener,
+            Function<ReadPlanner, ScatterGather<R>> opener,
             BiConsumer<R, ByteWriter> resultWriter,
             Function<ByteReader, R> resultReader) {
         this.encoded = encoded;
@@ -82,7 +82,7 @@ public final class Query<R> {
     }
 
     public static Query<Hotspots> hotspots() {
-        return new Query<>(Kind.HOTSPOTS.start(), Inquiries::hotspots, Hotspots::writeTo, Hotspots::read);
+        return new Query<>(Kind.HOTSPOTS.start(), ReadPlanner::hotspots, Hotspots::writeTo, Hotspots::read);
     }
 
     public static Query<?> read(ByteReader in) {
@@ -115,7 +115,7 @@ public final class Query<R> {
                         .toArray();
     }
 
-    public Inquiry<R> open(Inquiries inquiries) {
+    public ScatterGather<R> open(ReadPlanner inquiries) {
         try {
             return opener.apply(inquiries);
         } catch (IllegalArgumentException badArgument) {

@@ -1,7 +1,7 @@
 package io.idgraph.cluster.api;
 
-import io.idgraph.graph.rules.Counts;
-import io.idgraph.graph.rules.Policy;
+import io.idgraph.graph.policy.Policy;
+import io.idgraph.graph.result.Counts;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import java.util.List;

@@ -6,7 +6,7 @@ import io.idgraph.cluster.slice.InquiryRunner;
 import io.idgraph.cluster.slice.SliceQuestions;
 import io.idgraph.cluster.state.View;
 import io.idgraph.control.api.TenantEntry;
-import io.idgraph.graph.query.Inquiries;
+import io.idgraph.graph.query.ReadPlanner;
 import io.idgraph.graph.table.Keys;
 import io.idgraph.platform.Loop;
 import io.idgraph.rpc.Failure;
@@ -108,7 +108,7 @@ final class TenantReader {
     }
 
     private <R> CompletableFuture<R> askSlices(Query<R> query, View view, long deadline) {
-        var inquiry = query.open(new Inquiries(keys, view.placement(), view.position()));
+        var inquiry = query.open(new ReadPlanner(keys, view.placement(), view.position()));
         return InquiryRunner.run(inquiry, questions.forReader(router.lastKnown(tenant), view, deadline));
     }
 

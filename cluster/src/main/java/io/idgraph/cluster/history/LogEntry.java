@@ -3,7 +3,7 @@ package io.idgraph.cluster.history;
 import io.idgraph.graph.event.Event;
 import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.event.EventCursor;
-import io.idgraph.graph.rules.Policy;
+import io.idgraph.graph.policy.Policy;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import java.util.ArrayList;

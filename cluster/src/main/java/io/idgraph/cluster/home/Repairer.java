@@ -6,8 +6,8 @@ import io.idgraph.cluster.request.RequestPart;
 import io.idgraph.cluster.shard.Command;
 import io.idgraph.cluster.state.HomeReplica;
 import io.idgraph.cluster.state.TenantRef;
-import io.idgraph.graph.query.Inquiries;
-import io.idgraph.graph.query.Repairs;
+import io.idgraph.graph.repair.RepairSearch;
+import io.idgraph.graph.repair.Repairs;
 import io.idgraph.platform.Loop;
 import io.idgraph.wire.ByteWriter;
 import java.util.concurrent.CompletableFuture;
@@ -42,7 +42,7 @@ final class Repairer {
 
     /** Completes once the events head the queue. The tenant must be still until then. */
     CompletableFuture<Void> start(HomeReplica home) {
-        return sequencer.inquire(home, Inquiries::nextRepairs).thenAccept(repairs -> {
+        return sequencer.inquire(home, RepairSearch::nextStep).thenAccept(repairs -> {
             due = false;
             underWay = true;
             var done = Command.of(Command.Kind.REPAIRS_DONE, tenant, new ByteWriter().add(repairs.progress()::writeTo));

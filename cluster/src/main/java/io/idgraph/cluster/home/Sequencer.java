@@ -16,10 +16,10 @@ import io.idgraph.cluster.state.HomeReplica;
 import io.idgraph.cluster.state.View;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.graph.event.EventBatch;
-import io.idgraph.graph.query.Inquiries;
-import io.idgraph.graph.rules.Outcomes;
-import io.idgraph.graph.spread.Inquiry;
-import io.idgraph.graph.spread.RangeMove;
+import io.idgraph.graph.placement.RangeMove;
+import io.idgraph.graph.placement.ScatterGather;
+import io.idgraph.graph.query.ReadPlanner;
+import io.idgraph.graph.result.Outcomes;
 import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.Futures;
 import io.idgraph.rpc.ServiceException;
@@ -111,13 +111,14 @@ public final class Sequencer {
         return result;
     }
 
-    public <R> CompletableFuture<R> inquire(HomeReplica home, Function<Inquiries, Inquiry<R>> opener) {
+    public <R> CompletableFuture<R> inquire(HomeReplica home, Function<ReadPlanner, ScatterGather<R>> opener) {
         View view = home.view();
         var asker = home.isWhole()
                 ? SliceQuestions.inPlace(tenant, home)
                 : context.questions()
                         .forReader(new Address(shard.id(), tenant.ref().id()), view, context.deadline());
-        return InquiryRunner.run(opener.apply(new Inquiries(tenant.keys(), view.placement(), view.position())), asker);
+        return InquiryRunner.run(
+                opener.apply(new ReadPlanner(tenant.keys(), view.placement(), view.position())), asker);
     }
 
     public long deliveredEpoch() {

@@ -16,9 +16,9 @@ import io.idgraph.cluster.state.HomeReplica;
 import io.idgraph.cluster.state.RecentEpochs;
 import io.idgraph.cluster.state.View;
 import io.idgraph.graph.identifier.Identifier;
-import io.idgraph.graph.query.Inquiries;
+import io.idgraph.graph.query.ReadPlanner;
 import io.idgraph.graph.query.WholeResolution;
-import io.idgraph.graph.rules.Home;
+import io.idgraph.graph.state.Home;
 import io.idgraph.rpc.Calls;
 import io.idgraph.rpc.Method;
 import io.idgraph.rpc.ServiceException;
@@ -138,7 +138,7 @@ public final class HomeReads {
             return CompletableFuture.completedFuture(
                     new WholeResolution(home.rules(), tenant.slice().records()).write(lookups, reply));
         }
-        var inquiries = new Inquiries(
+        var inquiries = new ReadPlanner(
                 tenant.keys(), home.view().placement(), home.rules().position());
         return InquiryRunner.run(query.open(inquiries), SliceQuestions.inPlace(tenant, home))
                 .thenApply(result -> query.writeResult(result, reply));

@@ -1,6 +1,6 @@
 package io.idgraph.cluster.request;
 
-import io.idgraph.graph.rules.Outcomes;
+import io.idgraph.graph.result.Outcomes;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import java.util.ArrayList;

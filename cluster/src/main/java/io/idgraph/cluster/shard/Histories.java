@@ -4,8 +4,8 @@ import io.idgraph.cluster.history.History;
 import io.idgraph.cluster.history.HistoryRecord;
 import io.idgraph.cluster.history.LogEntry;
 import io.idgraph.graph.event.EventBatch;
-import io.idgraph.graph.rules.Decided;
-import io.idgraph.graph.rules.Policy;
+import io.idgraph.graph.policy.Policy;
+import io.idgraph.graph.result.Decided;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 

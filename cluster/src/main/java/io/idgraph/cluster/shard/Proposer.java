@@ -1,6 +1,6 @@
 package io.idgraph.cluster.shard;
 
-import io.idgraph.graph.rules.Outcomes;
+import io.idgraph.graph.result.Outcomes;
 import io.idgraph.platform.Loop;
 import io.idgraph.replication.Group;
 import io.idgraph.rpc.Failure;

@@ -5,7 +5,7 @@ import io.idgraph.cluster.state.Leap;
 import io.idgraph.cluster.state.TenantRef;
 import io.idgraph.cluster.transfer.Fragments;
 import io.idgraph.cluster.transfer.Snapshots;
-import io.idgraph.graph.rules.Outcomes;
+import io.idgraph.graph.result.Outcomes;
 import io.idgraph.replication.Group;
 import io.idgraph.replication.StateMachine;
 import io.idgraph.rpc.GroupCalls;

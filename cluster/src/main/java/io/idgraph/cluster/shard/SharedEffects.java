@@ -1,11 +1,11 @@
 package io.idgraph.cluster.shard;
 
 import io.idgraph.graph.event.EventBatch;
-import io.idgraph.graph.rules.Decided;
+import io.idgraph.graph.result.Decided;
 import io.idgraph.graph.rules.Effects;
-import io.idgraph.graph.rules.Home;
 import io.idgraph.graph.rules.Rules;
 import io.idgraph.graph.slice.Slice;
+import io.idgraph.graph.state.Home;
 import io.idgraph.replication.Group;
 import java.util.ArrayDeque;
 import java.util.Deque;

@@ -1,8 +1,8 @@
 package io.idgraph.cluster.slice;
 
+import io.idgraph.graph.placement.ScatterGather;
 import io.idgraph.graph.query.AnswerTooLargeException;
 import io.idgraph.graph.query.OvertakenException;
-import io.idgraph.graph.spread.Inquiry;
 import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.Futures;
 import io.idgraph.rpc.ServiceException;
@@ -13,12 +13,12 @@ import java.util.List;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 
-/** Takes an {@link Inquiry} through its rounds, with all of a round's questions under way at once. */
+/** Takes an {@link ScatterGather} through its rounds, with all of a round's questions under way at once. */
 public final class InquiryRunner {
     private InquiryRunner() {}
 
     /** Completes before returning if every answer is at hand, in which case nothing can change between rounds. */
-    public static <R> CompletableFuture<R> run(Inquiry<R> inquiry, Asker asker) {
+    public static <R> CompletableFuture<R> run(ScatterGather<R> inquiry, Asker asker) {
         while (true) {
             SortedMap<Integer, byte[]> questions;
             try {

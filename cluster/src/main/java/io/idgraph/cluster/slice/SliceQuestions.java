@@ -9,9 +9,9 @@ import io.idgraph.cluster.state.Address;
 import io.idgraph.cluster.state.HomeReplica;
 import io.idgraph.cluster.state.SliceReplica;
 import io.idgraph.cluster.state.View;
-import io.idgraph.graph.query.ReadQuestions;
-import io.idgraph.graph.spread.EpochQuestions;
-import io.idgraph.graph.spread.Placement;
+import io.idgraph.graph.epoch.EpochResponder;
+import io.idgraph.graph.placement.Placement;
+import io.idgraph.graph.query.ReadResponder;
 import io.idgraph.rpc.Calls;
 import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.GroupCalls;
@@ -118,14 +118,14 @@ public final class SliceQuestions {
     }
 
     private static Answer read(SliceReplica slice, byte[] question) {
-        return new Answer(slice.position(), ReadQuestions.answer(slice.records(), question));
+        return new Answer(slice.position(), ReadResponder.answer(slice.records(), question));
     }
 
     private static Answer read(HomeReplica home, byte[] question) {
-        return new Answer(home.rules().position(), ReadQuestions.answer(home.rules(), question));
+        return new Answer(home.rules().position(), ReadResponder.answer(home.rules(), question));
     }
 
     private static Answer plan(SliceReplica slice, byte[] question) {
-        return new Answer(slice.position(), EpochQuestions.answer(slice.records(), question));
+        return new Answer(slice.position(), EpochResponder.answer(slice.records(), question));
     }
 }

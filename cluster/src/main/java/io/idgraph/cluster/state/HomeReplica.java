@@ -2,10 +2,10 @@ package io.idgraph.cluster.state;
 
 import io.idgraph.cluster.request.Receipts;
 import io.idgraph.cluster.transfer.Snapshots;
-import io.idgraph.graph.rules.Home;
-import io.idgraph.graph.spread.EpochDraft;
-import io.idgraph.graph.spread.EpochPlan;
-import io.idgraph.graph.spread.Placement;
+import io.idgraph.graph.epoch.EpochDraft;
+import io.idgraph.graph.epoch.EpochPlan;
+import io.idgraph.graph.placement.Placement;
+import io.idgraph.graph.state.Home;
 import io.idgraph.replication.StateMachine.Snapshot;
 import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.ServiceException;

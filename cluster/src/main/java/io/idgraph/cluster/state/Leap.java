@@ -1,6 +1,6 @@
 package io.idgraph.cluster.state;
 
-import io.idgraph.graph.rules.Home;
+import io.idgraph.graph.state.Home;
 import io.idgraph.replication.Counters;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;

@@ -1,6 +1,6 @@
 package io.idgraph.cluster.state;
 
-import io.idgraph.graph.spread.Footprint;
+import io.idgraph.graph.epoch.Footprint;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 

@@ -1,7 +1,7 @@
 package io.idgraph.cluster.state;
 
-import io.idgraph.graph.spread.Footprint;
-import io.idgraph.graph.spread.Written;
+import io.idgraph.graph.epoch.Footprint;
+import io.idgraph.graph.epoch.WriteSetIndex;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import java.util.ArrayList;
@@ -16,7 +16,7 @@ public final class RecentEpochs {
     private final List<Outbox> outboxes = new ArrayList<>();
 
     // Not stored: a restored replica can do without them.
-    private final NavigableMap<Long, Written> writtenByEpoch = new TreeMap<>();
+    private final NavigableMap<Long, WriteSetIndex> writtenByEpoch = new TreeMap<>();
     /** Of epochs of events that follow one another at once, up to the newest that has begun. */
     private final List<Trace> traces = new ArrayList<>();
 
@@ -64,9 +64,10 @@ public final class RecentEpochs {
     }
 
     /** Oldest first. */
-    List<Written> last(int epochs) {
+    List<WriteSetIndex> last(int epochs) {
         return outboxes.subList(outboxes.size() - epochs, outboxes.size()).stream()
-                .map(outbox -> writtenByEpoch.computeIfAbsent(outbox.epoch(), _ -> new Written(outbox.mutations())))
+                .map(outbox ->
+                        writtenByEpoch.computeIfAbsent(outbox.epoch(), _ -> new WriteSetIndex(outbox.mutations())))
                 .toList();
     }
 

@@ -1,6 +1,6 @@
 package io.idgraph.cluster.state;
 
-import io.idgraph.graph.spread.Placement;
+import io.idgraph.graph.placement.Placement;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import java.util.SortedMap;

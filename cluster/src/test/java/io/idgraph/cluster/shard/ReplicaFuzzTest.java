@@ -18,23 +18,23 @@ import io.idgraph.cluster.state.Overlap;
 import io.idgraph.cluster.state.TenantRef;
 import io.idgraph.cluster.state.View;
 import io.idgraph.cluster.transfer.Snapshots;
+import io.idgraph.graph.epoch.EpochDraft;
+import io.idgraph.graph.epoch.EpochPlanner;
+import io.idgraph.graph.epoch.EpochResponder;
 import io.idgraph.graph.event.Event;
 import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.event.Op;
 import io.idgraph.graph.identifier.Identifier;
-import io.idgraph.graph.profile.Holds.Standing;
+import io.idgraph.graph.policy.PolicyChange;
+import io.idgraph.graph.profile.Holds.PairState;
 import io.idgraph.graph.profile.Profile;
 import io.idgraph.graph.query.ProfileExport;
 import io.idgraph.graph.rules.Effects;
-import io.idgraph.graph.rules.Home;
-import io.idgraph.graph.rules.PolicyChange;
 import io.idgraph.graph.rules.Rules;
 import io.idgraph.graph.slice.Scan;
 import io.idgraph.graph.slice.Slice;
 import io.idgraph.graph.slice.Table;
-import io.idgraph.graph.spread.EpochDraft;
-import io.idgraph.graph.spread.EpochPlanner;
-import io.idgraph.graph.spread.EpochQuestions;
+import io.idgraph.graph.state.Home;
 import io.idgraph.graph.table.Keys;
 import io.idgraph.graph.table.Memory;
 import io.idgraph.platform.Loop;
@@ -173,7 +173,7 @@ class ReplicaFuzzTest {
         }
         profile.link(0, 1, 1);
         profile.link(2, 3, 1);
-        profile.holds().change(1, Identifier.of("login:held").packed(), 0, Standing.NONE, Standing.HELD);
+        profile.holds().change(1, Identifier.of("login:held").packed(), 0, PairState.NONE, PairState.HELD);
         profile.splitOffTwin(BitSet.valueOf(new long[] {0b1100}));
 
         fuzz(List.of(List.of(new ByteWriter().add(profile::writeTo).toBytes())), damaged -> {
@@ -244,7 +244,7 @@ class ReplicaFuzzTest {
                         new EpochPlanner(replica.keys(), view.placement(), List.of(batch)),
                         (_, question) -> CompletableFuture.completedFuture(new Answer(
                                 view.position(),
-                                EpochQuestions.answer(replica.slice().records(), question))))
+                                EpochResponder.answer(replica.slice().records(), question))))
                 .resultNow()
                 .orElseThrow();
     }

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 /** The {@link UnlinkedPairs} of a profile's members. Most profiles have none. */
 public final class Holds {
     /** What a pair that is not linked means to each of its ends. */
-    public enum Standing {
+    public enum PairState {
         /** Linked, or never paired at all. */
         NONE,
         HELD,
@@ -46,10 +46,10 @@ public final class Holds {
         return ends;
     }
 
-    /** Notes that the member's pair with the partner at {@code offset} has gone from one standing to another. */
-    public void change(int member, byte[] array, int offset, Standing from, Standing to) {
+    /** Notes that the member's pair with the partner at {@code offset} has gone from one state to another. */
+    public void change(int member, byte[] array, int offset, PairState from, PairState to) {
         UnlinkedPairs pairs = take(member);
-        if (pairs == null && to == Standing.HELD) {
+        if (pairs == null && to == PairState.HELD) {
             if (!lastFirstHold.holdsOnly(array, offset)) {
                 lastFirstHold = UnlinkedPairs.NONE.with(array, offset, from, to);
             }

@@ -3,7 +3,7 @@ package io.idgraph.graph.profile;
 import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.identifier.Kind;
 import io.idgraph.graph.identifier.PackedIdentifier;
-import io.idgraph.graph.profile.Holds.Standing;
+import io.idgraph.graph.profile.Holds.PairState;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import java.util.ArrayList;
@@ -65,11 +65,11 @@ public final class UnlinkedPairs {
         return list;
     }
 
-    /** These, after the pair with the partner at {@code offset} has gone from one standing to another. */
-    UnlinkedPairs with(byte[] array, int offset, Standing from, Standing to) {
+    /** These, after the pair with the partner at {@code offset} has gone from one state to another. */
+    UnlinkedPairs with(byte[] array, int offset, PairState from, PairState to) {
         Kind kind = PackedIdentifier.kind(array, offset);
-        int more = (to == Standing.NONE ? 0 : 1) - (from == Standing.NONE ? 0 : 1);
-        int moreHeld = (to == Standing.HELD ? 1 : 0) - (from == Standing.HELD ? 1 : 0);
+        int more = (to == PairState.NONE ? 0 : 1) - (from == PairState.NONE ? 0 : 1);
+        int moreHeld = (to == PairState.HELD ? 1 : 0) - (from == PairState.HELD ? 1 : 0);
         return new UnlinkedPairs(
                 partners + more,
                 logins + (kind == Kind.LOGIN ? more : 0),

@@ -5,7 +5,7 @@ public final class AnswerTooLargeException extends RuntimeException {
     private static final long serialVersionUID = 1;
 
     AnswerTooLargeException() {
-        super("the answer would list more than " + ProfileQuestions.MEMBERS_LISTED_MAX
+        super("the answer would list more than " + ProfileResponder.MEMBERS_LISTED_MAX
                 + " members; ask for fewer identifiers at a time");
     }
 }

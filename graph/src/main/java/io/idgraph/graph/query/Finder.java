@@ -1,8 +1,8 @@
 package io.idgraph.graph.query;
 
-import io.idgraph.graph.query.Question.Detail;
+import io.idgraph.graph.placement.Placement;
+import io.idgraph.graph.query.ReadOp.Detail;
 import io.idgraph.graph.slice.Slice;
-import io.idgraph.graph.spread.Placement;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import java.util.ArrayList;
@@ -12,7 +12,7 @@ import java.util.Map;
 import java.util.function.Function;
 
 /** Finds identifiers in two rounds, the index and then the profiles, and fetches one detail of each profile. */
-final class Finder<D> {
+public final class Finder<D> {
     private static final byte[] NO_ARGUMENTS = {};
 
     private record Seeker<D>(Target target, Finding<D> finding) {}
@@ -23,11 +23,11 @@ final class Finder<D> {
     private final Function<ByteReader, D> readDetail;
     private final Map<Long, List<Seeker<D>>> seekersByHandle = new LinkedHashMap<>();
 
-    Finder(Rounds rounds, Detail detail, Function<ByteReader, D> readDetail) {
+    public Finder(Rounds rounds, Detail detail, Function<ByteReader, D> readDetail) {
         this(rounds, detail, NO_ARGUMENTS, readDetail);
     }
 
-    Finder(Rounds rounds, Detail detail, byte[] arguments, Function<ByteReader, D> readDetail) {
+    public Finder(Rounds rounds, Detail detail, byte[] arguments, Function<ByteReader, D> readDetail) {
         this.rounds = rounds;
         this.detail = detail;
         this.arguments = arguments;
@@ -36,14 +36,14 @@ final class Finder<D> {
     }
 
     /** The finding is filled in as replies come. Several targets in one profile share one detail. */
-    Finding<D> find(Target target) {
+    public Finding<D> find(Target target) {
         Finding<D> finding = new Finding<>();
         find(target, finding);
         return finding;
     }
 
     void find(Target target, Finding<D> finding) {
-        rounds.askOwnerOf(target.key(), Question.CANDIDATES, (in, exactAt) -> {
+        rounds.askOwnerOf(target.key(), ReadOp.CANDIDATES, (in, exactAt) -> {
                     finding.indexRead(exactAt);
                     for (int left = in.count(); left > 0; left--) {
                         seekersByHandle
@@ -58,7 +58,7 @@ final class Finder<D> {
         int shard = Slice.isGiant(handle) ? Placement.HOME : rounds.placement.shardOfKey(rounds.keys.profile(handle));
         ByteWriter targets = new ByteWriter();
         seekers.forEach(seeker -> seeker.target.writeTo(targets));
-        rounds.ask(shard, Question.PROFILE, (in, exactAt) -> {
+        rounds.ask(shard, ReadOp.PROFILE, (in, exactAt) -> {
                     takeProfile(seekers, in, exactAt);
                     if (Slice.isGiant(handle)) {
                         takeProfile(seekers, in, exactAt); // Its twin, or nothing.

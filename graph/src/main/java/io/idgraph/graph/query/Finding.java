@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * proves its members from its version up to where its slice is, and identifiers never vanish, so absence from the index
  * proves absence at every earlier position.
  */
-final class Finding<D> {
+public final class Finding<D> {
     private @Nullable D detail;
     private long from;
     private long to;
@@ -17,12 +17,12 @@ final class Finding<D> {
 
     /** What was asked about the identifier's profile, or null if it was not found. */
     @Nullable
-    D detail() {
+    public D detail() {
         return detail;
     }
 
     /** False if the identifier may exist, but moved while it was being looked for. */
-    boolean isProven() {
+    public boolean isProven() {
         return detail != null || !slicesDisagree;
     }
 

@@ -1,10 +1,11 @@
 package io.idgraph.graph.query;
 
+import io.idgraph.graph.answer.HeldPage;
 import io.idgraph.graph.identifier.Identifier;
-import io.idgraph.graph.query.Question.Detail;
-import io.idgraph.graph.rules.HeldPair;
-import io.idgraph.graph.rules.PairRecord;
+import io.idgraph.graph.query.ReadOp.Detail;
+import io.idgraph.graph.result.HeldPair;
 import io.idgraph.graph.slice.Slice;
+import io.idgraph.graph.state.PairRecord;
 import io.idgraph.graph.table.Keys;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
@@ -16,7 +17,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 
 /** One page of held pairs, in the order of their keys, which stays the same however the tenant is spread. */
-final class HeldWalk {
+public final class HeldWalk {
     private static final int ROUNDS_MAX = 64;
     /** Retracted pairs share the table, so a slice may have to look at many to find a few. */
     private static final int PAIRS_SEEN_PER_QUESTION = 8192;
@@ -48,13 +49,13 @@ final class HeldWalk {
         }
     }
 
-    HeldWalk(Rounds rounds, long fromKey, int limit) {
+    public HeldWalk(Rounds rounds, long fromKey, int limit) {
         this.rounds = rounds;
         this.limit = limit;
         nextKey = fromKey;
     }
 
-    void listAllBut(List<Identifier> unwanted) {
+    public void listAllBut(List<Identifier> unwanted) {
         askNextRange(new Filter(unwanted, false));
     }
 
@@ -74,12 +75,12 @@ final class HeldWalk {
                 .find(Target.of(rounds.keys, identifier)));
     }
 
-    List<HeldPair> held() {
+    public List<HeldPair> held() {
         return held;
     }
 
     /** The key at which the next page starts; {@link Keys#END} after the last. */
-    long nextKey() {
+    public long nextKey() {
         return nextKey;
     }
 
@@ -90,7 +91,7 @@ final class HeldWalk {
         return new HeldPage(held, nextKey == Keys.END ? null : Cursors.text(nextKey));
     }
 
-    /** Answers {@link Question#HELD_PAIRS}: the pairs, the key to go on from, and whether the page is full. */
+    /** Answers {@link ReadOp#HELD_PAIRS}: the pairs, the key to go on from, and whether the page is full. */
     static void answer(Slice slice, ByteReader in, ByteWriter out) {
         long key = in.varint();
         long end = in.varint();
@@ -126,7 +127,7 @@ final class HeldWalk {
 
     private void askNextRange(Filter filter) {
         long end = Keys.firstKeyOf(rounds.placement.rangeEnd(Keys.point(nextKey)));
-        ByteWriter question = rounds.askOwnerOf(nextKey, Question.HELD_PAIRS, (in, _) -> {
+        ByteWriter question = rounds.askOwnerOf(nextKey, ReadOp.HELD_PAIRS, (in, _) -> {
             held.addAll(in.list(HeldPair::read));
             nextKey = in.varint();
             boolean full = in.bool();
@@ -154,7 +155,7 @@ final class HeldWalk {
         rounds.whenAnswered(() -> held.addAll(replies.values()));
         for (Pair pair : wanted) {
             long key = pair.key(rounds.keys);
-            rounds.askOwnerOf(key, Question.PAIR, (in, _) -> {
+            rounds.askOwnerOf(key, ReadOp.PAIR, (in, _) -> {
                         if (in.bool()) {
                             replies.put(pair, HeldPair.read(in));
                         }

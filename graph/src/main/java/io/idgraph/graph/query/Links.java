@@ -1,5 +1,6 @@
 package io.idgraph.graph.query;
 
+import io.idgraph.graph.answer.Link;
 import io.idgraph.graph.profile.Marks;
 import io.idgraph.graph.profile.Neighbours;
 import io.idgraph.graph.profile.Profile;

@@ -5,13 +5,13 @@ import io.idgraph.graph.table.Keys;
 import java.util.Comparator;
 
 /** Two identifiers, the stronger first. Pairs of stronger types come first, since they are the better evidence. */
-record Pair(Identifier a, Identifier b) implements Comparable<Pair> {
+public record Pair(Identifier a, Identifier b) implements Comparable<Pair> {
     private static final Comparator<Pair> ORDER = Comparator.comparing((Pair pair) -> pair.a.kind())
             .thenComparing(pair -> pair.b.kind())
             .thenComparing(Pair::a)
             .thenComparing(Pair::b);
 
-    static Pair of(Identifier one, Identifier other) {
+    public static Pair of(Identifier one, Identifier other) {
         return one.compareTo(other) < 0 ? new Pair(one, other) : new Pair(other, one);
     }
 

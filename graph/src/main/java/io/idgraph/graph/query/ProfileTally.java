@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.Map;
 
 /** Enough of a profile on another shard to tell whether a pair could link. It counts only the types asked for. */
-record ProfileTally(long id, long splitAt, int size, int linkedPairs, Map<String, Integer> countsByType)
+public record ProfileTally(long id, long splitAt, int size, int linkedPairs, Map<String, Integer> countsByType)
         implements Tally {
 
     static void write(Profile profile, List<String> types, ByteWriter out) {
@@ -24,7 +24,7 @@ record ProfileTally(long id, long splitAt, int size, int linkedPairs, Map<String
         }
     }
 
-    static ProfileTally read(ByteReader in, List<String> types) {
+    public static ProfileTally read(ByteReader in, List<String> types) {
         ProfileTally tally =
                 new ProfileTally(in.varint(), in.varint(), in.smallVarint(), in.smallVarint(), new HashMap<>());
         types.forEach(type -> tally.countsByType.put(type, in.smallVarint()));

@@ -1,12 +1,12 @@
 package io.idgraph.graph.query;
 
 import io.idgraph.graph.identifier.Identifier;
-import io.idgraph.graph.rules.Home;
-import io.idgraph.graph.rules.Policy;
-import io.idgraph.graph.rules.RepairQueue;
-import io.idgraph.graph.rules.RepairQueue.Piece;
-import io.idgraph.graph.rules.RepairQueue.Sweep;
-import io.idgraph.graph.rules.TopList;
+import io.idgraph.graph.policy.Policy;
+import io.idgraph.graph.state.Home;
+import io.idgraph.graph.state.RepairQueue;
+import io.idgraph.graph.state.RepairQueue.Piece;
+import io.idgraph.graph.state.RepairQueue.Sweep;
+import io.idgraph.graph.state.TopList;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import java.util.List;
@@ -16,7 +16,7 @@ import java.util.List;
  *
  * @param blockedHubs the busiest blocked identifiers. Their pairs may be most of all held pairs, and cannot link
  */
-record RepairBacklog(
+public record RepairBacklog(
         Policy policy,
         List<Identifier> suspects,
         long piecesDone,
@@ -41,7 +41,7 @@ record RepairBacklog(
                         .toList());
     }
 
-    static RepairBacklog read(ByteReader in) {
+    public static RepairBacklog read(ByteReader in) {
         return new RepairBacklog(
                 Policy.read(in),
                 in.list(Identifier::read),

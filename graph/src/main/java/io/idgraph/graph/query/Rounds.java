@@ -1,7 +1,7 @@
 package io.idgraph.graph.query;
 
-import io.idgraph.graph.spread.Inquiry;
-import io.idgraph.graph.spread.Placement;
+import io.idgraph.graph.placement.Placement;
+import io.idgraph.graph.placement.ScatterGather;
 import io.idgraph.graph.table.Keys;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
@@ -16,9 +16,9 @@ import java.util.function.Supplier;
  * Gathers questions into one message for each shard and round, and hands each reply to whoever asked. A question asked
  * while replies are being taken goes out in the next round.
  */
-final class Rounds {
+public final class Rounds {
     /** Takes the reply to one question. */
-    interface Reply {
+    public interface Reply {
         /**
          * The reply shows its slice exactly as it was at {@code exactAt}, which is never before the read's position.
          */
@@ -27,9 +27,9 @@ final class Rounds {
 
     private record Message(ByteWriter questions, List<Reply> replies) {}
 
-    final Keys keys;
+    public final Keys keys;
     final Placement placement;
-    final long position;
+    public final long position;
 
     private final List<Runnable> afterRound = new ArrayList<>();
     private SortedMap<Integer, Message> next = new TreeMap<>();
@@ -42,23 +42,23 @@ final class Rounds {
     }
 
     /** Returns the writer for the question's arguments. */
-    ByteWriter ask(int shard, Question question, Reply reply) {
+    public ByteWriter ask(int shard, ReadOp question, Reply reply) {
         Message message = next.computeIfAbsent(shard, _ -> new Message(new ByteWriter(), new ArrayList<>()));
         message.replies.add(reply);
         return message.questions.constant(question);
     }
 
-    ByteWriter askOwnerOf(long key, Question question, Reply reply) {
+    ByteWriter askOwnerOf(long key, ReadOp question, Reply reply) {
         return ask(placement.shardOfKey(key), question, reply);
     }
 
     /** Runs a step once every question asked so far has its reply, and so has any that those replies led to. */
-    void whenAnswered(Runnable step) {
+    public void whenAnswered(Runnable step) {
         afterRound.add(step);
     }
 
-    <R> Inquiry<R> inquiry(Supplier<R> result) {
-        return new Inquiry<>() {
+    public <R> ScatterGather<R> gather(Supplier<R> result) {
+        return new ScatterGather<>() {
             @Override
             public SortedMap<Integer, byte[]> nextRound() {
                 return send();

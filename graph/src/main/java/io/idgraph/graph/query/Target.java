@@ -9,8 +9,8 @@ import io.idgraph.wire.ByteWriter;
 import org.jspecify.annotations.Nullable;
 
 /** An identifier to be found: by its bytes or, if it is an ID's owner, by its age. */
-record Target(long key, @Nullable Identifier identifier, long age) {
-    static Target of(Keys keys, Identifier identifier) {
+public record Target(long key, @Nullable Identifier identifier, long age) {
+    public static Target of(Keys keys, Identifier identifier) {
         return new Target(keys.identifier(identifier.packed()), identifier, 0);
     }
 

@@ -1,16 +1,17 @@
 package io.idgraph.graph.query;
 
+import io.idgraph.graph.answer.Resolution;
 import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.profile.IdentifierList;
 import io.idgraph.graph.profile.ProfileIds;
-import io.idgraph.graph.rules.Home;
-import io.idgraph.graph.rules.ProfileReader;
+import io.idgraph.graph.slice.ProfileReader;
 import io.idgraph.graph.slice.Slice;
+import io.idgraph.graph.state.Home;
 import io.idgraph.wire.ByteWriter;
 import java.util.List;
 
 /**
- * The commonest read, straight from a whole tenant's tables: {@link Inquiries#resolve} without members. Nothing can
+ * The commonest read, straight from a whole tenant's tables: {@link ReadPlanner#resolve} without members. Nothing can
  * change meanwhile, so it needs no rounds and no proofs.
  */
 public final class WholeResolution {

@@ -1,2 +1,2 @@
-/** Reads of a tenant, as rounds of questions to its slices, and the search for automatic repairs. */
+/** Reads of a tenant, as rounds of questions to its slices. */
 package io.idgraph.graph.query;

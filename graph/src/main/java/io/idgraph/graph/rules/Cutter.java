@@ -2,9 +2,14 @@ package io.idgraph.graph.rules;
 
 import io.idgraph.graph.identifier.PackedIdentifier;
 import io.idgraph.graph.profile.Edges;
-import io.idgraph.graph.profile.Holds.Standing;
+import io.idgraph.graph.profile.Holds.PairState;
 import io.idgraph.graph.profile.IdentifierList;
 import io.idgraph.graph.profile.Neighbours;
+import io.idgraph.graph.result.HoldReason;
+import io.idgraph.graph.result.Outcomes;
+import io.idgraph.graph.result.Status;
+import io.idgraph.graph.state.Home;
+import io.idgraph.graph.state.PairRecord;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
@@ -61,7 +66,7 @@ final class Cutter {
     void block() {
         steps.repeat(workspace.endCount(), i -> {
             End end = workspace.end(i);
-            home.blocklist().block(end);
+            home.blocklist().block(end.identifier());
             if (end.exists() && end.profile().size() > 1) {
                 holdAllLinks(end);
             }
@@ -78,12 +83,12 @@ final class Cutter {
         int edge = a.edgeTo(b);
         if (edge == Edges.ABSENT) {
             PairRecord before = pairs.read(a, b);
-            Standing standing = before.standing() == Standing.NONE ? Standing.NONE : Standing.FORMER;
-            pairs.write(a, b, before.standing(), new PairRecord(standing, null, Math.max(before.mark(), ts)));
+            PairState state = before.state() == PairState.NONE ? PairState.NONE : PairState.FORMER;
+            pairs.write(a, b, before.state(), new PairRecord(state, null, Math.max(before.mark(), ts)));
             return;
         }
         Edges edges = a.profile().edges();
-        pairs.write(a, b, Standing.NONE, new PairRecord(Standing.FORMER, null, Math.max(edges.mark(edge), ts)));
+        pairs.write(a, b, PairState.NONE, new PairRecord(PairState.FORMER, null, Math.max(edges.mark(edge), ts)));
         profiles.willChange(a.draft());
         edges.remove(edge);
         looseEndsOf(a).add(a.member);
@@ -104,7 +109,7 @@ final class Cutter {
             other.placeIn(blocked.draft(), member);
             boolean stronger = PackedIdentifier.compare(blocked.array, blocked.offset, other.array, other.offset) < 0;
             PairRecord held = PairRecord.held(HoldReason.BLOCKED, edges.mark(neighbours.edge(blocked.member, i)));
-            pairs.write(stronger ? blocked : other, stronger ? other : blocked, Standing.NONE, held);
+            pairs.write(stronger ? blocked : other, stronger ? other : blocked, PairState.NONE, held);
             loose.add(member);
         });
         steps.once(() -> edges.isolate(blocked.member));

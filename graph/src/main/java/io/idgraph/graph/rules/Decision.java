@@ -1,6 +1,9 @@
 package io.idgraph.graph.rules;
 
+import io.idgraph.graph.result.Changes;
+import io.idgraph.graph.result.Outcomes;
 import io.idgraph.graph.slice.Slice;
+import io.idgraph.graph.state.Home;
 
 /** What the events of one call of {@link Rules#decide} work with, when they are not mere repeats. */
 record Decision(

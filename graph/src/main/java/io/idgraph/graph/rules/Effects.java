@@ -1,8 +1,11 @@
 package io.idgraph.graph.rules;
 
 import io.idgraph.graph.event.EventBatch;
+import io.idgraph.graph.result.Decided;
+import io.idgraph.graph.result.Outcomes;
 import io.idgraph.graph.slice.Recording;
 import io.idgraph.graph.slice.Slice;
+import io.idgraph.graph.state.Home;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 
@@ -36,7 +39,7 @@ public record Effects(long firstPosition, long lastPosition, byte[] content) {
         long work = in.varint();
         Outcomes outcomes = Outcomes.read(in);
         byte[] changes = in.blob();
-        home.counters.restore(in);
+        home.counters().restore(in);
         home.largestProfiles().edit(in.nested());
         home.busiestHubs().edit(in.nested());
         Recording.apply(in, slice);
@@ -75,7 +78,7 @@ public record Effects(long firstPosition, long lastPosition, byte[] content) {
             }
             ByteWriter head = new ByteWriter(decided.changes().length + decided.eventCount() + 256);
             decided.outcomes().writeTo(head.varint(decided.work()));
-            home.counters.writeTo(head.blob(decided.changes()));
+            home.counters().writeTo(head.blob(decided.changes()));
             head.blob(profileEdits).blob(hubEdits);
             ByteWriter content = new ByteWriter(head.size() + mutations.byteSize()).raw(head.array(), 0, head.size());
             mutations.writeTo(content);

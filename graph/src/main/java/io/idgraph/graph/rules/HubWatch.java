@@ -1,9 +1,12 @@
 package io.idgraph.graph.rules;
 
 import io.idgraph.graph.identifier.Kind;
+import io.idgraph.graph.policy.Policy;
 import io.idgraph.graph.profile.Neighbours;
 import io.idgraph.graph.profile.Profile;
 import io.idgraph.graph.profile.UnlinkedPairs;
+import io.idgraph.graph.state.Home;
+import io.idgraph.graph.state.TopList;
 
 /** Notices identifiers that have been paired with so many others that they cannot belong to one person. */
 final class HubWatch {
@@ -30,9 +33,9 @@ final class HubWatch {
             home.busiestHubs().put(new TopList.Entry(profile.age(end.member), partners, end.identifier()));
         }
         if (mayBeHub(partners)
-                && home.blocklist().maySuspect(end)
+                && home.blocklist().maySuspect(end.identifier())
                 && (partners > home.policy().maxProfileSize() || knowsTooManyPeople(end, partnerKind))) {
-            home.blocklist().suspect(end);
+            home.blocklist().suspect(end.identifier());
         }
     }
 

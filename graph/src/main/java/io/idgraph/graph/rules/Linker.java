@@ -1,8 +1,15 @@
 package io.idgraph.graph.rules;
 
 import io.idgraph.graph.event.Op;
+import io.idgraph.graph.policy.Limits;
 import io.idgraph.graph.profile.Edges;
-import io.idgraph.graph.profile.Holds.Standing;
+import io.idgraph.graph.profile.Holds.PairState;
+import io.idgraph.graph.result.Changes;
+import io.idgraph.graph.result.HoldReason;
+import io.idgraph.graph.result.Outcomes;
+import io.idgraph.graph.result.Status;
+import io.idgraph.graph.state.Home;
+import io.idgraph.graph.state.PairRecord;
 import org.jspecify.annotations.Nullable;
 
 /** The events that try pairs, and so may merge profiles: link, release and retry. */
@@ -48,7 +55,7 @@ final class Linker {
     private void createNewIdentifiers() {
         for (int i = 0; i < workspace.endCount(); i++) {
             if (!workspace.end(i).exists()) {
-                workspace.create(workspace.end(i), home.counters.identifiers++);
+                workspace.create(workspace.end(i), home.counters().identifiers++);
             }
         }
     }
@@ -65,7 +72,7 @@ final class Linker {
         PairRecord before = pairs.read(a, b);
         boolean tried = switch (op) {
             case LINK -> ts > before.mark();
-            case RETRY -> before.standing() == Standing.HELD;
+            case RETRY -> before.state() == PairState.HELD;
             default -> true;
         };
         HoldReason reason = tried ? tryPair(op, a, b, before, op == Op.LINK ? ts : before.mark()) : before.reason();
@@ -80,7 +87,7 @@ final class Linker {
     private @Nullable HoldReason tryPair(Op op, End a, End b, PairRecord before, long mark) {
         HoldReason reason = reasonToHold(op, a, b);
         if (reason != null) {
-            pairs.write(a, b, before.standing(), PairRecord.held(reason, mark));
+            pairs.write(a, b, before.state(), PairRecord.held(reason, mark));
         } else {
             pairs.remove(a, b, before);
             if (!a.sharesProfileWith(b)) {
@@ -89,7 +96,7 @@ final class Linker {
             profiles.willChange(a.draft());
             a.profile().link(a.member, b.member, mark);
         }
-        if (before.standing() == Standing.NONE) {
+        if (before.state() == PairState.NONE) {
             hubs.noteNewPartner(a, b.kind());
             hubs.noteNewPartner(b, a.kind());
         }
@@ -135,7 +142,7 @@ final class Linker {
             profiles.dissolve(guest, host.handle);
             work.addEdgesSeen(guest.profile.linkedPairs());
             if (guest.isLive()) {
-                home.spareGiant.offer(guest.profile);
+                home.spareGiant().offer(guest.profile);
             }
         }
         workspace.pour(guest, host);
@@ -151,7 +158,7 @@ final class Linker {
     }
 
     private void save() {
-        long position = home.counters.position;
+        long position = home.counters().position;
         for (int i = 0; i < workspace.draftCount(); i++) {
             Draft draft = workspace.draft(i);
             boolean created = draft.isUnborn();
@@ -162,7 +169,8 @@ final class Linker {
             if (created) {
                 changes.created(position, draft.profile);
             } else if (draft.lineage.gainedCount > 0) {
-                changes.grownOrMerged(position, draft.lineage);
+                Lineage lineage = draft.lineage;
+                changes.grownOrMerged(position, lineage.formerIds, lineage.id, lineage.gainedCount, lineage.gained);
             }
         }
         for (int i = 0; i < workspace.endCount(); i++) {

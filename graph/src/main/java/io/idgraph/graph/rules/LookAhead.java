@@ -4,6 +4,8 @@ import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.event.EventCursor;
 import io.idgraph.graph.slice.Slice;
 import io.idgraph.graph.slice.Table;
+import io.idgraph.graph.state.Counters;
+import io.idgraph.graph.state.Home;
 import io.idgraph.graph.table.Keys;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -40,7 +42,7 @@ final class LookAhead {
 
     LookAhead(Home home, Slice slice, EventBatch batch, int firstEvent, @Nullable BitSet settled) {
         this.home = home;
-        counters = home.counters;
+        counters = home.counters();
         this.slice = slice;
         this.keys = slice.keys();
         this.settled = settled;

@@ -1,7 +1,10 @@
 package io.idgraph.graph.rules;
 
-import io.idgraph.graph.profile.Holds.Standing;
+import io.idgraph.graph.profile.Holds.PairState;
 import io.idgraph.graph.slice.Slice;
+import io.idgraph.graph.state.EarlyRetractions;
+import io.idgraph.graph.state.Home;
+import io.idgraph.graph.state.PairRecord;
 
 /**
  * The pairs that are held or retracted. Linked pairs are not here but in their profile. Each write also updates what
@@ -22,48 +25,52 @@ final class PairStore {
 
     /** The record of a pair that is not linked. */
     PairRecord read(End a, End b) {
-        EarlyRetractions early = home.earlyRetractions;
+        EarlyRetractions early = home.earlyRetractions();
         boolean mayExist =
                 (hasUnlinkedPairs(a) && hasUnlinkedPairs(b)) || (!early.isEmpty() && early.mayContain(keyOf(a, b)));
         home.pairsUsed += mayExist ? 1 : 0;
-        byte[] value = mayExist ? slice.pair(keyOf(a, b), PairRecord.name(a, b)) : null;
+        byte[] value = mayExist ? slice.pair(keyOf(a, b), nameOf(a, b)) : null;
         return value == null ? PairRecord.NEVER_SEEN : PairRecord.of(value);
     }
 
-    /** {@code before} is {@link Standing#NONE} for a pair that was linked until now. */
-    void write(End a, End b, Standing before, PairRecord record) {
-        slice.putPair(keyOf(a, b), PairRecord.name(a, b), record.toBytes());
+    /** {@code before} is {@link PairState#NONE} for a pair that was linked until now. */
+    void write(End a, End b, PairState before, PairRecord record) {
+        slice.putPair(keyOf(a, b), nameOf(a, b), record.toBytes());
         work.addRecordWritten();
         home.pairsUsed++;
-        if (record.standing() == Standing.NONE) {
-            home.earlyRetractions.add(keyOf(a, b));
+        if (record.state() == PairState.NONE) {
+            home.earlyRetractions().add(keyOf(a, b));
         }
-        changeStanding(a, b, before, record.standing());
+        changeState(a, b, before, record.state());
     }
 
     /** Removes the record of a pair that is being linked. */
     void remove(End a, End b, PairRecord record) {
         if (record.isStored()) {
-            slice.deletePair(keyOf(a, b), PairRecord.name(a, b));
-            changeStanding(a, b, record.standing(), Standing.NONE);
+            slice.deletePair(keyOf(a, b), nameOf(a, b));
+            changeState(a, b, record.state(), PairState.NONE);
         }
     }
 
-    private void changeStanding(End a, End b, Standing from, Standing to) {
+    private void changeState(End a, End b, PairState from, PairState to) {
         if (from != to) {
-            home.counters.heldPairs += (to == Standing.HELD ? 1 : 0) - (from == Standing.HELD ? 1 : 0);
+            home.counters().heldPairs += (to == PairState.HELD ? 1 : 0) - (from == PairState.HELD ? 1 : 0);
             tell(a, b, from, to);
             tell(b, a, from, to);
         }
     }
 
-    private void tell(End end, End partner, Standing from, Standing to) {
+    private void tell(End end, End partner, PairState from, PairState to) {
         profiles.willChange(end.draft());
         end.profile().holds().change(end.member, partner.array, partner.offset, from, to);
     }
 
     private static boolean hasUnlinkedPairs(End end) {
         return end.exists() && end.profile().holds().of(end.member) != null;
+    }
+
+    private static byte[] nameOf(End a, End b) {
+        return PairRecord.name(a.array, a.offset, a.length, b.array, b.offset, b.length);
     }
 
     private long keyOf(End a, End b) {

@@ -6,6 +6,9 @@ import io.idgraph.graph.profile.Profile;
 import io.idgraph.graph.profile.ProfileIds;
 import io.idgraph.graph.slice.Slice;
 import io.idgraph.graph.slice.Table;
+import io.idgraph.graph.state.Counters;
+import io.idgraph.graph.state.Home;
+import io.idgraph.graph.state.TopList;
 import io.idgraph.wire.ByteWriter;
 
 /** Writes drafts back, and keeps the index, the ID table and the tenant's totals in step with them. */
@@ -29,7 +32,7 @@ final class ProfileStore {
     }
 
     void beginEvent() {
-        firstNewAge = home.counters.identifiers;
+        firstNewAge = home.counters().identifiers;
     }
 
     /** Must come before any change to a draft's profile, so that open scans can keep what a live one was. */
@@ -48,7 +51,7 @@ final class ProfileStore {
         Profile profile = draft.profile;
         boolean giant = profile.twin() != null || home.giantLine().place(profile);
         if (draft.isUnborn()) {
-            draft.handle = home.counters.newHandle(giant);
+            draft.handle = home.counters().newHandle(giant);
         } else if (Slice.isGiant(draft.handle) != giant) {
             long handle = Counters.handleAcrossGiantLine(draft.handle);
             dissolve(draft, handle);
@@ -104,13 +107,13 @@ final class ProfileStore {
     void retireId(Lineage lineage, Profile profile) {
         recordOwner(lineage, profile);
         home.largestProfiles().remove(lineage.id, lineage.recordedSize);
-        home.counters.profiles--;
+        home.counters().profiles--;
     }
 
     private void recordId(Lineage lineage, Profile profile) {
         if (lineage.id == ProfileIds.NONE) {
-            lineage.id = home.counters.newId();
-            home.counters.profiles++;
+            lineage.id = home.counters().newId();
+            home.counters().profiles++;
         }
         profile.setId(lineage.id);
         recordOwner(lineage, profile);

@@ -7,6 +7,7 @@ import io.idgraph.graph.profile.IdentifierList;
 import io.idgraph.graph.profile.Marks;
 import io.idgraph.graph.profile.PackedProfile;
 import io.idgraph.graph.profile.Profile;
+import io.idgraph.graph.slice.ProfileReader;
 import io.idgraph.graph.slice.Slice;
 import io.idgraph.wire.ByteWriter;
 

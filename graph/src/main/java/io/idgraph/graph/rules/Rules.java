@@ -5,7 +5,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.event.EventCursor;
 import io.idgraph.graph.event.Op;
+import io.idgraph.graph.result.Changes;
+import io.idgraph.graph.result.Decided;
+import io.idgraph.graph.result.Outcomes;
+import io.idgraph.graph.result.Status;
 import io.idgraph.graph.slice.Slice;
+import io.idgraph.graph.state.Home;
 import io.idgraph.graph.table.Keys;
 import io.idgraph.graph.table.OpHash;
 import io.idgraph.wire.ByteWriter;
@@ -57,7 +62,7 @@ public final class Rules {
             int firstEvent,
             @Nullable BitSet settledRepeats,
             long workBudget) {
-        Rules paused = home.paused;
+        Home.PausedEvent paused = home.takePaused();
         return paused != null
                 ? paused.resume(workBudget)
                 : new Rules(home, slice).run(batch, firstEvent, settledRepeats, workBudget);
@@ -77,7 +82,7 @@ public final class Rules {
         outcomes.start(firstPosition);
         LookAhead lookAhead = new LookAhead(home, slice, batch, firstEvent, settledRepeats);
         for (Scouted next = lookAhead.nextEvent(); next != null; next = lookAhead.nextEvent()) {
-            home.counters.position++;
+            home.counters().position++;
             if (next.settled || applyRepeat(next.event, next.likelyProfile)) {
                 outcomes.add(Status.APPLIED);
                 work.addRepeat();
@@ -100,7 +105,7 @@ public final class Rules {
     }
 
     private Decided resume(long workBudget) {
-        home.paused = null;
+
         work.reset();
         return takeSteps(workBudget) ? result() : pause();
     }
@@ -114,7 +119,7 @@ public final class Rules {
     }
 
     private Decided pause() {
-        home.paused = this;
+        home.pause(this::resume);
         return new Decided(firstPosition, 0, work.units(), Outcomes.concat(List.of()), new byte[0]);
     }
 
@@ -174,7 +179,7 @@ public final class Rules {
 
     private void unblock(Workspace workspace) {
         for (int i = 0; i < workspace.endCount(); i++) {
-            home.blocklist().unblock(workspace.end(i));
+            home.blocklist().unblock(workspace.end(i).identifier());
         }
         outcomes.add(Status.APPLIED);
     }

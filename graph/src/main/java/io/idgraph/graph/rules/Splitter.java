@@ -3,7 +3,10 @@ package io.idgraph.graph.rules;
 import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.profile.Pieces;
 import io.idgraph.graph.profile.Profile;
+import io.idgraph.graph.result.Changes;
 import io.idgraph.graph.slice.Slice;
+import io.idgraph.graph.state.Home;
+import io.idgraph.graph.state.RepairQueue;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.BitSet;
@@ -87,7 +90,7 @@ final class Splitter {
             return;
         }
         long ownerRank = draft.profile.ownerRank();
-        changes.beginSplit(home.counters.position, draft.lineage.id);
+        changes.beginSplit(home.counters().position, draft.lineage.id);
         steps.repeat(pieces.leavingCount(), i -> splitOff(draft, pieces, pieces.leaving(i), ownerRank));
         steps.once(() -> {
             draft.profile.replaceLostOwner();
@@ -125,7 +128,7 @@ final class Splitter {
 
     private void moveOut(Pieces pieces, IntList members) {
         if (members.size() > Profile.GIANT_ABOVE) {
-            leaving.profile = home.spareGiant.take(members.size());
+            leaving.profile = home.spareGiant().take(members.size());
         }
         pieces.moveMembers(members, leaving.profile);
         steps.repeat(Math.ceilDiv(members.size(), MEMBERS_PER_STEP), step -> {
@@ -153,7 +156,7 @@ final class Splitter {
 
     private void savePiece(Draft piece, boolean keepsId) {
         Profile profile = piece.profile;
-        profile.setVersion(home.counters.position);
+        profile.setVersion(home.counters().position);
         queueForRepair(profile);
         profiles.save(piece);
         work.addRecordWritten();
@@ -168,8 +171,8 @@ final class Splitter {
         }
         Identifier owner = piece.members().get(piece.owner());
         if (!home.blocklist().isBlocked(owner)) {
-            piece.setSplitAt(home.counters.position);
-            home.repairs().add(new RepairQueue.Piece(owner, home.counters.position));
+            piece.setSplitAt(home.counters().position);
+            home.repairs().add(new RepairQueue.Piece(owner, home.counters().position));
         }
     }
 

@@ -4,6 +4,7 @@ import io.idgraph.graph.event.Event;
 import io.idgraph.graph.event.EventCursor;
 import io.idgraph.graph.profile.IdentifierList;
 import io.idgraph.graph.profile.Profile;
+import io.idgraph.graph.slice.ProfileReader;
 import io.idgraph.graph.slice.Slice;
 import java.util.ArrayList;
 import java.util.Collections;

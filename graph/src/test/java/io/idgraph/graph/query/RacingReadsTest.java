@@ -2,11 +2,15 @@ package io.idgraph.graph.query;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.idgraph.graph.answer.Explanation;
+import io.idgraph.graph.answer.ProfileAnswer;
+import io.idgraph.graph.answer.ProfileLinks;
+import io.idgraph.graph.answer.Resolution;
 import io.idgraph.graph.event.Op;
 import io.idgraph.graph.identifier.Identifier;
+import io.idgraph.graph.placement.ScatterGather;
 import io.idgraph.graph.profile.ProfileIds;
 import io.idgraph.graph.rules.LocalTenant;
-import io.idgraph.graph.spread.Inquiry;
 import io.idgraph.graph.table.Keys;
 import io.idgraph.graph.table.Memory;
 import io.idgraph.testkit.model.Event;
@@ -68,16 +72,17 @@ class RacingReadsTest {
         tenant.close();
     }
 
-    private <R> void race(Function<Inquiries, Inquiry<R>> read, ToLongFunction<R> asOf) {
+    private <R> void race(Function<ReadPlanner, ScatterGather<R>> read, ToLongFunction<R> asOf) {
         int position = random.nextInt(POSITIONS - FURTHEST_AHEAD);
-        Inquiry<R> inquiry = read.apply(new Inquiries(atPosition.getFirst().keys, LocalTenant.THREE_SHARDS, position));
-        for (var round = inquiry.nextRound(); !round.isEmpty(); round = inquiry.nextRound()) {
+        ScatterGather<R> gather =
+                read.apply(new ReadPlanner(atPosition.getFirst().keys, LocalTenant.THREE_SHARDS, position));
+        for (var round = gather.nextRound(); !round.isEmpty(); round = gather.nextRound()) {
             round.forEach((shard, question) ->
-                    atPosition.get(position + random.nextInt(FURTHEST_AHEAD)).answer(inquiry, shard, question));
+                    atPosition.get(position + random.nextInt(FURTHEST_AHEAD)).answer(gather, shard, question));
         }
         R answer;
         try {
-            answer = inquiry.result();
+            answer = gather.result();
         } catch (OvertakenException e) {
             overtaken++;
             return;

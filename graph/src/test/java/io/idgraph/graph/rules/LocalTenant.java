@@ -1,20 +1,25 @@
 package io.idgraph.graph.rules;
 
+import io.idgraph.graph.answer.HeldPage;
 import io.idgraph.graph.event.Event;
 import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.event.Op;
 import io.idgraph.graph.identifier.Identifier;
+import io.idgraph.graph.placement.Placement;
+import io.idgraph.graph.placement.ScatterGather;
+import io.idgraph.graph.policy.PolicyChange;
 import io.idgraph.graph.profile.ProfileView;
-import io.idgraph.graph.query.HeldPage;
-import io.idgraph.graph.query.Inquiries;
 import io.idgraph.graph.query.ProfileExport;
-import io.idgraph.graph.query.ReadQuestions;
-import io.idgraph.graph.query.Repairs;
+import io.idgraph.graph.query.ReadPlanner;
+import io.idgraph.graph.query.ReadResponder;
+import io.idgraph.graph.repair.RepairSearch;
+import io.idgraph.graph.repair.Repairs;
+import io.idgraph.graph.result.Decided;
+import io.idgraph.graph.result.HeldPair;
 import io.idgraph.graph.slice.Scan;
 import io.idgraph.graph.slice.Slice;
 import io.idgraph.graph.slice.SliceContent;
-import io.idgraph.graph.spread.Inquiry;
-import io.idgraph.graph.spread.Placement;
+import io.idgraph.graph.state.Home;
 import io.idgraph.graph.table.Keys;
 import io.idgraph.graph.table.Memory;
 import io.idgraph.wire.ByteWriter;
@@ -66,18 +71,18 @@ public final class LocalTenant {
         return Rules.decide(home, slice, batch, 0, null, Long.MAX_VALUE);
     }
 
-    public <R> R read(Function<Inquiries, Inquiry<R>> read) {
-        Inquiry<R> inquiry = read.apply(new Inquiries(keys, THREE_SHARDS, home.position()));
-        for (var round = inquiry.nextRound(); !round.isEmpty(); round = inquiry.nextRound()) {
-            round.forEach((shard, question) -> answer(inquiry, shard, question));
+    public <R> R read(Function<ReadPlanner, ScatterGather<R>> read) {
+        ScatterGather<R> gather = read.apply(new ReadPlanner(keys, THREE_SHARDS, home.position()));
+        for (var round = gather.nextRound(); !round.isEmpty(); round = gather.nextRound()) {
+            round.forEach((shard, question) -> answer(gather, shard, question));
         }
-        return inquiry.result();
+        return gather.result();
     }
 
-    public void answer(Inquiry<?> inquiry, int shard, byte[] question) {
+    public void answer(ScatterGather<?> gather, int shard, byte[] question) {
         byte[] reply =
-                shard == Placement.HOME ? ReadQuestions.answer(home, question) : ReadQuestions.answer(slice, question);
-        inquiry.answer(shard, home.position(), reply);
+                shard == Placement.HOME ? ReadResponder.answer(home, question) : ReadResponder.answer(slice, question);
+        gather.answer(shard, home.position(), reply);
     }
 
     public ProfileView resolve(String identifier) {
@@ -109,7 +114,7 @@ public final class LocalTenant {
     public List<Event> repair() {
         List<Event> appended = new ArrayList<>();
         while (home.needsRepair()) {
-            Repairs step = read(Inquiries::nextRepairs);
+            Repairs step = read(RepairSearch::nextStep);
             apply(step.events());
             home.repairsDone(step.progress());
             appended.addAll(step.events().events());

@@ -3,6 +3,8 @@ package io.idgraph.graph.rules;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
+import io.idgraph.graph.policy.Policy;
+import io.idgraph.graph.policy.PolicyChange;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import java.util.HashMap;

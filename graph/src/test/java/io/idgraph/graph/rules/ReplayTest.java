@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.idgraph.graph.event.Event;
 import io.idgraph.graph.event.Op;
+import io.idgraph.graph.policy.PolicyChange;
 import io.idgraph.graph.slice.SliceContent;
 import java.util.List;
 import java.util.Map;

@@ -8,6 +8,7 @@ import io.idgraph.graph.event.Op;
 import io.idgraph.graph.profile.Profile;
 import io.idgraph.graph.profile.ProfileView;
 import io.idgraph.graph.query.ProfileExport;
+import io.idgraph.graph.result.Decided;
 import io.idgraph.graph.slice.SliceContent;
 import io.idgraph.graph.slice.Table;
 import java.util.ArrayList;

@@ -4,8 +4,8 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.idgraph.graph.event.EventCursor;
 import io.idgraph.graph.event.Op;
-import io.idgraph.graph.rules.Outcomes;
-import io.idgraph.graph.rules.Status;
+import io.idgraph.graph.result.Outcomes;
+import io.idgraph.graph.result.Status;
 import io.idgraph.server.http.JsonFields;
 import io.idgraph.server.http.Response;
 import io.idgraph.server.intake.Remark;

@@ -5,7 +5,7 @@ import io.idgraph.cluster.api.IdentityService;
 import io.idgraph.cluster.history.LogEntry;
 import io.idgraph.graph.event.Event;
 import io.idgraph.graph.profile.ProfileView;
-import io.idgraph.graph.rules.Change;
+import io.idgraph.graph.result.Change;
 import io.idgraph.server.http.BodyStream;
 import io.idgraph.server.http.JsonFields;
 import io.idgraph.server.http.Response;

@@ -6,7 +6,7 @@ import io.idgraph.cluster.api.IdentityService;
 import io.idgraph.cluster.api.Refusal;
 import io.idgraph.control.api.KeyScope;
 import io.idgraph.control.api.TenantEntry;
-import io.idgraph.graph.rules.Outcomes;
+import io.idgraph.graph.result.Outcomes;
 import io.idgraph.server.http.RequestBody;
 import io.idgraph.server.http.Response;
 import io.idgraph.server.intake.EventParser;

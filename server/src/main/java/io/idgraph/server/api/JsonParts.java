@@ -2,9 +2,9 @@ package io.idgraph.server.api;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.io.NumberOutput;
+import io.idgraph.graph.answer.Link;
 import io.idgraph.graph.profile.ProfileView;
-import io.idgraph.graph.query.Link;
-import io.idgraph.graph.rules.HeldPair;
+import io.idgraph.graph.result.HeldPair;
 import io.idgraph.server.intake.Remark;
 import io.idgraph.wire.ByteWriter;
 import java.io.IOException;

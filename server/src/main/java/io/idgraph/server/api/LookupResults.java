@@ -3,9 +3,9 @@ package io.idgraph.server.api;
 import static io.idgraph.server.api.JsonParts.number;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import io.idgraph.graph.answer.Resolution;
 import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.profile.ProfileView;
-import io.idgraph.graph.query.Resolution;
 import io.idgraph.server.http.JsonFields;
 import io.idgraph.server.http.Response;
 import io.idgraph.wire.ByteWriter;

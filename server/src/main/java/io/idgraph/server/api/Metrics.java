@@ -1,7 +1,7 @@
 package io.idgraph.server.api;
 
-import io.idgraph.graph.rules.Outcomes;
-import io.idgraph.graph.rules.Status;
+import io.idgraph.graph.result.Outcomes;
+import io.idgraph.graph.result.Status;
 import io.idgraph.server.intake.Remark;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;

@@ -2,8 +2,8 @@ package io.idgraph.server.api;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.JsonNode;
-import io.idgraph.graph.rules.Policy;
-import io.idgraph.graph.rules.PolicyChange;
+import io.idgraph.graph.policy.Policy;
+import io.idgraph.graph.policy.PolicyChange;
 import io.idgraph.server.http.HttpError;
 import java.io.IOException;
 import java.util.List;

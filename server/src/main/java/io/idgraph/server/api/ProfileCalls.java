@@ -2,11 +2,11 @@ package io.idgraph.server.api;
 
 import io.idgraph.cluster.api.IdentityService;
 import io.idgraph.cluster.api.Query;
+import io.idgraph.graph.answer.Resolution;
 import io.idgraph.graph.identifier.Flaw;
 import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.identifier.InvalidIdentifierException;
 import io.idgraph.graph.profile.ProfileView;
-import io.idgraph.graph.query.Resolution;
 import io.idgraph.server.api.Tenants.Tenant;
 import io.idgraph.server.http.HttpError;
 import io.idgraph.server.http.RequestBody;

@@ -7,7 +7,7 @@ import io.idgraph.cluster.api.TenantInfo;
 import io.idgraph.control.api.KeyEntry;
 import io.idgraph.control.api.KeyHash;
 import io.idgraph.control.api.KeyScope;
-import io.idgraph.graph.rules.PolicyChange;
+import io.idgraph.graph.policy.PolicyChange;
 import io.idgraph.server.http.HttpError;
 import io.idgraph.server.http.Response;
 import io.netty.handler.codec.http.HttpMethod;

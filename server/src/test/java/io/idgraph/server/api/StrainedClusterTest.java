@@ -11,7 +11,7 @@ import io.idgraph.control.api.KeyEntry;
 import io.idgraph.control.api.KeyHash;
 import io.idgraph.control.api.KeyScope;
 import io.idgraph.control.api.TenantEntry;
-import io.idgraph.graph.rules.Outcomes;
+import io.idgraph.graph.result.Outcomes;
 import io.idgraph.platform.system.SystemLoop;
 import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.ServiceException;

@@ -3,8 +3,8 @@ package io.idgraph.simulator.traffic;
 import io.idgraph.cluster.history.LogEntry;
 import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.identifier.Identifier;
-import io.idgraph.graph.rules.Outcomes;
-import io.idgraph.graph.rules.PolicyChange;
+import io.idgraph.graph.policy.PolicyChange;
+import io.idgraph.graph.result.Outcomes;
 import io.idgraph.testkit.history.ProfileView;
 import io.idgraph.testkit.history.Result;
 import io.idgraph.testkit.model.Change;
@@ -72,7 +72,7 @@ final class Translation {
         return new ProfileView(profile.id(), profile.version(), profile.size(), textsOrNull(profile.members()));
     }
 
-    static Change<String> change(io.idgraph.graph.rules.Change change) {
+    static Change<String> change(io.idgraph.graph.result.Change change) {
         Map<String, String> moved = new LinkedHashMap<>();
         change.moved().forEach((identifier, id) -> moved.put(identifier.toString(), id));
         return new Change<>(

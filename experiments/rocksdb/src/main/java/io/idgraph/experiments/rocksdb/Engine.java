@@ -1,7 +1,7 @@
 package io.idgraph.experiments.rocksdb;
 
 import io.idgraph.graph.event.EventBatch;
-import io.idgraph.graph.rules.Home;
+import io.idgraph.graph.state.Home;
 import java.util.List;
 
 /** One way to keep a tenant's records under the product's rules. */

@@ -1,10 +1,10 @@
 package io.idgraph.experiments.rocksdb;
 
 import io.idgraph.graph.event.EventBatch;
-import io.idgraph.graph.rules.Home;
 import io.idgraph.graph.rules.Rules;
 import io.idgraph.graph.slice.Scan;
 import io.idgraph.graph.slice.Slice;
+import io.idgraph.graph.state.Home;
 import io.idgraph.graph.table.Keys;
 import io.idgraph.graph.table.Memory;
 import java.util.List;

@@ -1,14 +1,14 @@
 package io.idgraph.experiments.rocksdb;
 
+import io.idgraph.graph.epoch.EpochPlan;
+import io.idgraph.graph.epoch.EpochPlanner;
+import io.idgraph.graph.epoch.EpochResponder;
+import io.idgraph.graph.epoch.EpochRun;
 import io.idgraph.graph.event.EventBatch;
-import io.idgraph.graph.rules.Home;
+import io.idgraph.graph.placement.Placement;
+import io.idgraph.graph.placement.RangeMove;
 import io.idgraph.graph.slice.Slice;
-import io.idgraph.graph.spread.EpochPlan;
-import io.idgraph.graph.spread.EpochPlanner;
-import io.idgraph.graph.spread.EpochQuestions;
-import io.idgraph.graph.spread.EpochRun;
-import io.idgraph.graph.spread.Placement;
-import io.idgraph.graph.spread.RangeMove;
+import io.idgraph.graph.state.Home;
 import io.idgraph.graph.table.Keys;
 import io.idgraph.graph.table.Memory;
 import io.idgraph.wire.ByteReader;
@@ -75,7 +75,7 @@ final class SpreadEngine implements Engine {
                 round = timed(planning, planner::nextRound)) {
             Map<Integer, byte[]> replies = new TreeMap<>();
             round.forEach((shard, question) -> {
-                byte[] reply = timed("ns answering", () -> EpochQuestions.answer(slices.get(shard), question));
+                byte[] reply = timed("ns answering", () -> EpochResponder.answer(slices.get(shard), question));
                 count("bytes of questions and replies", question.length + reply.length);
                 replies.put(shard, reply);
             });

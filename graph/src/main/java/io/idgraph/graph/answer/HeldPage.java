@@ -1,0 +1,22 @@
+package io.idgraph.graph.answer;
+
+import io.idgraph.graph.result.HeldPair;
+import io.idgraph.wire.ByteReader;
+import io.idgraph.wire.ByteWriter;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Some held pairs. Each page costs bounded work, so one may be short, or even empty, and still not be the last.
+ *
+ * @param cursor where the next page starts; null at the end
+ */
+public record HeldPage(List<HeldPair> held, @Nullable String cursor) {
+    public static HeldPage read(ByteReader in) {
+        return new HeldPage(in.list(HeldPair::read), in.optional(ByteReader::string));
+    }
+
+    public void writeTo(ByteWriter out) {
+        out.list(held, HeldPair::writeTo).optionalString(cursor);
+    }
+}

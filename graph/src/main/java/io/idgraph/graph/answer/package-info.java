@@ -1,0 +1,2 @@
+/** What reads return. */
+package io.idgraph.graph.answer;

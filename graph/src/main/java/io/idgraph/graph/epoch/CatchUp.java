@@ -1,0 +1,144 @@
+package io.idgraph.graph.epoch;
+
+import io.idgraph.graph.event.EventBatch;
+import io.idgraph.graph.event.EventCursor;
+import io.idgraph.graph.slice.Mutations;
+import io.idgraph.graph.slice.Table;
+import io.idgraph.graph.table.Keys;
+import io.idgraph.wire.ByteReader;
+import io.idgraph.wire.ByteWriter;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+
+/**
+ * Makes a draft right for the state after some later epochs. Each of the draft's answers may show its slice before,
+ * between or after those epochs.
+ *
+ * <p>That is enough because an epoch writes a profile whole, and the rules take an index entry only as a hint, which
+ * they check against the profile. So the read set gets every entry that the epochs added for its identifiers, and the
+ * newest record of every profile that it has or that those entries lead to. Outdated entries do no harm. A settled
+ * repeat stays settled unless its profile has been reshaped.
+ */
+final class CatchUp {
+    private final Keys keys;
+    private final EpochDraft draft;
+    private final List<WriteSetIndex> since;
+    private final BitSet settled;
+    private final ByteWriter news = new ByteWriter();
+    private final Footprint footprint;
+    private final LongOpenHashSet profilesRead;
+
+    /** The epochs come oldest first. */
+    CatchUp(Keys keys, EpochDraft draft, List<WriteSetIndex> since) {
+        this.keys = keys;
+        this.draft = draft;
+        this.since = since;
+        settled = (BitSet) draft.plan().settled.clone();
+        footprint = draft.footprint();
+        profilesRead = new LongOpenHashSet(draft.plan().unsettledEvents(), 0.5f);
+    }
+
+    EpochPlan run() {
+        EpochPlan plan = draft.plan();
+        plan.readSet.forEach(part -> Mutations.forEach(part, (meaning, key, _) -> {
+            if (meaning == Mutations.Meaning.RESHAPES_PROFILE) {
+                profilesRead.add(key);
+            }
+        }));
+        ByteReader repeats = repeatsStillSettled();
+        since.forEach(this::addIndexAndPairs);
+        addProfiles();
+        footprint.addMembers(keys, news.reader());
+        List<ByteReader> readSet = new ArrayList<>(plan.readSet);
+        readSet.add(news.reader());
+        return EpochPlan.ofEvents(plan.batches(), settled, repeats, readSet);
+    }
+
+    /** Nearly all are, so it walks a batch only as far as it must. */
+    private ByteReader repeatsStillSettled() {
+        SettledRepeats repeats = new SettledRepeats(draft.plan().repeats);
+        ByteWriter kept = new ByteWriter(draft.plan().repeats.remaining());
+        int first = 0;
+        for (EventBatch batch : draft.plan().batches()) {
+            EventCursor link = batch.cursor();
+            int end = first + batch.count();
+            for (int i = settled.nextSetBit(first); i >= 0 && i < end; i = settled.nextSetBit(i + 1)) {
+                long handle = repeats.next();
+                if (!isReshaped(keys.profile(handle))) {
+                    repeats.copyTo(kept);
+                    continue;
+                }
+                while (link.index() < i - first) {
+                    link.next();
+                }
+                settled.clear(i);
+                unsettle(link, handle);
+            }
+            first = end;
+        }
+        return kept.reader();
+    }
+
+    private boolean isReshaped(long profileKey) {
+        boolean reshaped = false;
+        for (int i = 0; i < since.size(); i++) {
+            reshaped |= since.get(i).reshapes(profileKey);
+        }
+        return reshaped;
+    }
+
+    private void unsettle(EventCursor link, long handle) {
+        new EventKeys(keys).forEach(link, (table, key) -> {
+            footprint.add(key);
+            if (table == Table.INDEX) {
+                addHint(key, handle);
+            }
+        });
+    }
+
+    private void addIndexAndPairs(WriteSetIndex epoch) {
+        for (int i = 0; i < epoch.additions.size(); i++) {
+            if (footprint.mayContain(epoch.additions.key(i))) {
+                addHint(epoch.additions.key(i), epoch.additions.value(i));
+            }
+        }
+        for (int i = 0; i < epoch.entries.size(); i++) {
+            if (footprint.mayContain(epoch.entries.key(i))) {
+                epoch.copy(epoch.entries.value(i), news);
+            }
+        }
+    }
+
+    private void addHint(long key, long handle) {
+        Mutations.addToIndex(news, key, handle);
+        profilesRead.add(keys.profile(handle));
+    }
+
+    /** Marks name members by number, so those from before a profile's newest record do not fit it. */
+    private void addProfiles() {
+        List<ByteWriter> marks = new ArrayList<>();
+        for (WriteSetIndex epoch : since.reversed()) {
+            marks.add(marksOfProfilesRead(epoch));
+            profilesRead.removeIf((long key) -> {
+                long place = epoch.recordOf(key);
+                if (place != WriteSetIndex.NOWHERE) {
+                    epoch.copy(place, news);
+                }
+                return place != WriteSetIndex.NOWHERE;
+            });
+        }
+        marks.forEach(raised -> news.raw(raised.array(), 0, raised.size()));
+    }
+
+    private ByteWriter marksOfProfilesRead(WriteSetIndex epoch) {
+        ByteWriter raised = new ByteWriter();
+        for (int i = 0; i < epoch.marks.size(); i++) {
+            if (profilesRead.contains(epoch.marks.key(i))) {
+                epoch.copy(epoch.marks.value(i), raised);
+            }
+        }
+        return raised;
+    }
+}

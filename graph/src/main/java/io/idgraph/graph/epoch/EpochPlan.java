@@ -1,0 +1,127 @@
+package io.idgraph.graph.epoch;
+
+import io.idgraph.graph.event.EventBatch;
+import io.idgraph.graph.placement.RangeMove;
+import io.idgraph.wire.ByteReader;
+import io.idgraph.wire.ByteWriter;
+import java.util.BitSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * All that a replica of the home needs to run an epoch without asking anyone. It is one entry in the home's log, whose
+ * array it shares. Whoever reads one of its readers forks it first.
+ */
+public final class EpochPlan {
+    /** Version 1's form of the settled repeats: mutations that raise their marks on one shard. */
+    record ShardMarks(int shard, byte[] mutations) {}
+
+    /** What follows the marks. The ordinal is stored. */
+    private enum Ending {
+        NOTHING,
+        MOVE,
+        REPEATS
+    }
+
+    private static final Ending[] ENDINGS = Ending.values();
+    private static final int BYTES_PER_PART = 10;
+
+    private final List<EventBatch> batches;
+
+    /** A bit for each event, counting through all batches. */
+    final BitSet settled;
+    /** For {@link SettledRepeats}. */
+    final ByteReader repeats;
+
+    final List<ByteReader> readSet;
+    final List<ShardMarks> marks;
+
+    /** If set, there are no events and the read set is the content of the range. */
+    final @Nullable RangeMove move;
+
+    private EpochPlan(
+            List<EventBatch> batches,
+            BitSet settled,
+            ByteReader repeats,
+            List<ByteReader> readSet,
+            List<ShardMarks> marks,
+            @Nullable RangeMove move) {
+        this.batches = batches;
+        this.settled = settled;
+        this.repeats = repeats;
+        this.readSet = readSet;
+        this.marks = marks;
+        this.move = move;
+    }
+
+    static EpochPlan ofEvents(List<EventBatch> batches, BitSet settled, ByteReader repeats, List<ByteReader> readSet) {
+        return new EpochPlan(batches, settled, repeats, readSet, List.of(), null);
+    }
+
+    static EpochPlan ofMove(RangeMove move, ByteReader content) {
+        return new EpochPlan(List.of(), new BitSet(), new ByteReader(new byte[0]), List.of(content), List.of(), move);
+    }
+
+    public List<EventBatch> batches() {
+        return batches;
+    }
+
+    public int events() {
+        return batches.stream().mapToInt(EventBatch::count).sum();
+    }
+
+    /** How many links will not go through the rules. */
+    public int settledRepeats() {
+        return settled.cardinality();
+    }
+
+    /** At least as much as {@link #writeTo} writes. */
+    public int byteSize() {
+        return findingsByteSize()
+                + batches.stream()
+                        .mapToInt(batch -> batch.byteSize() + BYTES_PER_PART)
+                        .sum();
+    }
+
+    public void writeTo(ByteWriter out) {
+        out.reserve(byteSize());
+        writeFindings(out.list(batches, EventBatch::writeTo));
+    }
+
+    public static EpochPlan read(ByteReader in) {
+        return readFindings(in, in.list(from -> EventBatch.of(from)));
+    }
+
+    /** The findings are all but the batches. */
+    int findingsByteSize() {
+        return (8 + readSet.size() + marks.size()) * BYTES_PER_PART
+                + settled.length() / Byte.SIZE
+                + repeats.remaining()
+                + readSet.stream().mapToInt(ByteReader::remaining).sum()
+                + marks.stream().mapToInt(part -> part.mutations().length).sum();
+    }
+
+    void writeFindings(ByteWriter out) {
+        out.blob(settled.toByteArray()).list(readSet, (part, to) -> to.nested(part));
+        out.list(marks, (part, to) -> to.varint(part.shard()).blob(part.mutations()));
+        if (move != null) {
+            move.writeTo(out.constant(Ending.MOVE));
+        } else {
+            out.constant(Ending.REPEATS).nested(repeats);
+        }
+    }
+
+    static EpochPlan readFindings(ByteReader in, List<EventBatch> batches) {
+        BitSet settled = BitSet.valueOf(in.blob());
+        List<ByteReader> readSet = in.list(ByteReader::nested);
+        List<ShardMarks> marks = in.list(from -> new ShardMarks(from.smallVarint(), from.blob()));
+        Ending ending = in.constant(ENDINGS);
+        ByteReader repeats = ending == Ending.REPEATS ? in.nested() : new ByteReader(new byte[0]);
+        return new EpochPlan(
+                batches, settled, repeats, readSet, marks, ending == Ending.MOVE ? RangeMove.read(in) : null);
+    }
+
+    int unsettledEvents() {
+        return events() - settledRepeats();
+    }
+}

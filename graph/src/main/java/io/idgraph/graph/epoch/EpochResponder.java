@@ -1,0 +1,20 @@
+package io.idgraph.graph.epoch;
+
+import io.idgraph.graph.slice.Slice;
+import io.idgraph.wire.ByteReader;
+
+/** A slice's side of planning an epoch. Answering changes nothing. */
+public final class EpochResponder {
+    private static final PlannerOp[] QUESTIONS = PlannerOp.values();
+
+    private EpochResponder() {}
+
+    public static byte[] answer(Slice slice, byte[] question) {
+        ByteReader in = new ByteReader(question);
+        return switch (in.constant(QUESTIONS)) {
+            case PROBE -> IndexProbe.answer(slice, in);
+            case FETCH -> ProfileReply.to(in, slice);
+            case COPY_RANGE -> MovePlanner.answer(slice, in);
+        };
+    }
+}

@@ -1,0 +1,211 @@
+package io.idgraph.graph.epoch;
+
+import io.idgraph.graph.event.EventBatch;
+import io.idgraph.graph.event.EventCursor;
+import io.idgraph.graph.placement.Placement;
+import io.idgraph.graph.placement.RangeMove;
+import io.idgraph.graph.result.Decided;
+import io.idgraph.graph.rules.Rules;
+import io.idgraph.graph.slice.Mutations;
+import io.idgraph.graph.slice.ScratchSlice;
+import io.idgraph.graph.state.Home;
+import io.idgraph.graph.table.Keys;
+import io.idgraph.graph.table.Memory;
+import io.idgraph.wire.ByteReader;
+import io.idgraph.wire.ByteWriter;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.Iterator;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs a committed plan on one replica of the home: loads the read set into a scratch slice, runs the rules on it, and
+ * gives what they wrote, by shard.
+ */
+public final class EpochRun implements AutoCloseable {
+    /** Loading this much of a read set counts as one unit of work. */
+    private static final int BYTES_PER_WORK = 64;
+
+    private static final int MUTATIONS_PER_WORK = 4;
+    private static final int BYTES_PER_RAISE = 18;
+
+    /** Hears the result of each run of events, in order. A run is empty if its last event has paused. */
+    public interface Listener {
+        void decided(EventBatch batch, int firstEvent, Decided decided);
+    }
+
+    private final Home home;
+    private final Placement before;
+    private final EpochPlan plan;
+    private final ScratchSlice scratch;
+    // Not saved: a restored run makes its write sets from the start.
+    private final ByteWriter[] streams;
+    private @Nullable Iterator<Runnable> writeSetSteps;
+
+    private int loadedParts;
+    private int batchIndex;
+    private int eventsBeforeBatch;
+    private int nextEvent;
+
+    public EpochRun(Home home, Placement placement, Memory memory, EpochPlan plan) {
+        this(home, placement, plan, new ScratchSlice(home.keys(), memory, plan.unsettledEvents()));
+    }
+
+    private EpochRun(Home home, Placement before, EpochPlan plan, ScratchSlice scratch) {
+        this.home = home;
+        this.before = before;
+        this.plan = plan;
+        this.scratch = scratch;
+        streams = new ByteWriter[before.shards().size()];
+    }
+
+    /** Makes some progress, and stops soon after the budget is spent. Returns true once the epoch is done. */
+    public boolean step(long workBudget, Listener listener) {
+        long left = Math.max(1, workBudget);
+        while (left > 0 && !allDecided()) {
+            left -= loadedParts < plan.readSet.size() ? loadPart() : decide(left, listener);
+        }
+        if (allDecided() && writeSetSteps == null) {
+            writeSetSteps = beginWriteSets();
+        }
+        while (left > 0 && writeSetSteps != null && writeSetSteps.hasNext()) {
+            writeSetSteps.next().run();
+            left -= ScratchSlice.MUTATIONS_PER_STEP / MUTATIONS_PER_WORK;
+        }
+        return isDone();
+    }
+
+    /**
+     * The mutations for each shard that has any. Every replica must get the same bytes: later epochs are caught up from
+     * them, and the replicas must agree on which slices an epoch wrote to.
+     */
+    public SortedMap<Integer, ByteReader> writeSets() {
+        if (!isDone()) {
+            throw new IllegalStateException("the epoch is still running");
+        }
+        return plan.move == null ? writesOfEvents() : writesOf(plan.move);
+    }
+
+    /** The placement after this epoch. */
+    public Placement placement() {
+        return plan.move == null ? before : before.after(plan.move);
+    }
+
+    /** Saves the run between two events. The home must be saved at the same moment. */
+    public void writeTo(ByteWriter out) {
+        before.writeTo(out);
+        plan.writeTo(out);
+        scratch.writeTo(out);
+        out.varint(loadedParts).varint(batchIndex).varint(eventsBeforeBatch).varint(nextEvent);
+        scratch.writeForm(out);
+    }
+
+    public static EpochRun read(ByteReader in, Home home, Memory memory) {
+        EpochRun run =
+                new EpochRun(home, Placement.read(in), EpochPlan.read(in), ScratchSlice.read(in, home.keys(), memory));
+        run.loadedParts = in.smallVarint();
+        run.batchIndex = in.smallVarint();
+        run.eventsBeforeBatch = in.smallVarint();
+        run.nextEvent = in.smallVarint();
+        if (in.hasMore()) { // Version 1 ends here.
+            run.scratch.readForm(in);
+        }
+        return run;
+    }
+
+    @Override
+    public void close() {
+        scratch.close();
+    }
+
+    private boolean isDone() {
+        return writeSetSteps != null && !writeSetSteps.hasNext();
+    }
+
+    private boolean allDecided() {
+        return batchIndex == plan.batches().size();
+    }
+
+    private long loadPart() {
+        ByteReader part = plan.readSet.get(loadedParts++);
+        scratch.load(part.fork());
+        return part.remaining() / BYTES_PER_WORK;
+    }
+
+    private long decide(long workBudget, Listener listener) {
+        EventBatch batch = plan.batches().get(batchIndex);
+        long work = 0;
+        if (batch.count() > 0) {
+            BitSet settled = plan.settled.get(eventsBeforeBatch, eventsBeforeBatch + batch.count());
+            Decided decided = Rules.decide(home, scratch, batch, nextEvent, settled, workBudget);
+            listener.decided(batch, nextEvent, decided);
+            nextEvent += decided.eventCount();
+            work = Math.max(1, decided.work());
+        }
+        if (nextEvent >= batch.count()) {
+            eventsBeforeBatch += batch.count();
+            batchIndex++;
+            nextEvent = 0;
+        }
+        return work;
+    }
+
+    private Iterator<Runnable> beginWriteSets() {
+        long bytes = scratch.writeSetBytes() + (long) plan.settledRepeats() * BYTES_PER_RAISE;
+        // A little over an even share, so that few have to grow.
+        Arrays.setAll(streams, _ -> new ByteWriter((int) (bytes * 9 / 8 / streams.length)));
+        for (EpochPlan.ShardMarks marks : plan.marks) {
+            streams[Collections.binarySearch(before.shards(), marks.shard())].raw(marks.mutations());
+        }
+        List<Runnable> steps = new ArrayList<>();
+        if (plan.repeats.hasMore()) {
+            SettledRepeats repeats = new SettledRepeats(plan.repeats);
+            int events = 0;
+            for (EventBatch batch : plan.batches()) {
+                int first = events;
+                steps.add(() -> raiseMarks(batch, first, repeats));
+                events += batch.count();
+            }
+        }
+        steps.addAll(scratch.writeSetSteps(this::streamOf));
+        return steps.iterator();
+    }
+
+    private void raiseMarks(EventBatch batch, int eventsBefore, SettledRepeats repeats) {
+        for (EventCursor event = batch.cursor(); event.next(); ) {
+            if (plan.settled.get(eventsBefore + event.index())) {
+                long key = home.keys().profile(repeats.next());
+                repeats.writeMutation(key, event.ts(), streamOf(key));
+            }
+        }
+    }
+
+    private ByteWriter streamOf(long key) {
+        return streams[before.shardIndexOfKey(key)];
+    }
+
+    private SortedMap<Integer, ByteReader> writesOfEvents() {
+        SortedMap<Integer, ByteReader> writeSets = new TreeMap<>();
+        for (int i = 0; i < streams.length; i++) {
+            if (streams[i].size() > 0) {
+                writeSets.put(before.shards().get(i), streams[i].reader());
+            }
+        }
+        return writeSets;
+    }
+
+    /** The receiver gets a write set even if the range is empty, so that it learns of its slice. */
+    private SortedMap<Integer, ByteReader> writesOf(RangeMove move) {
+        ByteWriter drop = new ByteWriter();
+        Mutations.dropRange(drop, Keys.firstKeyOf(move.firstPoint()), Keys.firstKeyOf(move.endPoint()));
+        SortedMap<Integer, ByteReader> writeSets = new TreeMap<>();
+        writeSets.put(move.from(), drop.reader());
+        writeSets.put(move.to(), plan.readSet.getFirst().fork());
+        return writeSets;
+    }
+}

@@ -1,0 +1,77 @@
+package io.idgraph.graph.epoch;
+
+import io.idgraph.graph.placement.RangeMove;
+import io.idgraph.graph.placement.ScatterGather;
+import io.idgraph.graph.slice.Slice;
+import io.idgraph.graph.table.Keys;
+import io.idgraph.wire.ByteReader;
+import io.idgraph.wire.ByteWriter;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Plans an epoch that moves the start of a range, by asking the shard that holds it for its content. */
+final class MovePlanner implements ScatterGather<EpochPlan> {
+    /** The first step assumes that the slice's records are crowded into this fraction of all points. */
+    private static final int CROWDING_MAX = 1024;
+
+    private static final int STEPS_MIN = 8;
+
+    private final RangeMove wanted;
+    private final int bytesMax;
+    private @Nullable EpochPlan plan;
+
+    MovePlanner(RangeMove wanted, int bytesMax) {
+        this.wanted = wanted;
+        this.bytesMax = bytesMax;
+    }
+
+    @Override
+    public SortedMap<Integer, byte[]> nextRound() {
+        SortedMap<Integer, byte[]> questions = new TreeMap<>();
+        if (plan == null) {
+            ByteWriter question =
+                    new ByteWriter().constant(PlannerOp.COPY_RANGE).varint(bytesMax);
+            wanted.writeTo(question);
+            questions.put(wanted.from(), question.toBytes());
+        }
+        return questions;
+    }
+
+    @Override
+    public void answer(int shard, long slicePosition, byte[] reply) {
+        ByteReader in = new ByteReader(reply);
+        RangeMove part = new RangeMove(wanted.firstPoint(), in.varint(), wanted.from(), wanted.to());
+        plan = EpochPlan.ofMove(part, in.nested());
+    }
+
+    @Override
+    public EpochPlan result() {
+        if (plan == null) {
+            throw new IllegalStateException("the planner still has questions");
+        }
+        return plan;
+    }
+
+    /** Copies in steps that widen until each brings a fair part of what is wanted. Always takes at least one point. */
+    static byte[] answer(Slice slice, ByteReader question) {
+        int bytesMax = question.smallVarint();
+        RangeMove move = RangeMove.read(question);
+        ByteWriter content = new ByteWriter();
+        long width = Math.max(1, Keys.POINTS / CROWDING_MAX * bytesMax / (slice.bytes() + bytesMax + 1));
+        long point = move.firstPoint();
+        do {
+            long end = Math.min(move.endPoint(), point + width);
+            int before = content.size();
+            slice.copyRangeTo(content, Keys.firstKeyOf(point), Keys.firstKeyOf(end));
+            if (content.size() - before <= bytesMax / STEPS_MIN) {
+                width *= 2;
+            }
+            point = end;
+        } while (point < move.endPoint() && content.size() < bytesMax);
+        return new ByteWriter(content.size() + 32)
+                .varint(point)
+                .nested(content.reader())
+                .toBytes();
+    }
+}

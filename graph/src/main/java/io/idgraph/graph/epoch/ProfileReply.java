@@ -1,0 +1,97 @@
+package io.idgraph.graph.epoch;
+
+import io.idgraph.graph.event.EventBatch;
+import io.idgraph.graph.event.EventCursor;
+import io.idgraph.graph.rules.Repeats;
+import io.idgraph.graph.slice.Slice;
+import io.idgraph.graph.slice.Table;
+import io.idgraph.wire.ByteReader;
+import io.idgraph.wire.ByteWriter;
+import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
+
+/**
+ * A slice's answer to a {@link ProfileRequest}. Every question about a profile comes to the one slice that holds it, so the
+ * slice alone can tell which profiles the rules will need, and which links may therefore be settled.
+ */
+final class ProfileReply {
+    private final Slice slice;
+    private final EventBatch links;
+    /** For each link, the key of the profile that its identifiers lead to. */
+    private final long[] profileKeys;
+    /** For each link, where its members start in {@link #marks}; then the end of the last. */
+    private final int[] marksStarts;
+
+    private final ByteWriter marks = new ByteWriter();
+    private final LongLinkedOpenHashSet keysToSend = new LongLinkedOpenHashSet();
+    private final long[] keysAhead = new long[Slice.TOUCH_KEYS];
+
+    private ProfileReply(Slice slice, EventBatch links) {
+        this.slice = slice;
+        this.links = links;
+        profileKeys = new long[links.count()];
+        marksStarts = new int[links.count() + 1];
+    }
+
+    static byte[] to(ByteReader question, Slice slice) {
+        int profileBytesMax = question.smallVarint();
+        ProfileReply answer = new ProfileReply(slice, EventBatch.of(question));
+        answer.checkLinks(question.nested());
+        for (ByteReader wanted = question.nested(); wanted.hasMore(); ) {
+            answer.keysToSend.add(slice.keys().profile(wanted.varint()));
+        }
+        return answer.reply(profileBytesMax);
+    }
+
+    private void checkLinks(ByteReader linkHandles) {
+        long[] handles = new long[profileKeys.length];
+        for (int i = 0; i < handles.length; i++) {
+            handles[i] = linkHandles.varint();
+            profileKeys[i] = slice.keys().profile(handles[i]);
+        }
+        Repeats repeats = new Repeats();
+        for (EventCursor link = links.cursor(); link.next(); ) {
+            int i = link.index();
+            touchNext(profileKeys, i);
+            if (!repeats.check(slice, handles[i], link, marks)) {
+                keysToSend.add(profileKeys[i]);
+            }
+            marksStarts[i + 1] = marks.size();
+        }
+    }
+
+    private byte[] reply(int profileBytesMax) {
+        ByteWriter profiles = new ByteWriter();
+        long[] keys = keysToSend.toLongArray();
+        for (int i = 0; i < keys.length; i++) {
+            touchNext(keys, i);
+            slice.copyTo(profiles, Table.PROFILES, keys[i]);
+            if (profiles.size() > profileBytesMax) {
+                return new ByteWriter().bool(false).toBytes();
+            }
+        }
+        ByteWriter unsettledGaps = new ByteWriter();
+        ByteWriter settledMarks = new ByteWriter(marks.size());
+        for (int i = 0, lastUnsettled = 0; i < profileKeys.length; i++) {
+            if (keysToSend.contains(profileKeys[i])) {
+                unsettledGaps.varint(i - lastUnsettled);
+                lastUnsettled = i;
+            } else {
+                settledMarks.raw(marks.array(), marksStarts[i], marksStarts[i + 1] - marksStarts[i]);
+            }
+        }
+        return new ByteWriter(profiles.size() + unsettledGaps.size() + settledMarks.size() + 32)
+                .bool(true)
+                .nested(profiles.reader())
+                .nested(unsettledGaps.reader())
+                .nested(settledMarks.reader())
+                .toBytes();
+    }
+
+    private void touchNext(long[] keys, int next) {
+        if (next % keysAhead.length == 0) {
+            int count = Math.min(keysAhead.length, keys.length - next);
+            System.arraycopy(keys, next, keysAhead, 0, count);
+            slice.touch(Table.PROFILES, keysAhead, count);
+        }
+    }
+}

@@ -1,0 +1,155 @@
+package io.idgraph.graph.policy;
+
+import com.google.i18n.phonenumbers.PhoneNumberUtil;
+import io.idgraph.wire.ByteReader;
+import io.idgraph.wire.ByteWriter;
+import io.idgraph.wire.MalformedException;
+import java.util.Collections;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The policy fields that one request names. A null field keeps its value. Bad values raise an
+ * {@link IllegalArgumentException} whose message is meant for the user.
+ *
+ * @param limits a null value removes that type's limit
+ * @param phoneRegion {@link #NO_REGION} removes the region
+ */
+public record PolicyChange(
+        @Nullable Integer maxProfileSize,
+        @Nullable Map<String, @Nullable Integer> limits,
+        @Nullable List<String> weakTypes,
+        @Nullable Boolean autoRepair,
+        @Nullable String phoneRegion,
+        @Nullable Integer partitions) {
+
+    public static final PolicyChange NONE = new PolicyChange(null, null, null, null, null, null);
+    public static final String NO_REGION = "";
+    public static final int PROFILE_SIZE_MAX = 250_000;
+    public static final int PARTITIONS_MAX = 1024;
+    /** The most types in {@code limits}, and in {@code weak_types}. */
+    public static final int TYPES_MAX = 64;
+
+    private static final Pattern TYPE = Pattern.compile("[a-z][a-z0-9_]{0,31}");
+    private static final int REMOVED = 0;
+
+    public PolicyChange {
+        checkRange("max_profile_size", maxProfileSize, PROFILE_SIZE_MAX);
+        checkRange("partitions", partitions, PARTITIONS_MAX);
+        if (limits != null) {
+            limits = checkedLimits(limits);
+        }
+        if (weakTypes != null) {
+            weakTypes = checkedWeakTypes(weakTypes);
+        }
+        if (phoneRegion != null) {
+            phoneRegion = checkedRegion(phoneRegion);
+        }
+    }
+
+    /** Why this change does not fit that policy, in words for the user, or null if it does. */
+    public @Nullable String objectionGiven(Policy old) {
+        return applyTo(old).limits().size() > TYPES_MAX ? "a tenant may limit at most " + TYPES_MAX + " types" : null;
+    }
+
+    public Policy applyTo(Policy old) {
+        Map<String, Integer> newLimits = new TreeMap<>(old.limits());
+        if (limits != null) {
+            limits.forEach((type, limit) -> newLimits.compute(type, (_, _) -> limit));
+        }
+        String region = phoneRegion == null ? old.phoneRegion() : phoneRegion;
+        return new Policy(
+                maxProfileSize == null ? old.maxProfileSize() : maxProfileSize,
+                newLimits,
+                weakTypes == null ? old.weakTypes() : weakTypes,
+                autoRepair == null ? old.autoRepair() : autoRepair,
+                NO_REGION.equals(region) ? null : region,
+                partitions == null ? old.partitions() : partitions);
+    }
+
+    public static PolicyChange read(ByteReader in) {
+        try {
+            return new PolicyChange(
+                    in.optional(ByteReader::smallVarint),
+                    in.optional(PolicyChange::readLimits),
+                    in.optional(from -> from.list(ByteReader::string)),
+                    in.optional(ByteReader::bool),
+                    in.optional(ByteReader::string),
+                    in.optional(ByteReader::smallVarint));
+        } catch (IllegalArgumentException badValue) {
+            throw new MalformedException(String.valueOf(badValue.getMessage()));
+        }
+    }
+
+    public void writeTo(ByteWriter out) {
+        out.optional(maxProfileSize, (size, to) -> to.varint(size))
+                .optional(limits, PolicyChange::writeLimits)
+                .optional(weakTypes, (types, to) -> to.strings(types))
+                .optional(autoRepair, (on, to) -> to.bool(on))
+                .optionalString(phoneRegion)
+                .optional(partitions, (count, to) -> to.varint(count));
+    }
+
+    private static void writeLimits(Map<String, @Nullable Integer> limits, ByteWriter out) {
+        out.varint(limits.size());
+        limits.forEach((type, limit) -> out.string(type).varint(limit == null ? REMOVED : limit));
+    }
+
+    private static Map<String, @Nullable Integer> readLimits(ByteReader in) {
+        Map<String, @Nullable Integer> limits = new TreeMap<>();
+        for (int left = in.count(); left > 0; left--) {
+            String type = in.string();
+            int limit = in.smallVarint();
+            limits.put(type, limit == REMOVED ? null : limit);
+        }
+        return limits;
+    }
+
+    private static Map<String, @Nullable Integer> checkedLimits(Map<String, @Nullable Integer> limits) {
+        check(limits.size() <= TYPES_MAX, "limits may name at most " + TYPES_MAX + " types");
+        Map<String, @Nullable Integer> checked = new TreeMap<>();
+        limits.forEach((type, limit) -> {
+            String name = checkedType("limits", type);
+            checkRange("limits." + name, limit, Integer.MAX_VALUE);
+            checked.put(name, limit);
+        });
+        return Collections.unmodifiableMap(checked);
+    }
+
+    private static List<String> checkedWeakTypes(List<String> types) {
+        check(types.size() <= TYPES_MAX, "weak_types may name at most " + TYPES_MAX + " types");
+        return types.stream()
+                .map(type -> checkedType("weak_types", type))
+                .distinct()
+                .toList();
+    }
+
+    private static String checkedType(String field, String type) {
+        String name = type.strip().toLowerCase(Locale.ROOT);
+        check(TYPE.matcher(name).matches(), "each type in " + field + " must match " + TYPE);
+        return name;
+    }
+
+    private static String checkedRegion(String region) {
+        String code = region.strip().toUpperCase(Locale.ROOT);
+        check(
+                code.equals(NO_REGION)
+                        || PhoneNumberUtil.getInstance().getSupportedRegions().contains(code),
+                "phone_region must be a two-letter region code, such as US");
+        return code;
+    }
+
+    private static void checkRange(String field, @Nullable Integer value, int max) {
+        check(value == null || (value >= 1 && value <= max), field + " must be from 1 to " + max);
+    }
+
+    private static void check(boolean valid, String message) {
+        if (!valid) {
+            throw new IllegalArgumentException(message);
+        }
+    }
+}

@@ -1,0 +1,144 @@
+package io.idgraph.graph.query;
+
+import io.idgraph.graph.answer.Link;
+import io.idgraph.graph.answer.ProfileLinks;
+import io.idgraph.graph.identifier.Identifier;
+import io.idgraph.graph.profile.IdentifierList;
+import io.idgraph.graph.profile.Profile;
+import io.idgraph.graph.profile.ProfileIds;
+import io.idgraph.graph.profile.ProfileView;
+import io.idgraph.graph.profile.UnlinkedPairs;
+import io.idgraph.graph.query.ReadOp.Detail;
+import io.idgraph.graph.slice.ProfileReader;
+import io.idgraph.graph.slice.Slice;
+import io.idgraph.wire.ByteReader;
+import io.idgraph.wire.ByteWriter;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Answers the {@link ReadOp#PROFILE} questions of one message. */
+final class ProfileResponder {
+    /** Above the largest size a profile may have, so one profile can always be listed. */
+    static final int MEMBERS_LISTED_MAX = 300_000;
+
+    private static final int HELD_PAIRS_LISTED_MAX = 512;
+    private static final Detail[] DETAILS = Detail.values();
+
+    private final Slice slice;
+    private @Nullable Unpacker unpacker;
+    private int membersListed;
+
+    /** Not made until a profile is asked for. */
+    private record Unpacker(ProfileReader reader, Profile spare) {}
+
+    ProfileResponder(Slice slice) {
+        this.slice = slice;
+    }
+
+    /** Replies for the profile with the handle, and if that is a giant's, for its twin as well. */
+    void answer(ByteReader in, ByteWriter out) {
+        long handle = in.varint();
+        Profile profile = fetch(handle);
+        byte[] targets = in.blob();
+        Detail detail = in.constant(DETAILS);
+        byte[] arguments = in.blob();
+        answerFor(profile, new ByteReader(targets), detail, new ByteReader(arguments), out);
+        if (Slice.isGiant(handle)) {
+            answerFor(
+                    profile == null ? null : profile.twin(),
+                    new ByteReader(targets),
+                    detail,
+                    new ByteReader(arguments),
+                    out);
+        }
+    }
+
+    /** Replies whether any target is in the profile; if so, which are, then its version and the detail. */
+    private void answerFor(
+            @Nullable Profile profile, ByteReader targets, Detail detail, ByteReader arguments, ByteWriter out) {
+        ByteWriter isMember = new ByteWriter(16);
+        int found = IdentifierList.ABSENT;
+        while (profile != null && targets.hasMore()) {
+            int member = ownOnly(profile, Target.findIn(profile, targets));
+            isMember.bool(member != IdentifierList.ABSENT);
+            found = Math.max(found, member);
+        }
+        out.bool(found != IdentifierList.ABSENT);
+        if (profile != null && found != IdentifierList.ABSENT) {
+            out.blob(isMember.toBytes()).varint(profile.version());
+            writeDetail(detail, profile, found, arguments, out);
+        }
+    }
+
+    private static int ownOnly(Profile profile, int member) {
+        return member != IdentifierList.ABSENT && profile.has(member) ? member : IdentifierList.ABSENT;
+    }
+
+    private @Nullable Profile fetch(long handle) {
+        if (unpacker == null) {
+            unpacker = new Unpacker(new ProfileReader(), new Profile(slice.keys()));
+        }
+        return unpacker.reader.fetch(slice, handle) ? unpacker.reader.unpack(unpacker.spare) : null;
+    }
+
+    private void writeDetail(Detail detail, Profile profile, int member, ByteReader arguments, ByteWriter out) {
+        switch (detail) {
+            case VIEW -> writeView(profile, false, out.bool(true));
+            case VIEW_WITH_MEMBERS -> {
+                membersListed += profile.size();
+                out.bool(membersListed <= MEMBERS_LISTED_MAX);
+                if (membersListed <= MEMBERS_LISTED_MAX) {
+                    writeView(profile, true, out);
+                }
+            }
+            case PATH -> {
+                int goal = ownOnly(profile, profile.members().indexOf(Identifier.read(arguments)));
+                out.bool(goal != IdentifierList.ABSENT);
+                if (goal != IdentifierList.ABSENT) {
+                    out.list(Links.shortestPath(profile, member, goal), Link::writeTo);
+                }
+            }
+            case LINKS -> {
+                writeView(profile, false, out);
+                List<Link> links = Links.nearest(profile, member, ProfileLinks.LINKS_MAX);
+                out.list(links, Link::writeTo).bool(links.size() < profile.linkedPairs());
+            }
+            case HELD_PARTNERS -> writeIfListed(heldPartners(profile, member), out);
+            case HELD_PAIRS -> writeIfListed(endsOfHeldPairs(profile), out);
+            case TALLY -> ProfileTally.write(profile, arguments.list(ByteReader::string), out);
+        }
+    }
+
+    private void writeView(Profile profile, boolean withMembers, ByteWriter out) {
+        ProfileView.write(new ProfileIds(slice.keys()), profile, withMembers, out);
+    }
+
+    private static void writeIfListed(@Nullable List<Identifier> identifiers, ByteWriter out) {
+        out.optional(identifiers, (all, to) -> to.list(all, Identifier::writeTo));
+    }
+
+    private static @Nullable List<Identifier> heldPartners(Profile profile, int member) {
+        UnlinkedPairs pairs = profile.holds().of(member);
+        return pairs == null ? List.of() : pairs.heldPartners();
+    }
+
+    /** The two ends of each held pair that touches the profile, or null if there are too many. */
+    private static @Nullable List<Identifier> endsOfHeldPairs(Profile profile) {
+        if (profile.heldEnds() > HELD_PAIRS_LISTED_MAX) {
+            return null;
+        }
+        List<Identifier> ends = new ArrayList<>();
+        for (int member = 0; member < profile.members().slots(); member++) {
+            List<Identifier> partners = profile.has(member) ? heldPartners(profile, member) : List.of();
+            if (partners == null) {
+                return null;
+            }
+            for (Identifier partner : partners) {
+                ends.add(profile.members().get(member));
+                ends.add(partner);
+            }
+        }
+        return ends;
+    }
+}

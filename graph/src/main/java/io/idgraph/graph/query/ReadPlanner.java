@@ -1,0 +1,210 @@
+package io.idgraph.graph.query;
+
+import io.idgraph.graph.answer.BlockedPage;
+import io.idgraph.graph.answer.Explanation;
+import io.idgraph.graph.answer.HeldPage;
+import io.idgraph.graph.answer.Hotspots;
+import io.idgraph.graph.answer.Link;
+import io.idgraph.graph.answer.ProfileAnswer;
+import io.idgraph.graph.answer.ProfileLinks;
+import io.idgraph.graph.answer.Resolution;
+import io.idgraph.graph.identifier.Identifier;
+import io.idgraph.graph.placement.Placement;
+import io.idgraph.graph.placement.ScatterGather;
+import io.idgraph.graph.profile.ProfileIds;
+import io.idgraph.graph.profile.ProfileView;
+import io.idgraph.graph.query.ReadOp.Detail;
+import io.idgraph.graph.slice.Owner;
+import io.idgraph.graph.table.Keys;
+import io.idgraph.wire.ByteReader;
+import io.idgraph.wire.ByteWriter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes reads that show a tenant at {@code position} or later. Their questions go to {@link ReadResponder}. A result
+ * raises {@link OvertakenException} if the replies prove no one prefix of the log, which cannot happen while nothing
+ * is written.
+ */
+public final class ReadPlanner {
+    /** The most entries in a page of held pairs or blocked identifiers. A higher limit counts as this. */
+    public static final int PAGE_MAX = 10_000;
+
+    private final Keys keys;
+    private final Placement placement;
+    private final long position;
+
+    public ReadPlanner(Keys keys, Placement placement, long position) {
+        this.keys = keys;
+        this.placement = placement;
+        this.position = position;
+    }
+
+    /** The result may also raise {@link AnswerTooLargeException}. */
+    public ScatterGather<Resolution> resolve(List<Identifier> identifiers, boolean members) {
+        Rounds rounds = rounds();
+        Finder<Optional<ProfileView>> finder = viewFinder(rounds, members);
+        List<Finding<Optional<ProfileView>>> findings = new ArrayList<>(identifiers.size());
+        identifiers.forEach(identifier -> findings.add(finder.find(Target.of(keys, identifier))));
+        return rounds.gather(() -> {
+            List<@Nullable ProfileView> profiles = new ArrayList<>(findings.size());
+            findings.forEach(finding -> profiles.add(viewOf(finding)));
+            return new Resolution(firstCommonPosition(findings), profiles);
+        });
+    }
+
+    public ScatterGather<ProfileAnswer> profile(String id, boolean members) {
+        Rounds rounds = rounds();
+        long counter = new ProfileIds(keys).counter(id);
+        Finder<Optional<ProfileView>> finder = viewFinder(rounds, members);
+        Finding<Optional<ProfileView>> finding = new Finding<>();
+        AtomicReference<@Nullable Long> ownerReadAt = new AtomicReference<>();
+        rounds.askOwnerOf(keys.id(counter), ReadOp.OWNER, (in, exactAt) -> {
+                    if (in.bool()) {
+                        ownerReadAt.set(exactAt);
+                        finder.find(Target.of(new Owner(in.i64(), in.varint())), finding);
+                    }
+                })
+                .varint(counter);
+        return rounds.gather(() -> {
+            Long readAt = ownerReadAt.get();
+            return readAt == null ? new ProfileAnswer(position, null, null) : followOwner(id, readAt, finding);
+        });
+    }
+
+    public ScatterGather<Explanation> explain(Identifier from, Identifier to) {
+        return aboutLinks(
+                from,
+                Detail.PATH,
+                to.packed(),
+                in -> {
+                    List<Link> links = in.bool() ? in.list(Link::read) : null;
+                    return asOf -> links == null ? Explanation.none(asOf) : Explanation.along(asOf, from, links);
+                },
+                Explanation::none);
+    }
+
+    public ScatterGather<ProfileLinks> links(Identifier identifier) {
+        return aboutLinks(
+                identifier,
+                Detail.LINKS,
+                new byte[0],
+                in -> {
+                    ProfileView profile = ProfileView.read(in);
+                    List<Link> links = in.list(Link::read);
+                    boolean truncated = in.bool();
+                    return asOf -> new ProfileLinks(asOf, profile, links, truncated);
+                },
+                asOf -> new ProfileLinks(asOf, null, List.of(), false));
+    }
+
+    /**
+     * The tenant's held pairs, or those of one identifier. A pair that stays held while the pages are read is listed
+     * exactly once.
+     *
+     * @throws IllegalArgumentException if the cursor is not one that a page gave
+     */
+    public ScatterGather<HeldPage> held(@Nullable Identifier identifier, @Nullable String cursor, int limit) {
+        Rounds rounds = rounds();
+        HeldWalk walk = new HeldWalk(rounds, Cursors.parse(cursor, Keys.END), pageSize(limit));
+        if (identifier == null) {
+            walk.listAllBut(List.of());
+        } else {
+            walk.listThoseOf(identifier);
+        }
+        return rounds.gather(walk::page);
+    }
+
+    /**
+     * The blocked identifiers, oldest entry first.
+     *
+     * @throws IllegalArgumentException if the cursor is not one that a page gave
+     */
+    public ScatterGather<BlockedPage> blocked(@Nullable String cursor, int limit) {
+        ByteWriter arguments = new ByteWriter()
+                .varint(Cursors.parse(cursor, Integer.MAX_VALUE))
+                .varint(pageSize(limit));
+        return askHome(ReadOp.BLOCKED_PAGE, arguments.toBytes(), BlockedPage::read);
+    }
+
+    public ScatterGather<Hotspots> hotspots() {
+        return askHome(ReadOp.HOTSPOTS, new byte[0], Hotspots::read);
+    }
+
+    /** For a read that is planned elsewhere. */
+    public Rounds rounds() {
+        return new Rounds(keys, placement, position);
+    }
+
+    /** A view is empty if it was left out because the reply had grown too large. */
+    private static Finder<Optional<ProfileView>> viewFinder(Rounds rounds, boolean members) {
+        return new Finder<>(
+                rounds,
+                members ? Detail.VIEW_WITH_MEMBERS : Detail.VIEW,
+                in -> in.bool() ? Optional.of(ProfileView.read(in)) : Optional.empty());
+    }
+
+    private static @Nullable ProfileView viewOf(Finding<Optional<ProfileView>> finding) {
+        Optional<ProfileView> view = finding.requireProven().detail();
+        return view == null ? null : view.orElseThrow(AnswerTooLargeException::new);
+    }
+
+    /** Moving past the read's own position, as far as the records prove, keeps a busy profile from starving readers. */
+    private long firstCommonPosition(List<? extends Finding<?>> findings) {
+        long first = position;
+        long last = Long.MAX_VALUE;
+        for (Finding<?> finding : findings) {
+            first = Math.max(first, finding.from());
+            last = Math.min(last, finding.to());
+        }
+        if (first > last) {
+            throw new OvertakenException();
+        }
+        return first;
+    }
+
+    private ProfileAnswer followOwner(String id, long ownerReadAt, Finding<Optional<ProfileView>> finding) {
+        ProfileView profile = viewOf(finding);
+        if (profile != null && profile.id().equals(id)) {
+            return new ProfileAnswer(Math.max(position, finding.from()), profile, null);
+        }
+        // A live ID can change its owner, so a redirect is proven only where both records were seen to hold.
+        if (profile == null || ownerReadAt < finding.from() || ownerReadAt > finding.to()) {
+            throw new OvertakenException();
+        }
+        return new ProfileAnswer(ownerReadAt, profile, id);
+    }
+
+    /** Links come and go without a new version, so such an answer is as of the very position of the profile's slice. */
+    private <R> ScatterGather<R> aboutLinks(
+            Identifier identifier,
+            Detail detail,
+            byte[] arguments,
+            Function<ByteReader, LongFunction<R>> readAnswer,
+            LongFunction<R> answerIfUnknown) {
+        Rounds rounds = rounds();
+        Finding<LongFunction<R>> finding =
+                new Finder<>(rounds, detail, arguments, readAnswer).find(Target.of(keys, identifier));
+        return rounds.gather(() -> {
+            LongFunction<R> answer = finding.requireProven().detail();
+            return answer == null ? answerIfUnknown.apply(position) : answer.apply(finding.to());
+        });
+    }
+
+    private <R> ScatterGather<R> askHome(ReadOp question, byte[] arguments, Function<ByteReader, R> readReply) {
+        Rounds rounds = rounds();
+        List<R> reply = new ArrayList<>(1);
+        rounds.ask(Placement.HOME, question, (in, _) -> reply.add(readReply.apply(in)))
+                .raw(arguments);
+        return rounds.gather(reply::getFirst);
+    }
+
+    private static int pageSize(int limit) {
+        return Math.clamp(limit, 1, PAGE_MAX);
+    }
+}

@@ -1,0 +1,110 @@
+package io.idgraph.graph.query;
+
+import io.idgraph.graph.answer.BlockedPage;
+import io.idgraph.graph.answer.Hotspots;
+import io.idgraph.graph.identifier.Identifier;
+import io.idgraph.graph.profile.ProfileIds;
+import io.idgraph.graph.result.HeldPair;
+import io.idgraph.graph.slice.Slice;
+import io.idgraph.graph.state.Blocklist;
+import io.idgraph.graph.state.Home;
+import io.idgraph.graph.state.PairRecord;
+import io.idgraph.wire.ByteReader;
+import io.idgraph.wire.ByteWriter;
+import io.idgraph.wire.MalformedException;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Answers the questions of {@link ReadPlanner}. Nothing here changes a tenant's state. */
+public final class ReadResponder {
+    private static final ReadOp[] QUESTIONS = ReadOp.values();
+
+    private ReadResponder() {}
+
+    public static byte[] answer(Slice slice, byte[] questions) {
+        ByteWriter out = new ByteWriter();
+        ProfileResponder profiles = new ProfileResponder(slice);
+        for (ByteReader in = new ByteReader(questions); in.hasMore(); ) {
+            switch (in.constant(QUESTIONS)) {
+                case CANDIDATES -> writeCandidates(slice, in, out);
+                case OWNER ->
+                    out.optional(
+                            slice.owner(in.varint()),
+                            (owner, to) -> to.i64(owner.key()).varint(owner.age()));
+                case PROFILE -> profiles.answer(in, out);
+                case PAIR -> writePair(slice, in.i64(), in.blob(), out);
+                case HELD_PAIRS -> HeldWalk.answer(slice, in, out);
+                default -> throw new MalformedException("not a question for a slice");
+            }
+        }
+        return out.toBytes();
+    }
+
+    public static byte[] answer(Home home, byte[] questions) {
+        ByteWriter out = new ByteWriter();
+        ProfileResponder giants = new ProfileResponder(home.giants());
+        for (ByteReader in = new ByteReader(questions); in.hasMore(); ) {
+            switch (in.constant(QUESTIONS)) {
+                case PROFILE -> giants.answer(in, out);
+                case BLOCKED_PAGE ->
+                    blockedPage(home.blocklist(), in.smallVarint(), in.smallVarint())
+                            .writeTo(out);
+                case IS_BLOCKED -> out.bool(home.blocklist().isBlocked(Identifier.read(in)));
+                case HOTSPOTS -> hotspots(home).writeTo(out);
+                case REPAIR_BACKLOG -> RepairBacklog.of(home).writeTo(out);
+                default -> throw new MalformedException("not a question for a home");
+            }
+        }
+        return out.toBytes();
+    }
+
+    /** Also takes the like questions that follow, so that their cache misses overlap, and those of their profiles. */
+    private static void writeCandidates(Slice slice, ByteReader in, ByteWriter out) {
+        long[] keys = new long[Math.min(Slice.TOUCH_KEYS, in.remaining() / Long.BYTES + 1)];
+        int asked = 0;
+        keys[asked++] = in.i64();
+        while (asked < keys.length && in.hasMore() && in.array()[in.position()] == ReadOp.CANDIDATES.ordinal()) {
+            in.skip(1);
+            keys[asked++] = in.i64();
+        }
+        if (asked > 1) {
+            slice.touch(keys, asked);
+        }
+        for (int k = 0; k < asked; k++) {
+            int count = slice.candidates(keys[k]);
+            out.varint(count);
+            for (int i = 0; i < count; i++) {
+                out.varint(slice.candidate(i));
+            }
+        }
+    }
+
+    private static void writePair(Slice slice, long key, byte[] name, ByteWriter out) {
+        byte[] value = slice.pair(key, name);
+        out.optional(value == null ? null : PairRecord.heldPair(name, value), HeldPair::writeTo);
+    }
+
+    private static BlockedPage blockedPage(Blocklist blocklist, int from, int limit) {
+        List<Identifier> page = new ArrayList<>();
+        int next = blocklist.nextBlocked(from);
+        for (; next >= 0 && page.size() < limit; next = blocklist.nextBlocked(next + 1)) {
+            page.add(blocklist.get(next));
+        }
+        return new BlockedPage(page, next < 0 ? null : Cursors.text(next));
+    }
+
+    private static Hotspots hotspots(Home home) {
+        ProfileIds ids = new ProfileIds(home.keys());
+        return new Hotspots(
+                home.position(),
+                home.largestProfiles().highest().stream()
+                        .map(entry -> new Hotspots.LargeProfile(ids.text(entry.key()), (int) entry.count()))
+                        .toList(),
+                home.busiestHubs().highest().stream()
+                        .map(entry -> new Hotspots.Hub(
+                                entry.identifier(),
+                                entry.count(),
+                                home.blocklist().isBlocked(entry.identifier())))
+                        .toList());
+    }
+}

@@ -1,0 +1,94 @@
+package io.idgraph.graph.repair;
+
+import io.idgraph.graph.identifier.Identifier;
+import io.idgraph.graph.identifier.Kind;
+import io.idgraph.graph.placement.Placement;
+import io.idgraph.graph.policy.Limits;
+import io.idgraph.graph.policy.Policy;
+import io.idgraph.graph.query.Finder;
+import io.idgraph.graph.query.Finding;
+import io.idgraph.graph.query.Pair;
+import io.idgraph.graph.query.ProfileTally;
+import io.idgraph.graph.query.ReadOp;
+import io.idgraph.graph.query.ReadOp.Detail;
+import io.idgraph.graph.query.Rounds;
+import io.idgraph.graph.query.Target;
+import io.idgraph.wire.ByteWriter;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+
+/**
+ * Picks out the held pairs that could link now. This only keeps useless retries out of the log: the rules judge each
+ * retry again, so in doubt a pair is picked.
+ */
+final class RetryCandidates {
+    private final Rounds rounds;
+    private final Policy policy;
+    private final Limits limits;
+    /** Each pair, and the position from which one of its profiles must have been split for it to count. */
+    private final TreeMap<Pair, Long> candidates = new TreeMap<>();
+
+    private final Map<Identifier, Finding<ProfileTally>> profiles = new HashMap<>();
+    private final Set<Identifier> blocked = new HashSet<>();
+
+    RetryCandidates(Rounds rounds, Policy policy) {
+        this.rounds = rounds;
+        this.policy = policy;
+        limits = new Limits(policy);
+    }
+
+    void add(Pair pair, long splitFrom) {
+        candidates.merge(pair, splitFrom, Math::min);
+    }
+
+    int size() {
+        return candidates.size();
+    }
+
+    /** Hands over the pairs, strongest first, once the slices have answered. */
+    void findLinkable(Consumer<List<Pair>> taker) {
+        rounds.whenAnswered(() -> taker.accept(
+                candidates.keySet().stream().filter(this::couldLink).toList()));
+        List<String> types = new ArrayList<>(List.of(Kind.LOGIN.type(), Kind.EMAIL.type()));
+        types.addAll(policy.limits().keySet());
+        byte[] arguments = new ByteWriter().strings(types).toBytes();
+        Finder<ProfileTally> finder = new Finder<>(rounds, Detail.TALLY, arguments, in -> ProfileTally.read(in, types));
+        for (Pair pair : candidates.keySet()) {
+            profiles.computeIfAbsent(pair.a(), end -> lookUp(finder, end));
+            profiles.computeIfAbsent(pair.b(), end -> lookUp(finder, end));
+        }
+    }
+
+    private Finding<ProfileTally> lookUp(Finder<ProfileTally> finder, Identifier end) {
+        end.writeTo(rounds.ask(Placement.HOME, ReadOp.IS_BLOCKED, (in, _) -> {
+            if (in.bool()) {
+                blocked.add(end);
+            }
+        }));
+        return finder.find(Target.of(rounds.keys, end));
+    }
+
+    private boolean couldLink(Pair pair) {
+        if (blocked.contains(pair.a()) || blocked.contains(pair.b())) {
+            return false;
+        }
+        ProfileTally a = Objects.requireNonNull(profiles.get(pair.a())).detail();
+        ProfileTally b = Objects.requireNonNull(profiles.get(pair.b())).detail();
+        if (a == null || b == null) {
+            return true;
+        }
+        if (Math.max(a.splitAt(), b.splitAt()) < Objects.requireNonNull(candidates.get(pair))) {
+            return false;
+        }
+        boolean weakEnd =
+                limits.isWeak(pair.a().packed(), 0) || limits.isWeak(pair.b().packed(), 0);
+        return (a.id() == b.id() ? limits.reasonWithin(a) : limits.reasonBetween(a, b, weakEnd)) == null;
+    }
+}

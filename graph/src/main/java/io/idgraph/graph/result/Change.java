@@ -1,0 +1,30 @@
+package io.idgraph.graph.result;
+
+import io.idgraph.graph.identifier.Identifier;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+
+/**
+ * One event's net effect on one group of profiles. It travels and is stored in the form that {@link Changes} gives it.
+ *
+ * @param from the profile IDs before the event
+ * @param to the profile IDs after it
+ * @param moved each identifier that is new or has another ID now, with that ID
+ */
+public record Change(long position, Kind kind, List<String> from, List<String> to, Map<Identifier, String> moved) {
+    /** How many profiles became how many. */
+    public enum Kind {
+        CREATED,
+        GROWN,
+        MERGED,
+        SPLIT;
+
+        private final String text = name().toLowerCase(Locale.ROOT);
+
+        /** The name that users see. */
+        public String text() {
+            return text;
+        }
+    }
+}

@@ -1,0 +1,136 @@
+package io.idgraph.graph.result;
+
+import io.idgraph.graph.identifier.Identifier;
+import io.idgraph.graph.identifier.PackedIdentifier;
+import io.idgraph.graph.profile.Profile;
+import io.idgraph.graph.profile.ProfileIds;
+import io.idgraph.graph.table.Keys;
+import io.idgraph.wire.ByteReader;
+import io.idgraph.wire.ByteWriter;
+import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The stored form of {@link Change}s, which lie end to end. Numbers are varints, and IDs are their counters.
+ *
+ * <pre>
+ * change   the position; the number of IDs before, and those IDs; a group for each ID after; 0
+ * group    the ID; the number of identifiers that moved to it, and those identifiers
+ * </pre>
+ */
+public final class Changes {
+    private Changes() {}
+
+    public static List<Change> decode(Keys keys, byte[] changes) {
+        ProfileIds ids = new ProfileIds(keys);
+        List<Change> decoded = new ArrayList<>();
+        for (ByteReader in = new ByteReader(changes); in.hasMore(); ) {
+            decoded.add(read(ids, in));
+        }
+        return decoded;
+    }
+
+    /** The first {@code limit} changes after a position, and any more that share the position of the last of them. */
+    public static byte[] select(byte[] changes, long after, int limit) {
+        int start = 0;
+        int end = 0;
+        int taken = 0;
+        long lastTaken = after;
+        for (ByteReader in = new ByteReader(changes); in.hasMore(); end = in.position()) {
+            long position = skip(in);
+            if (position <= after) {
+                start = in.position();
+            } else if (taken++ < limit || position == lastTaken) {
+                lastTaken = position;
+            } else {
+                break;
+            }
+        }
+        return Arrays.copyOfRange(changes, start, end);
+    }
+
+    private static Change read(ProfileIds ids, ByteReader in) {
+        long position = in.varint();
+        List<String> from = in.list(_ -> ids.text(in.varint()));
+        List<String> to = new ArrayList<>();
+        Map<Identifier, String> moved = new LinkedHashMap<>();
+        for (long counter = in.varint(); counter != ProfileIds.NONE; counter = in.varint()) {
+            String id = ids.text(counter);
+            to.add(id);
+            in.list(Identifier::read).forEach(identifier -> moved.put(identifier, id));
+        }
+        return new Change(position, kind(from.size(), to.size()), from, to, moved);
+    }
+
+    private static Change.Kind kind(int before, int after) {
+        return switch (before) {
+            case 0 -> Change.Kind.CREATED;
+            case 1 -> after == 1 ? Change.Kind.GROWN : Change.Kind.SPLIT;
+            default -> Change.Kind.MERGED;
+        };
+    }
+
+    /** Passes over one change and returns its position. */
+    private static long skip(ByteReader in) {
+        long position = in.varint();
+        for (int left = in.count(); left > 0; left--) {
+            in.varint();
+        }
+        while (in.varint() != ProfileIds.NONE) {
+            for (int left = in.count(); left > 0; left--) {
+                in.skip(PackedIdentifier.length(in.array(), in.position()));
+            }
+        }
+        return position;
+    }
+
+    /** Collects the changes of a row of events. */
+    public static final class Writer {
+        /** Without room for what follows a long list, a buffer that had just grown to fit the list would double. */
+        private static final int TAIL_BYTES = 64;
+
+        private final ByteWriter out = new ByteWriter(1024);
+
+        public void created(long position, Profile profile) {
+            out.varint(position).varint(0);
+            writeWhole(profile);
+            out.varint(ProfileIds.NONE);
+        }
+
+        /** The identifiers that the surviving ID has gained lie end to end. */
+        public void grownOrMerged(long position, LongList formerIds, long id, int gainedCount, ByteWriter gained) {
+            out.varint(position).varint(formerIds.size());
+            for (int i = 0; i < formerIds.size(); i++) {
+                out.varint(formerIds.getLong(i));
+            }
+            out.varint(id).varint(gainedCount).reserve(gained.size() + TAIL_BYTES);
+            out.raw(gained.array(), 0, gained.size()).varint(ProfileIds.NONE);
+        }
+
+        public void beginSplit(long position, long id) {
+            out.varint(position).varint(1).varint(id);
+            out.varint(id).varint(0);
+        }
+
+        /** Adds a piece that has a new ID. */
+        public void splitOff(Profile piece) {
+            writeWhole(piece);
+        }
+
+        public void endSplit() {
+            out.varint(ProfileIds.NONE);
+        }
+
+        public byte[] toBytes() {
+            return out.toBytes();
+        }
+
+        private void writeWhole(Profile profile) {
+            profile.writeMembers(out.varint(profile.id()).varint(profile.size()));
+        }
+    }
+}

@@ -1,0 +1,9 @@
+package io.idgraph.graph.result;
+
+/**
+ * What one call of {@code Rules.decide} did.
+ *
+ * @param work in units of about one repeated link
+ * @param changes for {@link Changes#decode}; empty if no profile's members changed. Several may be joined end to end
+ */
+public record Decided(long firstPosition, int eventCount, long work, Outcomes outcomes, byte[] changes) {}

@@ -1,0 +1,174 @@
+package io.idgraph.graph.result;
+
+import io.idgraph.graph.event.Event;
+import io.idgraph.graph.identifier.Identifier;
+import io.idgraph.wire.ByteReader;
+import io.idgraph.wire.ByteWriter;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The results of a row of events. They stay bytes until somebody asks, since two replicas of three never do.
+ *
+ * <pre>
+ * run      the first position as a varint; events at consecutive positions; END_OF_RUN
+ * event    a byte: the status, plus STILL_CONNECTED. After HELD: a blob of holds
+ * holds    a list of identifiers; then for each held pair a byte with its ends' places in that list, and the reason
+ * </pre>
+ */
+public final class Outcomes {
+    private static final Status[] STATUSES = Status.values();
+    private static final HoldReason[] REASONS = HoldReason.values();
+    private static final int STATUS_MASK = 3;
+    private static final int STILL_CONNECTED = 4;
+    private static final int END_OF_RUN = 0xFF;
+
+    private final int count;
+    private final byte[] bytes;
+    // Threads may race to fill this in: they compute the same, and a record's fields are final.
+    private @Nullable Index index;
+
+    private record Index(long[] positions, int[] offsets) {}
+
+    private Outcomes(int count, byte[] bytes) {
+        this.count = count;
+        this.bytes = bytes;
+    }
+
+    public static Outcomes concat(List<Outcomes> parts) {
+        if (parts.size() == 1) {
+            return parts.getFirst();
+        }
+        ByteWriter out = new ByteWriter();
+        int count = 0;
+        for (Outcomes part : parts) {
+            count += part.count;
+            out.raw(part.bytes);
+        }
+        return new Outcomes(count, out.toBytes());
+    }
+
+    public static Outcomes read(ByteReader in) {
+        return new Outcomes(in.count(), in.blob());
+    }
+
+    public void writeTo(ByteWriter out) {
+        out.varint(count).blob(bytes);
+    }
+
+    public int count() {
+        return count;
+    }
+
+    public long position(int event) {
+        return index().positions[event];
+    }
+
+    public Status status(int event) {
+        return STATUSES[bytes[index().offsets[event]] & STATUS_MASK];
+    }
+
+    /** True only for an unlink, if other links keep the ends of one of its pairs in one profile. */
+    public boolean stillConnected(int event) {
+        return (bytes[index().offsets[event]] & STILL_CONNECTED) != 0;
+    }
+
+    /** Empty unless the status is {@link Status#HELD}. */
+    public List<HeldPair> held(int event) {
+        if (status(event) != Status.HELD) {
+            return List.of();
+        }
+        int start = index().offsets[event] + 1;
+        ByteReader holds = new ByteReader(bytes, start, bytes.length - start).nested();
+        List<Identifier> ends = holds.list(Identifier::read);
+        List<HeldPair> pairs = new ArrayList<>();
+        while (holds.hasMore()) {
+            int places = holds.u8();
+            pairs.add(new HeldPair(
+                    ends.get(places / Event.IDENTIFIERS_MAX),
+                    ends.get(places % Event.IDENTIFIERS_MAX),
+                    holds.constant(REASONS)));
+        }
+        return pairs;
+    }
+
+    private Index index() {
+        Index known = index;
+        if (known == null) {
+            known = buildIndex();
+            index = known;
+        }
+        return known;
+    }
+
+    private Index buildIndex() {
+        Index built = new Index(new long[count], new int[count]);
+        ByteReader in = new ByteReader(bytes);
+        for (int event = 0; in.hasMore(); ) {
+            long position = in.varint();
+            for (int code = in.u8(); code != END_OF_RUN; code = in.u8()) {
+                built.positions[event] = position++;
+                built.offsets[event++] = in.position() - 1;
+                if (code == Status.HELD.ordinal()) {
+                    in.skip(in.count());
+                }
+            }
+        }
+        return built;
+    }
+
+    /** Collects one run of outcomes at a time. */
+    public static final class Builder {
+        private final ByteWriter out = new ByteWriter();
+        private final ByteWriter heldPairs = new ByteWriter();
+        private final ByteWriter heldEnds = new ByteWriter();
+        private final IntArrayList heldEndOffsets = new IntArrayList();
+        private int count;
+
+        public void start(long firstPosition) {
+            out.resize(0);
+            out.varint(firstPosition);
+            count = 0;
+        }
+
+        /** Notes a held pair for the event that is added next. */
+        public void noteHeld(byte[] array, int a, int lengthA, int b, int lengthB, HoldReason reason) {
+            heldPairs
+                    .u8(placeOf(array, a, lengthA) * Event.IDENTIFIERS_MAX + placeOf(array, b, lengthB))
+                    .constant(reason);
+        }
+
+        public void add(Status status) {
+            out.constant(status);
+            count++;
+            if (status == Status.HELD) {
+                // An event has so few identifiers that their count is a varint of one byte.
+                out.varint(1 + heldEnds.size() + heldPairs.size()).u8(heldEndOffsets.size());
+                out.raw(heldEnds.array(), 0, heldEnds.size()).raw(heldPairs.array(), 0, heldPairs.size());
+                heldEndOffsets.clear();
+                heldEnds.resize(0);
+                heldPairs.resize(0);
+            }
+        }
+
+        public void addUnlink(boolean stillConnected) {
+            out.u8(Status.APPLIED.ordinal() | (stillConnected ? STILL_CONNECTED : 0));
+            count++;
+        }
+
+        public Outcomes build() {
+            return new Outcomes(count, out.u8(END_OF_RUN).toBytes());
+        }
+
+        /** Each end is written once. Written for each pair, the outcomes could be fifteen times their batch. */
+        private int placeOf(byte[] array, int offset, int length) {
+            if (!heldEndOffsets.contains(offset)) {
+                heldEndOffsets.add(offset);
+                heldEnds.raw(array, offset, length);
+            }
+            return heldEndOffsets.indexOf(offset);
+        }
+    }
+}

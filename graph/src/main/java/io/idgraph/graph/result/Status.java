@@ -1,0 +1,18 @@
+package io.idgraph.graph.result;
+
+import java.util.Locale;
+
+/** What became of a saved event. The ordinals are stored. */
+public enum Status {
+    APPLIED,
+    HELD,
+    STALE,
+    DUPLICATE;
+
+    private final String text = name().toLowerCase(Locale.ROOT);
+
+    /** The name that users see. */
+    public String text() {
+        return text;
+    }
+}

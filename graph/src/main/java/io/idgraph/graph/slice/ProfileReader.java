@@ -1,0 +1,78 @@
+package io.idgraph.graph.slice;
+
+import io.idgraph.graph.profile.IdentifierList;
+import io.idgraph.graph.profile.PackedProfile;
+import io.idgraph.graph.profile.Profile;
+import io.idgraph.graph.profile.ProfileIds;
+import io.idgraph.graph.profile.ProfileRecord;
+import io.idgraph.graph.profile.ProfileView;
+import io.idgraph.wire.ByteReader;
+import io.idgraph.wire.ByteWriter;
+import org.jspecify.annotations.Nullable;
+
+/** Fetches profiles from slices, one at a time: a small one as a copy of its bytes, a big one as its live object. */
+public final class ProfileReader {
+    private final ByteWriter record = new ByteWriter(256);
+    private @Nullable Profile live;
+
+    /** Returns false if the slice has no such profile. A big profile that was stored as bytes is live from now on. */
+    public boolean fetch(Slice slice, long handle) {
+        if (!peek(slice, slice.keys().profile(handle))) {
+            return false;
+        }
+        if (live == null && !PackedProfile.isPacked(record.array(), 0)) {
+            live = Profile.read(slice.keys(), reader());
+            slice.keepLive(handle, live);
+        }
+        return true;
+    }
+
+    /** Like {@link #fetch}, by the profile's key, and leaves a big profile stored as it is. */
+    public boolean peek(Slice slice, long profileKey) {
+        live = (Profile) slice.liveProfileAt(profileKey);
+        return live != null || slice.readProfileAt(profileKey, record);
+    }
+
+    /** The profile fetched last: the live object if there is one, and else the spare, filled from the record. */
+    public Profile unpack(Profile spare) {
+        if (live != null) {
+            return live;
+        }
+        ProfileRecord.read(reader(), spare);
+        return spare;
+    }
+
+    /** The profile fetched last, without its members. */
+    public ProfileView view(ProfileIds ids) {
+        return live != null
+                ? new ProfileView(ids.text(live.id()), live.version(), live.size(), null)
+                : ProfileRecord.viewOfPacked(ids, record.array(), record.size());
+    }
+
+    @Nullable
+    public Profile live() {
+        return live;
+    }
+
+    /** The packed record fetched last, from offset 0. It means nothing if the profile is {@link #live}. */
+    public byte[] packed() {
+        return record.array();
+    }
+
+    /**
+     * The identifier's member number in the profile fetched last, or {@code IdentifierList.ABSENT}. If it is in that
+     * profile's twin, the twin counts as fetched from now on.
+     */
+    public int indexOf(byte[] array, int offset, int length) {
+        if (live == null) {
+            return PackedProfile.indexOf(record.array(), 0, array, offset, offset + length);
+        }
+        int member = live.members().indexOf(array, offset, length);
+        live = member == IdentifierList.ABSENT ? live : live.holderOf(member);
+        return member;
+    }
+
+    private ByteReader reader() {
+        return new ByteReader(record.array(), 0, record.size());
+    }
+}

@@ -1,2 +1,0 @@
-/** Placement and epochs: how the same rules run on a tenant whose records lie on many shards. */
-package io.idgraph.graph.spread;

@@ -1,0 +1,54 @@
+package io.idgraph.graph.state;
+
+import io.idgraph.wire.ByteReader;
+import io.idgraph.wire.ByteWriter;
+
+/** The numbers that a tenant gives out, and its totals. */
+public final class Counters {
+    /** The position of the newest entry in the log. */
+    public long position;
+    /** Also the age of the next identifier. */
+    public long identifiers;
+
+    public long profiles;
+    public long heldPairs;
+
+    long lastId;
+    private long lastHandle;
+
+    public long newId() {
+        return ++lastId;
+    }
+
+    public long newHandle(boolean giant) {
+        return ++lastHandle << 1 | (giant ? 1 : 0);
+    }
+
+    /** The ID that {@link #newId} will give after this many others. */
+    public long comingId(int others) {
+        return lastId + 1 + others;
+    }
+
+    public long comingHandle(int others) {
+        return (lastHandle + 1 + others) << 1;
+    }
+
+    /** The handle that a profile must change to when it becomes a giant, or stops being one. */
+    public static long handleAcrossGiantLine(long handle) {
+        return handle ^ 1;
+    }
+
+    public void writeTo(ByteWriter out) {
+        out.varint(position).varint(identifiers).varint(profiles).varint(heldPairs);
+        out.varint(lastId).varint(lastHandle);
+    }
+
+    public void restore(ByteReader in) {
+        position = in.varint();
+        identifiers = in.varint();
+        profiles = in.varint();
+        heldPairs = in.varint();
+        lastId = in.varint();
+        lastHandle = in.varint();
+    }
+}

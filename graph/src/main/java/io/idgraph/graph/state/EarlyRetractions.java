@@ -1,0 +1,41 @@
+package io.idgraph.graph.state;
+
+import io.idgraph.wire.ByteReader;
+import io.idgraph.wire.ByteWriter;
+import java.util.BitSet;
+
+/**
+ * A filter of the pairs that were retracted before they were ever linked or held. Every other record in the pair table
+ * is known to both its ends, so with this a new pair hardly ever has to be looked up. A full filter only costs time.
+ */
+public final class EarlyRetractions {
+    private static final int BITS = 1 << 16;
+
+    private BitSet keys = new BitSet(0);
+    private long edits;
+
+    long edits() {
+        return edits;
+    }
+
+    public void add(long pairKey) {
+        edits++;
+        keys.set((int) (pairKey % BITS));
+    }
+
+    public boolean isEmpty() {
+        return keys.isEmpty();
+    }
+
+    public boolean mayContain(long pairKey) {
+        return keys.get((int) (pairKey % BITS));
+    }
+
+    void writeTo(ByteWriter out) {
+        out.blob(keys.toByteArray());
+    }
+
+    void restore(ByteReader in) {
+        keys = BitSet.valueOf(in.blob());
+    }
+}

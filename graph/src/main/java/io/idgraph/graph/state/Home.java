@@ -1,0 +1,268 @@
+package io.idgraph.graph.state;
+
+import io.idgraph.graph.policy.Limits;
+import io.idgraph.graph.policy.Policy;
+import io.idgraph.graph.policy.PolicyChange;
+import io.idgraph.graph.result.Counts;
+import io.idgraph.graph.result.Decided;
+import io.idgraph.graph.slice.Scan;
+import io.idgraph.graph.slice.Slice;
+import io.idgraph.graph.table.Keys;
+import io.idgraph.graph.table.Memory;
+import io.idgraph.wire.ByteReader;
+import io.idgraph.wire.ByteWriter;
+import java.util.ArrayDeque;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** The part of a tenant's state that is never spread: what any event may need, and the giant profiles. */
+public final class Home implements AutoCloseable {
+    /** What a checkpoint chunk holds, as its first byte. The ordinals are stored. */
+    private enum Chunk {
+        SUMMARY,
+        BLOCKLIST,
+        GIANTS
+    }
+
+    /** The rest of an event that ran out of its budget of work. */
+    public interface PausedEvent {
+        Decided resume(long workBudget);
+    }
+
+    private static final int BLOCKLIST_ENTRIES_PER_CHUNK = 4096;
+
+    private final Counters counters = new Counters();
+    private final EarlyRetractions earlyRetractions = new EarlyRetractions();
+
+    private final SpareGiant spareGiant;
+    /** Never stored: the event must be finished before the home is scanned. */
+    private @Nullable PausedEvent paused;
+
+    /** Never stored: about how many records of pairs the last events used, as a hint for prefetching. */
+    public int pairsUsed;
+
+    private final Slice giants;
+    private final Blocklist blocklist;
+    private final GiantLine giantLine = new GiantLine();
+    private final RepairQueue repairs = new RepairQueue();
+    private final TopList largestProfiles = new TopList();
+    private final TopList busiestHubs = new TopList();
+    private Policy policy = Policy.DEFAULT;
+    private Limits limits = new Limits(policy);
+
+    public Home(Keys keys, Memory memory) {
+        giants = new Slice(keys, memory);
+        blocklist = new Blocklist(keys);
+        spareGiant = new SpareGiant(keys);
+    }
+
+    public Keys keys() {
+        return giants.keys();
+    }
+
+    /** The position of the newest entry in the tenant's log; 0 before the first. */
+    public long position() {
+        return counters.position;
+    }
+
+    /** The counter behind the newest profile ID. */
+    public long lastId() {
+        return counters.lastId;
+    }
+
+    /** Leaves a gap: the next entry and the next profile ID follow these. Only between events. */
+    public void skipTo(long position, long id) {
+        counters.position = position;
+        counters.lastId = id;
+    }
+
+    /** While this holds, the home and its slice show no prefix of the log. */
+    public boolean isMidEvent() {
+        return paused != null;
+    }
+
+    public void pause(PausedEvent event) {
+        paused = event;
+    }
+
+    /** Whoever takes it must resume it. */
+    public @Nullable PausedEvent takePaused() {
+        PausedEvent taken = paused;
+        paused = null;
+        return taken;
+    }
+
+    public Counters counters() {
+        return counters;
+    }
+
+    public EarlyRetractions earlyRetractions() {
+        return earlyRetractions;
+    }
+
+    public SpareGiant spareGiant() {
+        return spareGiant;
+    }
+
+    public Policy policy() {
+        return policy;
+    }
+
+    public Counts counts() {
+        return new Counts(counters.identifiers, counters.profiles, counters.heldPairs);
+    }
+
+    /** Why {@link #changePolicy} would turn this change down, in words for the user, or null if it would not. */
+    public @Nullable String objectionTo(PolicyChange change) {
+        if (counters.identifiers > 0 && !Objects.equals(change.applyTo(policy).phoneRegion(), policy.phoneRegion())) {
+            return "phone_region cannot change once the tenant has identifiers";
+        }
+        return change.objectionGiven(policy);
+    }
+
+    /** Takes the next position. Returns false, and does nothing, if there is an {@link #objectionTo} the change. */
+    public boolean changePolicy(PolicyChange change) {
+        if (objectionTo(change) != null) {
+            return false;
+        }
+        counters.position++;
+        setPolicy(change.applyTo(policy));
+        if (!policy.autoRepair()) {
+            blocklist.forgetSuspects();
+            repairs.clear();
+        }
+        return true;
+    }
+
+    public boolean needsRepair() {
+        return blocklist.hasSuspects() || !repairs.isEmpty();
+    }
+
+    /** Takes no position. The events that came with this progress must be in the log already. */
+    public void repairsDone(RepairProgress progress) {
+        repairs.advance(progress);
+    }
+
+    public RepairQueue repairs() {
+        return repairs;
+    }
+
+    public Blocklist blocklist() {
+        return blocklist;
+    }
+
+    /** Keyed by ID counter; the identifier is the owner. */
+    public TopList largestProfiles() {
+        return largestProfiles;
+    }
+
+    /** Keyed by the identifier's age. */
+    public TopList busiestHubs() {
+        return busiestHubs;
+    }
+
+    public GiantLine giantLine() {
+        return giantLine;
+    }
+
+    /** Holds the profiles whose handles are {@link Slice#isGiant}, and nothing else. */
+    public Slice giants() {
+        return giants;
+    }
+
+    /** Where the profile with this handle is kept. */
+    public Slice giantsOr(Slice slice, long handle) {
+        return Slice.isGiant(handle) ? giants : slice;
+    }
+
+    /** The state at this moment, in chunks that must reach {@link #restore} of an empty home in the same order. */
+    public Scan scan() {
+        if (isMidEvent()) {
+            throw new IllegalStateException("an event is half done");
+        }
+        ArrayDeque<byte[]> ready = new ArrayDeque<>();
+        ready.add(summary());
+        for (int from = 0; from < blocklist.size(); from += BLOCKLIST_ENTRIES_PER_CHUNK) {
+            ByteWriter out = new ByteWriter().constant(Chunk.BLOCKLIST);
+            blocklist.writeTo(out, from, Math.min(blocklist.size(), from + BLOCKLIST_ENTRIES_PER_CHUNK));
+            ready.add(out.toBytes());
+        }
+        Scan giantsScan = giants.scan();
+        return new Scan() {
+            @Override
+            public byte @Nullable [] next() {
+                if (!ready.isEmpty()) {
+                    return ready.remove();
+                }
+                byte[] chunk = giantsScan.next();
+                return chunk == null
+                        ? null
+                        : new ByteWriter(1 + chunk.length)
+                                .constant(Chunk.GIANTS)
+                                .raw(chunk)
+                                .array();
+            }
+
+            @Override
+            public void close() {
+                giantsScan.close();
+            }
+        };
+    }
+
+    public void restore(byte[] chunk) {
+        ByteReader in = new ByteReader(chunk);
+        switch (in.constant(Chunk.values())) {
+            case SUMMARY -> readSummary(in);
+            case BLOCKLIST -> blocklist.readMore(in);
+            case GIANTS -> giants.apply(in);
+        }
+    }
+
+    public long bytes() {
+        return giants.bytes() + spareGiant.bytes() + blocklist.bytes() + repairs.bytes();
+    }
+
+    @Override
+    public void close() {
+        giants.close();
+    }
+
+    /** Rises with each change that the rules make to a part of the home that shared effects do not describe. */
+    public long rareEdits() {
+        return blocklist.edits() + repairs.edits() + earlyRetractions.edits();
+    }
+
+    public Limits limits() {
+        return limits;
+    }
+
+    private void setPolicy(Policy newPolicy) {
+        policy = newPolicy;
+        limits = new Limits(newPolicy);
+    }
+
+    private byte[] summary() {
+        ByteWriter out = new ByteWriter().constant(Chunk.SUMMARY);
+        policy.writeTo(out);
+        counters.writeTo(out);
+        earlyRetractions.writeTo(out);
+        repairs.writeTo(out);
+        largestProfiles.writeTo(out);
+        busiestHubs.writeTo(out);
+        giantLine.writeTo(out);
+        return out.toBytes();
+    }
+
+    private void readSummary(ByteReader in) {
+        setPolicy(Policy.read(in));
+        counters.restore(in);
+        earlyRetractions.restore(in);
+        repairs.restore(in);
+        largestProfiles.restore(in);
+        busiestHubs.restore(in);
+        if (in.hasMore()) { // Version 1 ends here.
+            giantLine.restore(in);
+        }
+    }
+}

@@ -1,0 +1,121 @@
+package io.idgraph.graph.state;
+
+import io.idgraph.graph.identifier.Identifier;
+import io.idgraph.wire.ByteReader;
+import io.idgraph.wire.ByteWriter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The few things with the highest counts. Listed counts are exact. But something pushed off the list comes back only
+ * when its own count next changes, so the list keeps more entries than it shows.
+ */
+public final class TopList {
+    /** One thing, told from others by its key, with an identifier to show for it. */
+    public record Entry(long key, long count, Identifier identifier) {}
+
+    private static final int KEPT = 64;
+    private static final int SHOWN = 20;
+    private static final int LOWEST_COUNT = 2;
+
+    /** Highest count first; of equal counts, the one that got there first. */
+    private final List<Entry> entries = new ArrayList<>(0);
+
+    private long floor = LOWEST_COUNT;
+
+    /** Each is a key, a count, and an identifier if it was put and not removed. Null while none are noted. */
+    private @Nullable ByteWriter edits;
+
+    TopList() {}
+
+    public List<Entry> highest() {
+        return List.copyOf(entries.subList(0, Math.min(SHOWN, entries.size())));
+    }
+
+    /** Whether something that is not listed would be with this count. A listed count that rises always passes. */
+    public boolean admits(long count) {
+        return count >= floor;
+    }
+
+    /** A listed count may only rise; to lower one, remove it first. */
+    public void put(Entry entry) {
+        note(entry.key, entry.count, entry.identifier);
+        int place = placeOf(entry.key);
+        if (place < 0) {
+            place = entries.size();
+            entries.add(entry);
+        }
+        for (; place > 0 && entries.get(place - 1).count < entry.count; place--) {
+            entries.set(place, entries.get(place - 1));
+        }
+        entries.set(place, entry);
+        if (entries.size() > KEPT) {
+            entries.removeLast();
+        }
+        updateFloor();
+    }
+
+    /** Takes something off the list if it is there. Its count, or a higher one, spares most calls the search. */
+    public void remove(long key, long count) {
+        int place = count + 1 >= floor ? placeOf(key) : -1;
+        if (place >= 0) {
+            entries.remove(place);
+            note(key, count, null);
+            updateFloor();
+        }
+    }
+
+    public void startNotingEdits() {
+        edits = new ByteWriter(0);
+    }
+
+    public byte[] takeEdits() {
+        byte[] taken = Objects.requireNonNull(edits).toBytes();
+        edits = null;
+        return taken;
+    }
+
+    /** Repeats what {@link #takeEdits} gave for an equal list. */
+    public void edit(ByteReader in) {
+        while (in.hasMore()) {
+            long key = in.varint();
+            long count = in.varint();
+            if (in.bool()) {
+                put(new Entry(key, count, Identifier.read(in)));
+            } else {
+                remove(key, count);
+            }
+        }
+    }
+
+    private void note(long key, long count, @Nullable Identifier identifier) {
+        if (edits != null) {
+            edits.varint(key).varint(count).optional(identifier, Identifier::writeTo);
+        }
+    }
+
+    void writeTo(ByteWriter out) {
+        out.list(
+                entries, (entry, _) -> out.varint(entry.key).varint(entry.count).raw(entry.identifier.packed()));
+    }
+
+    void restore(ByteReader in) {
+        entries.addAll(in.list(_ -> new Entry(in.varint(), in.varint(), Identifier.read(in))));
+        updateFloor();
+    }
+
+    private int placeOf(long key) {
+        for (int place = 0; place < entries.size(); place++) {
+            if (entries.get(place).key == key) {
+                return place;
+            }
+        }
+        return -1;
+    }
+
+    private void updateFloor() {
+        floor = entries.size() < KEPT ? LOWEST_COUNT : entries.getLast().count + 1;
+    }
+}

@@ -1,0 +1,273 @@
+package io.idgraph.graph.epoch;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.idgraph.graph.event.EventBatch;
+import io.idgraph.graph.placement.Placement;
+import io.idgraph.graph.placement.RangeMove;
+import io.idgraph.graph.placement.ScatterGather;
+import io.idgraph.graph.profile.Profile;
+import io.idgraph.graph.rules.LocalTenant;
+import io.idgraph.graph.slice.ProfileReader;
+import io.idgraph.graph.slice.Slice;
+import io.idgraph.graph.slice.SliceContent;
+import io.idgraph.graph.slice.Table;
+import io.idgraph.graph.state.Home;
+import io.idgraph.graph.table.Keys;
+import io.idgraph.graph.table.Memory;
+import io.idgraph.wire.ByteReader;
+import io.idgraph.wire.ByteWriter;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Random;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** A tenant run by epochs in one thread. Every choice that must not matter is made at random. */
+final class SpreadTenant {
+    final Memory memory = new Memory();
+    final Transcript transcript = new Transcript();
+    Home home;
+    Placement placement = Placement.single(1);
+    int readSetBytesMax = EpochPlanner.READ_SET_BYTES_MAX;
+    int settledRepeats;
+    int repeatsUnsettled;
+    int plansTooLarge;
+    int runsRestored;
+    int lastRounds;
+
+    private final Keys keys;
+    private final Random random;
+    private final List<WriteSetIndex> written = new ArrayList<>();
+    private final SortedMap<Integer, Slice> slices = new TreeMap<>();
+
+    SpreadTenant(Keys keys, Random random) {
+        this.keys = keys;
+        this.random = random;
+        home = new Home(keys, memory);
+    }
+
+    /** Drafts all the epochs at once. Each gets its answers at random moments while those before it run. */
+    void submitOverlapping(List<List<EventBatch>> epochs) {
+        List<Asking<Optional<EpochDraft>>> drafts = new ArrayList<>();
+        epochs.forEach(
+                batches -> drafts.add(new Asking<>(new EpochPlanner(keys, placement, batches, readSetBytesMax))));
+        written.clear();
+        for (int i = 0; i < epochs.size(); i++) {
+            drafts.subList(i, epochs.size())
+                    .forEach(draft -> draft.answerSome(
+                            random.nextInt(2 * placement.shards().size() + 1)));
+            EpochDraft draft = drafts.get(i).finish().map(found -> sent(found)).orElse(null);
+            EpochPlan plan = draft == null ? null : draft.finish(keys, written);
+            if (plan != null) {
+                repeatsUnsettled += draft.plan().settledRepeats() - plan.settledRepeats();
+            }
+            Map<Long, String> before = profilesByMember();
+            runOrSplit(plan, epochs.get(i));
+            if (plan != null) {
+                profilesByMember().forEach((key, profile) -> {
+                    if (!profile.equals(before.get(key))) {
+                        assertThat(draft.footprint().mayAffect(key)).isTrue();
+                    }
+                });
+            }
+        }
+    }
+
+    void submit(List<EventBatch> batches) {
+        runOrSplit(
+                new Asking<>(new EpochPlanner(keys, placement, batches, readSetBytesMax))
+                        .finish()
+                        .map(EpochDraft::plan)
+                        .orElse(null),
+                batches);
+    }
+
+    EpochDraft draft(List<EventBatch> batches) {
+        return new Asking<>(new EpochPlanner(keys, placement, batches)).finish().orElseThrow();
+    }
+
+    /** For a draft that has missed only the last epoch. */
+    EpochPlan runAfterLastEpoch(EpochDraft draft) {
+        EpochPlan plan = draft.finish(keys, List.of(written.getLast()));
+        run(plan);
+        return plan;
+    }
+
+    private EpochDraft sent(EpochDraft draft) {
+        return EpochDraft.readFindings(
+                new ByteWriter().add(draft::writeFindings).reader(),
+                draft.plan().batches());
+    }
+
+    /** For each identifier key, the IDs and versions of the profiles that it leads to. */
+    private Map<Long, String> profilesByMember() {
+        Map<Long, String> found = new TreeMap<>();
+        var reader = new ProfileReader();
+        var spare = new Profile(keys);
+        for (Slice slice : Stream.concat(slices.values().stream(), Stream.of(home.giants()))
+                .toList()) {
+            for (long from = 0; from < Keys.END; ) {
+                from = slice.walk(Table.PROFILES, from, 1_000, key -> {
+                    reader.peek(slice, key);
+                    Profile profile = reader.unpack(spare);
+                    IntStream.range(0, profile.members().slots())
+                            .filter(member -> !profile.members().isHole(member))
+                            .forEach(member -> found.merge(
+                                    profile.members().hash(member),
+                                    profile.id() + "@" + profile.version(),
+                                    String::concat));
+                });
+            }
+        }
+        return found;
+    }
+
+    private void runOrSplit(@Nullable EpochPlan plan, List<EventBatch> batches) {
+        if (plan != null) {
+            settledRepeats += plan.settledRepeats();
+            run(plan);
+            return;
+        }
+        plansTooLarge++;
+        for (EventBatch batch : batches) {
+            submit(List.of(batch.slice(0, batch.count() / 2)));
+            submit(List.of(batch.slice(batch.count() / 2, batch.count())));
+        }
+    }
+
+    /** Returns the size of the plan, or 0 if there was nothing left to move. */
+    int moveTowards(List<Integer> shards, int bytesMax) {
+        RangeMove move = placement.nextMove(shards);
+        if (move == null) {
+            return 0;
+        }
+        EpochPlan plan = new Asking<>(EpochPlanner.move(move, bytesMax)).finish();
+        run(plan);
+        return plan.byteSize();
+    }
+
+    void spreadOver(List<Integer> shards) {
+        while (placement.nextMove(shards) != null) {
+            moveTowards(shards, 1 << 20);
+        }
+    }
+
+    /** Replaces one slice by what its checkpoint restores. */
+    void restartASlice() {
+        int shard = placement.shards().get(random.nextInt(placement.shards().size()));
+        Slice restored = new Slice(keys, memory);
+        LocalTenant.drain(slice(shard).scan(), restored::apply);
+        slices.put(shard, restored).close();
+    }
+
+    /** The records of all slices, each of which must be where the placement says. */
+    Map<SliceContent.Place, String> content() {
+        Map<SliceContent.Place, String> all = new TreeMap<>();
+        slices.forEach((shard, slice) -> {
+            var content = SliceContent.of(slice);
+            assertThat(content.keySet()).allMatch(place -> placement.shardOfKey(place.key()) == shard);
+            all.putAll(content);
+        });
+        return all;
+    }
+
+    void close() {
+        home.close();
+        slices.values().forEach(Slice::close);
+    }
+
+    private void run(EpochPlan plan) {
+        ByteWriter entry = new ByteWriter();
+        plan.writeTo(entry);
+        assertThat(entry.size()).isLessThanOrEqualTo(plan.byteSize());
+        Map<Integer, String> ofAnotherReplica = writeSetsOfUnbrokenRun(entry);
+        EpochRun run = new EpochRun(home, placement, memory, EpochPlan.read(entry.reader()));
+        int restartsLeft = 3;
+        while (!run.step(1L << random.nextInt(12), (_, _, decided) -> transcript.add(decided))) {
+            if (!home.isMidEvent() && random.nextInt(8) == 0 && restartsLeft-- > 0) {
+                run = restartHome(run);
+            }
+        }
+        assertThat(inHex(run.writeSets())).isEqualTo(ofAnotherReplica);
+        run.writeSets().forEach((shard, mutations) -> slice(shard).apply(mutations));
+        written.add(new WriteSetIndex(List.copyOf(run.writeSets().values())));
+        placement = run.placement();
+        run.close();
+    }
+
+    private Map<Integer, String> writeSetsOfUnbrokenRun(ByteWriter entry) {
+        try (Home other = new Home(keys, memory)) {
+            LocalTenant.drain(home.scan(), other::restore);
+            try (EpochRun run = new EpochRun(other, placement, memory, EpochPlan.read(entry.reader()))) {
+                run.step(Long.MAX_VALUE, (_, _, _) -> {});
+                return inHex(run.writeSets());
+            }
+        }
+    }
+
+    private static Map<Integer, String> inHex(Map<Integer, ByteReader> writeSets) {
+        Map<Integer, String> hex = new TreeMap<>();
+        writeSets.forEach((shard, in) ->
+                hex.put(shard, HexFormat.of().formatHex(in.fork().raw(in.remaining()))));
+        return hex;
+    }
+
+    private EpochRun restartHome(EpochRun run) {
+        runsRestored++;
+        ByteWriter saved = new ByteWriter();
+        run.writeTo(saved);
+        run.close();
+        Home restored = new Home(keys, memory);
+        LocalTenant.drain(home.scan(), restored::restore);
+        home.close();
+        home = restored;
+        return EpochRun.read(new ByteReader(saved.toBytes()), home, memory);
+    }
+
+    private Slice slice(int shard) {
+        return slices.computeIfAbsent(shard, _ -> new Slice(keys, memory));
+    }
+
+    /** Answers a planner's questions one at a time, in any order. */
+    private final class Asking<R> {
+        private final ScatterGather<R> planner;
+        private final List<Map.Entry<Integer, byte[]>> questions = new ArrayList<>();
+        private int rounds;
+
+        Asking(ScatterGather<R> planner) {
+            this.planner = planner;
+            beginRound();
+        }
+
+        void answerSome(int count) {
+            for (int left = count; left > 0 && !questions.isEmpty(); left--) {
+                var question = questions.removeLast();
+                byte[] reply = EpochResponder.answer(slice(question.getKey()), question.getValue());
+                planner.answer(question.getKey(), home.position(), reply);
+                if (questions.isEmpty()) {
+                    beginRound();
+                }
+            }
+        }
+
+        R finish() {
+            answerSome(Integer.MAX_VALUE);
+            lastRounds = rounds;
+            return planner.result();
+        }
+
+        private void beginRound() {
+            questions.addAll(planner.nextRound().entrySet());
+            Collections.shuffle(questions, random);
+            rounds += questions.isEmpty() ? 0 : 1;
+        }
+    }
+}
