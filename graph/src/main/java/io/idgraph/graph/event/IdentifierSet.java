@@ -34,6 +34,15 @@ public final class IdentifierSet {
         packed.raw(bytes, offset, PackedIdentifier.length(bytes, offset));
     }
 
+    public boolean contains(byte[] bytes, int offset) {
+        for (int i = 0; i < size; i++) {
+            if (PackedIdentifier.compare(packed.array(), offsets[i], bytes, offset) == 0) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     public int size() {
         return size;
     }

@@ -11,7 +11,8 @@ public enum Flaw {
     INVALID_EMAIL("an email needs a name, an @ and a domain with a dot"),
     INVALID_PHONE("a phone needs a + and a country code, or the tenant needs a phone_region in which it is a number"),
     PLACEHOLDER("the value is a placeholder that names nobody"),
-    NOT_A_STRING("an identifier is a JSON string");
+    NOT_A_STRING("an identifier is a JSON string"),
+    NOT_READ("the field may describe somebody other than the sender");
 
     private final String code = name().toLowerCase(Locale.ROOT);
     private final String explanation;

@@ -91,6 +91,7 @@ public final class Api implements Application {
     @Override
     public void answered(Request request, int status, long nanos) {
         metrics.answered(request.label(), status, nanos);
+        request.answered(status);
     }
 
     List<Route> routes() {

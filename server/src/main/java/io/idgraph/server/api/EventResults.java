@@ -62,6 +62,7 @@ final class EventResults {
             }
             if (remark != null && remark.refusal() != null) {
                 writeRefused(remark);
+                saved += remark.refusal().isLogged() ? 1 : 0;
             } else {
                 writeSaved(
                         Objects.requireNonNull(outcomes),

@@ -1,23 +1,32 @@
 package io.idgraph.server.api;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.idgraph.cluster.api.IdentityService;
 import io.idgraph.cluster.api.Refusal;
 import io.idgraph.control.api.KeyScope;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.graph.result.Outcomes;
+import io.idgraph.graph.result.Status;
 import io.idgraph.server.http.RequestBody;
 import io.idgraph.server.http.Response;
 import io.idgraph.server.intake.EventParser;
+import io.idgraph.server.intake.MalformedJsonException;
+import io.idgraph.server.intake.RefusalReason;
+import io.idgraph.server.intake.Remark;
+import io.idgraph.server.intake.SegmentCall;
 import io.idgraph.server.intake.SegmentEnvelope;
 import io.idgraph.server.intake.Submission;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The ways in for events: the native call, and the paths of the Segment and RudderStack SDKs. */
@@ -29,8 +38,6 @@ final class IntakeCalls {
     private static final int LONG_BODY_BYTES = 256 << 10;
     private static final long LONG_BODY_WAIT_MILLIS = 500;
     private static final List<String> SEGMENT_BATCH_PATHS = List.of("batch", "import");
-    private static final List<String> SEGMENT_EVENT_PATHS =
-            List.of("identify", "track", "page", "screen", "group", "alias");
 
     private final Tenants tenants;
     private final IdentityService service;
@@ -49,17 +56,23 @@ final class IntakeCalls {
     List<Route> routes() {
         List<Route> routes = new ArrayList<>();
         routes.add(Route.post(Route.TENANT + "/events", Access.WRITE, this::events));
+        routes.replaceAll(route -> route.withGate(shedder::checkHead));
         for (String path : SEGMENT_BATCH_PATHS) {
-            routes.add(Route.post("/v1/" + path, Access.SEGMENT, call -> segment(call, EventParser::segmentBatch)));
+            routes.add(sdkRoute(path, EventParser::segmentBatch));
         }
-        for (String path : SEGMENT_EVENT_PATHS) {
-            routes.add(Route.post(
-                    "/v1/" + path,
-                    Access.SEGMENT,
-                    call -> segment(call, (parser, _) -> parser.segmentEvent(path.equals("group")))));
+        for (SegmentCall type : EnumSet.complementOf(EnumSet.of(SegmentCall.UNKNOWN))) {
+            routes.add(sdkRoute(type.name().toLowerCase(Locale.ROOT), (parser, _) -> parser.segmentEvent(type)));
         }
-        routes.replaceAll(route -> route.asQuick().withBodyUpTo(BODY_BYTES_MAX).withGate(shedder::checkHead));
+        routes.replaceAll(route -> route.asQuick().withBodyUpTo(BODY_BYTES_MAX));
         return routes;
+    }
+
+    private Route sdkRoute(String path, BiFunction<EventParser, SegmentEnvelope, Submission> parse) {
+        return Route.post("/v1/" + path, Access.SEGMENT, call -> segment(call, parse))
+                .withGate(call -> {
+                    noteLossOf(call);
+                    shedder.checkHead(call);
+                });
     }
 
     private CompletableFuture<Response> events(Call call) {
@@ -75,25 +88,64 @@ final class IntakeCalls {
 
     private CompletableFuture<Response> segment(Call call, BiFunction<EventParser, SegmentEnvelope, Submission> parse) {
         RequestBody body = call.request().body();
-        SegmentEnvelope envelope = new SegmentEnvelope(body.array(), body.length());
+        SegmentEnvelope envelope;
+        try {
+            envelope = new SegmentEnvelope(body.array(), body.length());
+        } catch (MalformedJsonException malformed) {
+            String key = call.caller() == null ? SegmentEnvelope.salvageWriteKey(body.array(), body.length()) : null;
+            return key == null ? failedFuture(malformed) : allow(call, key).thenCompose(_ -> failedFuture(malformed));
+        }
+        return allow(call, call.caller() == null ? envelope.writeKey() : null)
+                .thenCompose(allowed ->
+                        save(allowed, "segment", parser -> parse.apply(parser, envelope), IntakeCalls::segmentAnswer));
+    }
+
+    private CompletableFuture<Call> allow(Call call, @Nullable String keyInBody) {
         CompletableFuture<Caller> identified = call.caller() != null
                 ? completedFuture(call.caller())
-                : authenticator.identify(envelope.writeKey(), call.request());
-        return identified.thenCompose(caller -> {
+                : authenticator.identify(keyInBody, call.request());
+        return identified.thenApply(caller -> {
             caller.require(Access.SEGMENT, null);
             Call allowed = new Call(call.request(), call.parameters(), caller, caller.tenant());
-            body.chargeTo(allowed.tenant());
-            return save(allowed, "segment", parser -> parse.apply(parser, envelope), IntakeCalls::segmentAnswer);
+            noteLossOf(allowed);
+            call.request().body().chargeTo(allowed.tenant());
+            return allowed;
+        });
+    }
+
+    /** An SDK drops a batch that gets 400 or 413, and tells nobody but its own log. */
+    private void noteLossOf(Call call) {
+        call.request().onAnswer(status -> {
+            if (status != 400 && status != 413) {
+                return;
+            }
+            var reason = status == 400 ? RefusalReason.MALFORMED_REQUEST : RefusalReason.REQUEST_TOO_LARGE;
+            List<Remark> whole = List.of(new Remark(0, null, reason, List.of()));
+            metrics.remarked(whole);
+            if (call.knownTenant() != null) {
+                Refusal note = RefusalNotes.of(whole, "segment", System.currentTimeMillis())
+                        .getFirst();
+                var _ = call.onLoop(
+                        () -> service.tenant(call.tenant()).thenAccept(entry -> service.noteRefusal(entry, note)));
+            }
         });
     }
 
     /** The SDKs look at the status alone, but Segment's Java SDK sends the batch again unless it gets an object. */
     private static Response segmentAnswer(Submission submission, @Nullable Outcomes outcomes) {
-        int saved = submission.batch().count();
+        long refused = submission.remarks().stream()
+                .filter(remark -> remark.refusal() != null)
+                .count();
+        long held = outcomes == null
+                ? 0
+                : IntStream.range(0, outcomes.count())
+                        .filter(event -> outcomes.status(event) == Status.HELD)
+                        .count();
         return Response.json(json -> {
             json.writeBooleanField("success", true);
-            json.writeNumberField("saved", saved);
-            json.writeNumberField("refused", submission.eventCount() - saved);
+            json.writeNumberField("saved", submission.eventCount() - held - refused);
+            json.writeNumberField("held", held);
+            json.writeNumberField("refused", refused);
         });
     }
 
@@ -111,14 +163,14 @@ final class IntakeCalls {
             CompletableFuture<Submission> parsed = body.length() < LONG_BODY_BYTES
                     ? completedFuture(parse.apply(parser))
                     : call.request().onOwnThread(longParses.run(call.tenant(), () -> parse.apply(parser)));
-            return parsed.thenCompose(submission -> write(call, tenant, submission)
-                    .thenApply(outcomes -> {
-                        if (!submission.remarks().isEmpty()) {
-                            metrics.remarked(submission.remarks());
-                            note(call, tenant.entry(), RefusalNotes.of(submission.remarks(), source, now));
-                        }
-                        return answer.of(submission, outcomes);
-                    }));
+            return parsed.thenCompose(sent -> write(call, tenant, sent).thenApply(outcomes -> {
+                Submission submission = outcomes == null ? sent : sent.after(outcomes);
+                if (!submission.remarks().isEmpty()) {
+                    metrics.remarked(submission.remarks());
+                    note(call, tenant.entry(), RefusalNotes.of(submission.remarks(), source, now));
+                }
+                return answer.of(submission, outcomes);
+            }));
         });
     }
 

@@ -50,6 +50,8 @@ public final class HttpError extends RuntimeException {
     public Response toResponse(JsonFields moreFields) {
         Response response = Response.json(json -> {
                     json.writeStringField("error", code);
+                    // The Python SDKs of Segment and RudderStack read this name.
+                    json.writeStringField("code", code);
                     json.writeStringField("message", getMessage());
                     moreFields.write(json);
                 })

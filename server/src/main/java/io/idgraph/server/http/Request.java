@@ -16,6 +16,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +31,7 @@ public final class Request {
     private long waitingSinceNanos = System.nanoTime();
     private long bodyOpenedNanos;
     private @Nullable RequestBody body;
+    private IntConsumer answerListener = _ -> {};
     private String label = "unknown";
 
     Request(HttpRequest head, Channel channel, Supplier<LoopBridge> bridge) {
@@ -105,6 +107,15 @@ public final class Request {
     /** What the request is counted as in metrics. */
     public String label() {
         return label;
+    }
+
+    /** Hears the status of the answer, also of one that is given before the endpoint is called. */
+    public void onAnswer(IntConsumer listener) {
+        answerListener = listener;
+    }
+
+    public void answered(int status) {
+        answerListener.accept(status);
     }
 
     public void setLabel(String label) {

@@ -26,20 +26,20 @@ public final class EventParser {
 
     /** Reads a JSON array or JSON Lines of Segment events. */
     public Submission segmentEvents() {
-        return arrayOrLines(new SegmentFormat(null, false));
+        return arrayOrLines(new SegmentFormat(null, SegmentCall.UNKNOWN));
     }
 
     /** Reads the batch of a Segment envelope, which must have been made of this same body. */
     public Submission segmentBatch(SegmentEnvelope envelope) {
-        Pass pass = new Pass(new SegmentFormat(envelope, false));
+        Pass pass = new Pass(new SegmentFormat(envelope, SegmentCall.UNKNOWN));
         pass.json.seek(envelope.batchPosition());
         pass.readArray();
         return pass.events.build();
     }
 
     /** Reads a body that is one Segment event, whose type the caller knows. */
-    public Submission segmentEvent(boolean isGroup) {
-        Pass pass = new Pass(new SegmentFormat(null, isGroup));
+    public Submission segmentEvent(SegmentCall call) {
+        Pass pass = new Pass(new SegmentFormat(null, call));
         pass.readValue(true);
         return pass.events.build();
     }

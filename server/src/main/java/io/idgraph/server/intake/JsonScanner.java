@@ -1,5 +1,7 @@
 package io.idgraph.server.intake;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.idgraph.wire.ByteWriter;
 import io.idgraph.wire.LittleEndian;
 import java.util.Arrays;
@@ -7,7 +9,7 @@ import java.util.Arrays;
 /**
  * Pulls JSON out of a byte array without decoding or copying it. Intake uses this instead of Jackson because text that
  * stays UTF-8 is much cheaper to pack, and because a bad byte must spoil one identifier and not its whole request. It
- * checks all of JSON's syntax, but leaves the validity of UTF-8 to whoever uses a string.
+ * checks JSON's syntax, but leaves the validity of UTF-8 to whoever uses a string, and is lenient with what it skips.
  *
  * <pre>
  * for (boolean more = json.enterObject(); more; more = json.nextField()) {
@@ -18,7 +20,6 @@ import java.util.Arrays;
 final class JsonScanner {
     static final int END = -1;
 
-    private static final int DEPTH_MAX = 64;
     private static final long ONES = 0x0101010101010101L;
     private static final long HIGH_BITS = 0x8080808080808080L;
 
@@ -29,6 +30,7 @@ final class JsonScanner {
     private int textStart;
     private int textEnd;
     private final ByteWriter unescaped = new ByteWriter();
+    private final ByteWriter closers = new ByteWriter();
 
     /** Starts at the beginning of a request's body, past any byte-order mark. */
     JsonScanner(byte[] body, int length) {
@@ -79,7 +81,7 @@ final class JsonScanner {
 
     boolean atNumber() {
         int c = peek();
-        return c == '-' || isDigit(c);
+        return isDigit(c) || (c == '-' && position + 1 < end && isDigit(bytes[position + 1]));
     }
 
     void expectEnd() {
@@ -159,8 +161,30 @@ final class JsonScanner {
         setText(bytes, start, position);
     }
 
+    /**
+     * A value that nobody reads must not cost a batch its events. So it may be nested to any depth, and hold Python's NaN
+     * and Infinity, and strings with control characters or unknown escapes.
+     */
     void skipValue() {
-        skipValue(0);
+        closers.resize(0);
+        while (true) {
+            int first = peek();
+            char closer = first == '{' ? '}' : ']';
+            if (first != '{' && first != '[') {
+                skipScalar(first);
+            } else if (accept((char) first) && !accept(closer)) {
+                closers.u8(closer);
+                skipAnyName();
+                continue;
+            }
+            for (; closers.size() > 0 && !accept(','); closers.resize(closers.size() - 1)) {
+                expect(innermostCloser());
+            }
+            if (closers.size() == 0) {
+                return;
+            }
+            skipAnyName();
+        }
     }
 
     /** The array that holds the text, which lasts until the next token is read. */
@@ -180,36 +204,51 @@ final class JsonScanner {
         return textEnd - textStart;
     }
 
+    String textAsString() {
+        return new String(text, textStart, textLength(), UTF_8);
+    }
+
     boolean textIs(byte[] expected) {
         return expected.length == textEnd - textStart
                 && Arrays.equals(text, textStart, textEnd, expected, 0, expected.length);
     }
 
-    private void skipValue(int depth) {
-        if (depth == DEPTH_MAX) {
-            throw malformed("no more than " + DEPTH_MAX + " levels of nesting");
+    private char innermostCloser() {
+        return (char) closers.array()[closers.size() - 1];
+    }
+
+    private void skipAnyName() {
+        if (innermostCloser() == '}') {
+            skipString();
+            expect(':');
         }
-        switch (peek()) {
-            case '"' -> readString();
-            case '{' -> {
-                for (boolean more = enterObject(); more; more = nextField()) {
-                    skipValue(depth + 1);
-                }
+    }
+
+    private void skipScalar(int first) {
+        if (first == '"') {
+            skipString();
+        } else if (atNumber()) {
+            readNumber();
+        } else {
+            skipWord(
+                    switch (first) {
+                        case 't' -> "true";
+                        case 'f' -> "false";
+                        case 'N' -> "NaN";
+                        case 'I' -> "Infinity";
+                        case '-' -> "-Infinity";
+                        default -> "null";
+                    });
+        }
+    }
+
+    private void skipString() {
+        expect('"');
+        for (position = nextSpecial(position); !acceptHere('"'); position = nextSpecial(position)) {
+            if (position == end) {
+                throw malformed("the string's closing quote");
             }
-            case '[' -> {
-                for (boolean more = enterArray(); more; more = nextElement()) {
-                    skipValue(depth + 1);
-                }
-            }
-            case 't' -> skipWord("true");
-            case 'f' -> skipWord("false");
-            case 'n' -> skipWord("null");
-            default -> {
-                if (!atNumber()) {
-                    throw malformed("a value");
-                }
-                readNumber();
-            }
+            position = Math.min(end, position + (bytes[position] == '\\' ? 2 : 1));
         }
     }
 

@@ -13,10 +13,16 @@ public enum RefusalReason {
     MISSING_TS("a link needs a ts"),
     INVALID_TS("a time is epoch milliseconds, or RFC 3339 with a zone, such as 2026-01-01T00:00:00Z"),
     FUTURE_TS("the time is more than 24 hours ahead"),
+    TS_IN_SECONDS(
+            "the time looks like epoch seconds; as milliseconds it is in 1970, and any older link would undo this"),
+    STALE_WITHOUT_TS(
+            "a pair stays retracted, since the event has no time of its own in milliseconds to outrank the unlink"),
     NO_IDENTIFIERS("identifiers must be an array with at least one valid identifier"),
     INVALID_IDENTIFIER("only a link may have an invalid identifier"),
     TOO_FEW_IDENTIFIERS("this op needs two different identifiers"),
-    TOO_MANY_IDENTIFIERS("an event has at most 16 identifiers");
+    TOO_MANY_IDENTIFIERS("an event has at most 16 identifiers"),
+    MALFORMED_REQUEST("an SDK's whole request could not be read"),
+    REQUEST_TOO_LARGE("an SDK's whole request was too large");
 
     private final String code = name().toLowerCase(Locale.ROOT);
     private final String explanation;
@@ -28,6 +34,11 @@ public enum RefusalReason {
     /** The reason as the API spells it. */
     public String code() {
         return code;
+    }
+
+    /** Whether the event has a place in the log all the same, where its other pairs count. */
+    public boolean isLogged() {
+        return this == STALE_WITHOUT_TS;
     }
 
     public String explanation() {

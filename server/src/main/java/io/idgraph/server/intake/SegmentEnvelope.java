@@ -1,63 +1,56 @@
 package io.idgraph.server.intake;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** The outer object of a request from a Segment or RudderStack SDK. Making one checks the whole body's syntax. */
+/** The outer object of a request from a Segment or RudderStack SDK. */
 public final class SegmentEnvelope {
     private static final SegmentField[] FIELDS = SegmentField.values();
+    private static final Pattern WRITE_KEY = Pattern.compile("\"writeKey\" ?: ?\"(\\w{1,200})\"");
 
     private final JsonScanner json;
-    private final int[] positions = new int[SegmentField.COUNT];
+    private final SegmentFields fields = new SegmentFields();
 
+    /** Checks the whole body's syntax, and throws a {@link MalformedJsonException}. */
     public SegmentEnvelope(byte[] body, int length) {
         json = new JsonScanner(body, length);
-        SegmentField.ROOT.locateChildren(json, positions);
+        fields.locate(json, SegmentField.ROOT);
         json.expectEnd();
     }
 
+    /** The key in a body that is not JSON, so that its tenant can be told of the loss. */
+    public static @Nullable String salvageWriteKey(byte[] body, int length) {
+        Matcher key = WRITE_KEY.matcher(new String(body, 0, length, ISO_8859_1));
+        return key.find() ? key.group(1) : null;
+    }
+
     public @Nullable String writeKey() {
-        if (!seek(SegmentField.WRITE_KEY, '"')) {
-            return null;
-        }
-        json.readString();
-        return new String(json.text(), json.textStart(), json.textLength(), UTF_8);
+        return fields.readString(json, SegmentField.WRITE_KEY) ? json.textAsString() : null;
     }
 
     int batchPosition() {
-        if (!seek(SegmentField.BATCH, '[')) {
+        if (!fields.seek(json, SegmentField.BATCH, '[')) {
             throw new MalformedJsonException("the body needs a \"batch\" array");
         }
         return json.position();
     }
 
-    /** The places of the envelope's context, which counts for every event that does not have its own. */
-    int[] contextPositions() {
-        int[] context = new int[SegmentField.COUNT];
-        for (SegmentField field : FIELDS) {
-            if (field.isWithin(SegmentField.CONTEXT)) {
-                context[field.ordinal()] = positions[field.ordinal()];
-            }
-        }
-        return context;
+    SegmentFields fields() {
+        return fields;
     }
 
     /** The length of the values that an event can inherit. */
     int contextBytes() {
         int bytes = 0;
         for (SegmentField field : FIELDS) {
-            if (field.isWithin(SegmentField.CONTEXT) && field.isLeaf() && positions[field.ordinal()] != 0) {
-                json.seek(positions[field.ordinal()]);
+            if (field.isWithin(SegmentField.CONTEXT) && field.isLeaf() && fields.seek(json, field)) {
                 json.readRaw();
                 bytes += json.textLength();
             }
         }
         return bytes;
-    }
-
-    private boolean seek(SegmentField field, char first) {
-        json.seek(positions[field.ordinal()]);
-        return positions[field.ordinal()] != 0 && json.peek() == first;
     }
 }

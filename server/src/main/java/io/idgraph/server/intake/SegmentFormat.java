@@ -1,143 +1,224 @@
 package io.idgraph.server.intake;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.idgraph.graph.event.Op;
 import io.idgraph.graph.identifier.Flaw;
-import java.util.Arrays;
+import io.idgraph.graph.identifier.Kind;
+import io.idgraph.graph.identifier.VendorTypes;
+import java.util.EnumSet;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Segment's events, each of which becomes one link among the identifiers of its sender. */
 final class SegmentFormat implements EventFormat {
-    private static final byte[] LOGIN = "login".getBytes(US_ASCII);
-    private static final byte[] EMAIL = "email".getBytes(US_ASCII);
-    private static final byte[] PHONE = "phone".getBytes(US_ASCII);
-    private static final byte[] DEVICE = "device".getBytes(US_ASCII);
-    private static final byte[] COOKIE = "cookie".getBytes(US_ASCII);
-    private static final byte[] USER_ID = "user_id".getBytes(US_ASCII);
-    private static final byte[] ANONYMOUS_ID = "anonymous_id".getBytes(US_ASCII);
-    private static final byte[] GROUP = "group".getBytes(US_ASCII);
     private static final byte[] USERS = "users".getBytes(US_ASCII);
+    private static final byte[] ACCOUNTS = "accounts".getBytes(US_ASCII);
+    private static final Type LOGIN = new Type("login", Kind.LOGIN);
+    private static final Type EMAIL = new Type("email", Kind.EMAIL);
+    private static final Type PHONE = new Type("phone", Kind.PHONE);
+    private static final Type DEVICE = new Type("device", Kind.DEVICE);
+    private static final Type COOKIE = new Type("cookie", Kind.COOKIE);
 
-    private final int[] inherited;
+    /** A type's name, and the kind of which an event that has it inherits nothing. */
+    private static final class Type {
+        final byte[] name;
+        final Kind kind;
+
+        Type(String name, Kind kind) {
+            this.name = name.getBytes(UTF_8);
+            this.kind = kind;
+        }
+    }
+
+    /** What becomes of a field's value. */
+    private enum Use {
+        LINK,
+        /** It may be somebody else's, so it is left out, with a remark. */
+        REPORT,
+        /** It is known to be a company's. */
+        SKIP,
+        /** It is the batch's, and counts unless the event has that kind itself. */
+        INHERIT
+    }
+
+    private final @Nullable SegmentEnvelope envelope;
     private final int inheritedBytes;
-    private final boolean allAreGroups;
-    /** By {@link SegmentField} ordinal. No value can be at 0, so that means absent. */
-    private final int[] positions = new int[SegmentField.COUNT];
+    private final SegmentCall pathCall;
+    private final SegmentFields own = new SegmentFields();
+    private final SegmentFields external = new SegmentFields();
+    private final Set<Kind> ownKinds = EnumSet.noneOf(Kind.class);
 
-    SegmentFormat(@Nullable SegmentEnvelope envelope, boolean allAreGroups) {
-        this.inherited = envelope == null ? new int[SegmentField.COUNT] : envelope.contextPositions();
+    SegmentFormat(@Nullable SegmentEnvelope envelope, SegmentCall pathCall) {
         this.inheritedBytes = envelope == null ? 0 : envelope.contextBytes();
-        this.allAreGroups = allAreGroups;
+        this.envelope = inheritedBytes == 0 ? null : envelope;
+        this.pathCall = pathCall;
     }
 
     @Override
     public void scan(JsonScanner json, SubmissionBuilder events) {
         events.inherit(inheritedBytes);
-        System.arraycopy(inherited, 0, positions, 0, positions.length);
-        SegmentField.ROOT.locateChildren(json, positions);
+        own.locate(json, SegmentField.ROOT);
     }
 
     @Override
     public void finish(JsonScanner json, SubmissionBuilder events) {
         int resume = json.position();
-        if (seek(json, SegmentField.MESSAGE_ID)) {
-            events.readId(json);
+        try {
+            new Reading(json, events).read();
+        } catch (MalformedJsonException brokenString) {
+            events.refuse(RefusalReason.MALFORMED_JSON);
         }
-        add(json, events, LOGIN, SegmentField.USER_ID);
-        // A group's traits describe a company. Its address would join all who work there.
-        if (!allAreGroups && !is(json, SegmentField.TYPE, GROUP)) {
-            add(json, events, EMAIL, SegmentField.TRAITS_EMAIL);
-            add(json, events, PHONE, SegmentField.TRAITS_PHONE);
-        }
-        add(json, events, EMAIL, SegmentField.PROPERTIES_EMAIL);
-        add(json, events, EMAIL, SegmentField.CONTEXT_EMAIL);
-        add(json, events, PHONE, SegmentField.CONTEXT_PHONE);
-        add(json, events, DEVICE, SegmentField.DEVICE_ID);
-        if (seek(json, SegmentField.AD_TRACKING_ENABLED) && json.peek() == 't') {
-            add(json, events, DEVICE, SegmentField.ADVERTISING_ID);
-        }
-        add(json, events, COOKIE, SegmentField.ANONYMOUS_ID);
-        addExternalIds(json, events);
-        events.accept(Op.LINK, ownTime(json));
         json.seek(resume);
     }
 
-    /**
-     * The time must be the same on every delivery, or a retry could outrank its own retraction. A vendor's server,
-     * which adds receivedAt, shifts timestamp by the delay in sending. Before that, timestamp is what the caller set.
-     */
-    private long ownTime(JsonScanner json) {
-        boolean corrected = seek(json, SegmentField.RECEIVED_AT);
-        boolean found = (corrected && seek(json, SegmentField.ORIGINAL_TIMESTAMP))
-                || seek(json, SegmentField.TIMESTAMP)
-                || seek(json, SegmentField.ORIGINAL_TIMESTAMP);
-        return found ? Timestamps.read(json) : 0;
-    }
-
-    private void addExternalIds(JsonScanner json, SubmissionBuilder events) {
-        if (!seek(json, SegmentField.EXTERNAL_IDS) || json.peek() != '[') {
-            return;
-        }
-        for (boolean more = json.enterArray(); more; more = json.nextElement()) {
-            if (json.peek() != '{') {
-                json.skipValue();
-                continue;
-            }
-            Arrays.fill(positions, SegmentField.EXTERNAL.ordinal(), positions.length, 0);
-            SegmentField.EXTERNAL.locateChildren(json, positions);
-            int resume = json.position();
-            if (is(json, SegmentField.EXTERNAL_COLLECTION, USERS) && readString(json, SegmentField.EXTERNAL_TYPE)) {
-                add(json, events, externalType(json), SegmentField.EXTERNAL_ID);
-            }
-            json.seek(resume);
-        }
-    }
-
-    private static byte[] externalType(JsonScanner json) {
-        if (json.textIs(USER_ID)) {
+    private static Type externalType(String spelling) {
+        String name = spelling.strip().toLowerCase(Locale.ROOT);
+        if (spelling.equals("user_id")) {
             return LOGIN;
         }
-        return json.textIs(ANONYMOUS_ID) ? COOKIE : Arrays.copyOfRange(json.text(), json.textStart(), json.textEnd());
+        if (spelling.equals("anonymous_id")) {
+            return COOKIE;
+        }
+        if (name.contains(".") && VendorTypes.kindOf(name.replace('.', '_')) == Kind.DEVICE) {
+            return DEVICE;
+        }
+        Kind kind = Objects.requireNonNullElse(VendorTypes.kindOf(name), Kind.of(name.replace("_sha256", "")));
+        return new Type(spelling, kind);
     }
 
-    private void add(JsonScanner json, SubmissionBuilder events, byte[] type, SegmentField field) {
-        if (!seek(json, field)) {
-            return;
+    /** The reading of the event just scanned. */
+    private final class Reading {
+        private final JsonScanner json;
+        private final SubmissionBuilder events;
+
+        Reading(JsonScanner json, SubmissionBuilder events) {
+            this.json = json;
+            this.events = events;
         }
-        boolean usable = false;
-        if (json.peek() == '"') {
-            json.readString();
-            usable = true;
-        } else if (json.atNumber()) {
-            usable = json.readNumber();
-        } else {
+
+        void read() {
+            if (own.seek(json, SegmentField.MESSAGE_ID)) {
+                events.readId(json);
+            }
+            SegmentCall call = call();
+            ownKinds.clear();
+            take(own, SegmentField.USER_ID, LOGIN, Use.LINK);
+            take(own, SegmentField.ANONYMOUS_ID, COOKIE, Use.LINK);
+            // Beside an anonymous ID of its own, the previous ID is likely an old login.
+            boolean wasAnonymous = call == SegmentCall.ALIAS && !ownKinds.contains(Kind.COOKIE);
+            take(own, SegmentField.PREVIOUS_ID, COOKIE, wasAnonymous ? Use.LINK : Use.REPORT);
+            take(own, SegmentField.PROPERTIES_EMAIL, EMAIL, Use.LINK);
+            takeContext(own, Use.LINK);
+            take(own, SegmentField.TRAITS_EMAIL, EMAIL, useOfTraits(call));
+            take(own, SegmentField.TRAITS_PHONE, PHONE, useOfTraits(call));
+            take(own, SegmentField.PROPERTIES_PHONE, PHONE, Use.REPORT);
+            if (envelope != null) {
+                takeContext(envelope.fields(), Use.INHERIT);
+            }
+            long ts = ownTime();
+            if (ts == Timestamps.ABSENT) {
+                events.acceptUntimedLink();
+            } else {
+                events.accept(Op.LINK, ts);
+            }
+        }
+
+        private SegmentCall call() {
+            return pathCall != SegmentCall.GROUP && own.readString(json, SegmentField.TYPE)
+                    ? SegmentCall.named(json)
+                    : pathCall;
+        }
+
+        /** A company's address would join all who work there. */
+        private Use useOfTraits(SegmentCall call) {
+            return switch (call) {
+                case IDENTIFY -> Use.LINK;
+                case GROUP -> Use.SKIP;
+                case UNKNOWN -> Use.REPORT;
+                case TRACK, PAGE, SCREEN, ALIAS -> own.has(SegmentField.GROUP_ID) ? Use.REPORT : Use.LINK;
+            };
+        }
+
+        private void takeContext(SegmentFields fields, Use use) {
+            take(fields, SegmentField.CONTEXT_EMAIL, EMAIL, use);
+            take(fields, SegmentField.CONTEXT_PHONE, PHONE, use);
+            take(fields, SegmentField.DEVICE_ID, DEVICE, use);
+            SegmentFields consent =
+                    own.has(SegmentField.AD_TRACKING_ENABLED) || envelope == null ? own : envelope.fields();
+            if (consent.seek(json, SegmentField.AD_TRACKING_ENABLED, 't')) {
+                take(fields, SegmentField.ADVERTISING_ID, DEVICE, use);
+            }
+            if (use == Use.LINK || !own.has(SegmentField.EXTERNAL_IDS)) {
+                takeExternalIds(fields, use);
+            }
+        }
+
+        private void takeExternalIds(SegmentFields fields, Use use) {
+            if (!fields.seek(json, SegmentField.EXTERNAL_IDS, '[')) {
+                return;
+            }
+            for (boolean more = json.enterArray(); more; more = json.nextElement()) {
+                if (json.peek() != '{') {
+                    json.skipValue();
+                    continue;
+                }
+                external.locate(json, SegmentField.EXTERNAL);
+                int resume = json.position();
+                boolean hasCollection = external.readString(json, SegmentField.EXTERNAL_COLLECTION);
+                boolean isUser = hasCollection && json.textIs(USERS);
+                if (!hasCollection || !json.textIs(ACCOUNTS)) {
+                    String type = external.readString(json, SegmentField.EXTERNAL_TYPE) ? json.textAsString() : "";
+                    take(external, SegmentField.EXTERNAL_ID, externalType(type), isUser ? use : Use.REPORT);
+                }
+                json.seek(resume);
+            }
+        }
+
+        private void take(SegmentFields fields, SegmentField field, Type type, Use use) {
+            if (!fields.has(field) || (use == Use.INHERIT && ownKinds.contains(type.kind))) {
+                return;
+            }
+            boolean isText = fields.readString(json, field) || readInteger();
+            if (json.textLength() == 0) {
+                return;
+            }
+            if (use != Use.INHERIT) {
+                ownKinds.add(type.kind);
+            }
+            if (use == Use.SKIP) {
+                return;
+            }
+            if (!isText) {
+                events.ignore(type.name, json, Flaw.NOT_A_STRING);
+            } else if (use == Use.REPORT) {
+                events.ignoreUnlessAdded(type.name, json);
+            } else {
+                events.addIdentifier(type.name, json);
+            }
+        }
+
+        /** Makes the next value the text, whatever it is. */
+        private boolean readInteger() {
+            if (json.atNumber()) {
+                return json.readNumber();
+            }
             json.readRaw();
-        }
-        if (!usable) {
-            events.ignore(type, json, Flaw.NOT_A_STRING);
-        } else if (json.textLength() > 0) {
-            events.addIdentifier(type, json);
-        }
-    }
-
-    private boolean is(JsonScanner json, SegmentField field, byte[] expected) {
-        return readString(json, field) && json.textIs(expected);
-    }
-
-    private boolean readString(JsonScanner json, SegmentField field) {
-        if (!seek(json, field) || json.peek() != '"') {
             return false;
         }
-        json.readString();
-        return true;
-    }
 
-    private boolean seek(JsonScanner json, SegmentField field) {
-        int position = positions[field.ordinal()];
-        if (position != 0) {
-            json.seek(position);
+        private long ownTime() {
+            long receivedAt = time(SegmentField.RECEIVED_AT);
+            long sentAt = receivedAt == Timestamps.ABSENT ? Timestamps.ABSENT : time(SegmentField.SENT_AT);
+            return SegmentTime.own(
+                    time(SegmentField.TIMESTAMP), time(SegmentField.ORIGINAL_TIMESTAMP), sentAt, receivedAt);
         }
-        return position != 0;
+
+        private long time(SegmentField field) {
+            return own.seek(json, field) ? Timestamps.readIso8601(json) : Timestamps.ABSENT;
+        }
     }
 }

@@ -1,7 +1,11 @@
 package io.idgraph.server.intake;
 
 import io.idgraph.graph.event.EventBatch;
+import io.idgraph.graph.result.Outcomes;
+import io.idgraph.graph.result.Status;
 import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
 
 /**
  * One request's events, parsed.
@@ -9,19 +13,47 @@ import java.util.List;
  * @param batch the events that were not refused, in order
  * @param eventCount all the events, refused ones too
  * @param remarks in order of index
+ * @param doubts the links whose time cannot outrank any retraction
  */
-public record Submission(EventBatch batch, int eventCount, boolean hasUnlinks, List<Remark> remarks) {
+public record Submission(
+        EventBatch batch, int eventCount, boolean hasUnlinks, List<Remark> remarks, List<Doubt> doubts) {
     private static final int OBJECT_OVERHEAD = 96;
+
+    /** What to say of a link if it turns out to be stale, since its sender may be right and would never know. */
+    public record Doubt(int indexInBatch, Remark ifStale) {}
 
     /** About how much memory this holds while it waits to be saved. */
     public long bytes() {
         long bytes = batch.byteSize();
         for (Remark remark : remarks) {
-            bytes += OBJECT_OVERHEAD
-                    + (remark.eventId() == null ? 0 : 2L * remark.eventId().length());
-            for (Remark.Ignored ignored : remark.ignored()) {
-                bytes += OBJECT_OVERHEAD + 2L * ignored.text().length();
+            bytes += bytesOf(remark);
+        }
+        for (Doubt doubt : doubts) {
+            bytes += bytesOf(doubt.ifStale());
+        }
+        return bytes;
+    }
+
+    /** Adds the remarks that the batch's outcomes call for. */
+    public Submission after(Outcomes outcomes) {
+        if (doubts.isEmpty()) {
+            return this;
+        }
+        SortedMap<Integer, Remark> all = new TreeMap<>();
+        remarks.forEach(remark -> all.put(remark.index(), remark));
+        for (Doubt doubt : doubts) {
+            if (outcomes.status(doubt.indexInBatch()) == Status.STALE) {
+                all.put(doubt.ifStale().index(), doubt.ifStale());
             }
+        }
+        return new Submission(batch, eventCount, hasUnlinks, List.copyOf(all.values()), List.of());
+    }
+
+    private static long bytesOf(Remark remark) {
+        long bytes = OBJECT_OVERHEAD
+                + (remark.eventId() == null ? 0 : 2L * remark.eventId().length());
+        for (Remark.Ignored ignored : remark.ignored()) {
+            bytes += OBJECT_OVERHEAD + 2L * ignored.text().length();
         }
         return bytes;
     }

@@ -26,14 +26,16 @@ final class SubmissionBuilder {
     /** Events can outgrow their body: NFC lengthens some text, and each may inherit a Segment envelope's context. */
     private static final int BYTES_MAX = 8 << 20;
 
-    private static final long AHEAD_MILLIS_MAX = Duration.ofHours(24).toMillis();
+    static final long AHEAD_MILLIS_MAX = Duration.ofHours(24).toMillis();
     private static final int ECHO_BYTES_MAX = 600;
 
     private final Normaliser normaliser;
     private final long nowMillis;
     private final EventBatch.Builder batch;
     private final List<Remark> remarks = new ArrayList<>();
+    private final List<Submission.Doubt> doubts = new ArrayList<>();
     private int eventCount;
+    private int batchCount;
     private long inheritedBytes;
     private boolean hasUnlinks;
 
@@ -109,6 +111,14 @@ final class SubmissionBuilder {
         }
     }
 
+    /** Notes that the scanner's text was not read as a value of this type, unless the event has it anyway. */
+    void ignoreUnlessAdded(byte[] type, JsonScanner json) {
+        Flaw flaw = normaliser.normalise(type, 0, type.length, json.text(), json.textStart(), json.textEnd());
+        if (flaw != null || !identifiers.contains(normaliser.packed(), 0)) {
+            ignore(type, json, flaw == null ? Flaw.NOT_READ : flaw);
+        }
+    }
+
     /** Notes that the scanner's text is no identifier. */
     void ignore(JsonScanner json, Flaw flaw) {
         ignore("", json, flaw);
@@ -120,8 +130,21 @@ final class SubmissionBuilder {
 
     /** Ends the event, which is saved unless it breaks a rule. */
     void accept(Op op, long ts) {
+        accept(op, ts, op == Op.LINK && Timestamps.looksLikeSeconds(ts));
+    }
+
+    /** Any time taken from a clock here would be new at each delivery, and could undo a retraction. */
+    void acceptUntimedLink() {
+        accept(Op.LINK, 0, true);
+    }
+
+    private void accept(Op op, long ts, boolean losesToAnyUnlink) {
         RefusalReason refusal = judge(op, ts);
         if (refusal == null) {
+            if (losesToAnyUnlink) {
+                doubts.add(new Submission.Doubt(batchCount, remark(RefusalReason.STALE_WITHOUT_TS)));
+            }
+            batchCount++;
             batch.add(op, id.array(), 0, id.size(), ts == Timestamps.ABSENT ? nowMillis : ts, identifiers);
             hasUnlinks |= op == Op.UNLINK;
             checkSize(batch.byteSize());
@@ -134,7 +157,7 @@ final class SubmissionBuilder {
     }
 
     Submission build() {
-        return new Submission(batch.build(), eventCount, hasUnlinks, remarks);
+        return new Submission(batch.build(), eventCount, hasUnlinks, remarks, doubts);
     }
 
     private void note(@Nullable Flaw flaw, JsonScanner json) {
@@ -175,6 +198,9 @@ final class SubmissionBuilder {
         if (ts > nowMillis + AHEAD_MILLIS_MAX) {
             return RefusalReason.FUTURE_TS;
         }
+        if (op == Op.UNLINK && Timestamps.looksLikeSeconds(ts)) {
+            return RefusalReason.TS_IN_SECONDS;
+        }
         if (isOverfull()) {
             return RefusalReason.TOO_MANY_IDENTIFIERS;
         }
@@ -189,10 +215,14 @@ final class SubmissionBuilder {
 
     private void end(@Nullable RefusalReason refusal) {
         if (refusal != null || !ignored.isEmpty()) {
-            String eventId = id.size() == 0 ? null : new String(id.array(), 0, id.size(), UTF_8);
-            remarks.add(new Remark(eventCount, eventId, refusal, List.copyOf(ignored)));
+            remarks.add(remark(refusal));
         }
         eventCount++;
+    }
+
+    private Remark remark(@Nullable RefusalReason refusal) {
+        String eventId = id.size() == 0 ? null : new String(id.array(), 0, id.size(), UTF_8);
+        return new Remark(eventCount, eventId, refusal, List.copyOf(ignored));
     }
 
     private static void checkSize(long bytes) {

@@ -37,6 +37,18 @@ final class Timestamps {
         return ts < EARLIEST ? INVALID : ts;
     }
 
+    /** The same, but a string may have any form of ISO 8601. */
+    static long readIso8601(JsonScanner json) {
+        boolean isString = json.peek() == '"';
+        long ts = read(json);
+        return ts == INVALID && isString ? Iso8601.parse(json.textAsString()) : ts;
+    }
+
+    /** Whether this is a time from 2001 to 2096 in seconds, which makes it one in early 1970. */
+    static boolean looksLikeSeconds(long ts) {
+        return ts >= 1_000_000_000L && ts < 4_000_000_000L;
+    }
+
     private static long decimal(JsonScanner json) {
         if (json.textLength() > 2 * DIGITS_MAX) {
             return INVALID;

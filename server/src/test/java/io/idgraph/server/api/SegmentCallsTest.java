@@ -38,7 +38,7 @@ class SegmentCallsTest {
     void takesTheKeyFromTheEndOfTheBody(String path) {
         assertThat(keyless.post(path, "{batch:[" + EVENT + "], writeKey:'" + key + "'}")
                         .ok())
-                .isEqualTo(json("{success:true, saved:1, refused:0}"));
+                .isEqualTo(json("{success:true, saved:1, held:0, refused:0}"));
         assertThat(sizeOfProfile()).isEqualTo(2);
     }
 
@@ -105,7 +105,7 @@ class SegmentCallsTest {
         String batch =
                 "{batch:[{messageId:'m1'}, " + EVENT + ", {messageId:'m3', userId:'b', traits:{email:'none@none'}}]}";
         assertThat(cluster.client(key).post("/v1/batch", batch).ok())
-                .isEqualTo(json("{success:true, saved:2, refused:1}"));
+                .isEqualTo(json("{success:true, saved:2, held:0, refused:1}"));
 
         for (TestClient node : cluster.adminOfEachNode()) {
             TestCluster.await(
@@ -134,6 +134,66 @@ class SegmentCallsTest {
                 .post(tenant + "/events?format=segment", "[" + EVENT + ", {}]")
                 .ok();
         assertThat(answer.findValuesAsText("status")).containsExactly("applied", "refused");
+    }
+
+    @Test
+    void countsHeldLinks() {
+        String batch = "{batch:[" + EVENT + ", " + EVENT.replace("'a'", "'b'") + "]}";
+        assertThat(cluster.client(key).post("/v1/batch", batch).ok())
+                .isEqualTo(json("{success:true, saved:1, held:1, refused:0}"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", ", timestamp: 1785000000"})
+    void anEventThatCanNeverOutrankAnUnlinkIsRefusedVisibly(String time) {
+        String event = "{messageId:'m', userId:'a', anonymousId:'c'" + time + "}";
+        assertThat(cluster.client(key)
+                        .post("/v1/identify", event)
+                        .ok()
+                        .get("saved")
+                        .intValue())
+                .isOne();
+        cluster.admin()
+                .post(tenant + "/events", "{op:'unlink', id:'u', identifiers:['login:a','cookie:c']}")
+                .ok();
+
+        assertThat(cluster.client(key).post("/v1/identify", event).ok())
+                .isEqualTo(json("{success:true, saved:0, held:0, refused:1}"));
+        awaitRefusals("stale_without_ts");
+        JsonNode results = cluster.admin()
+                .post(tenant + "/events?format=segment", "[" + event + ", {userId:'b'}]")
+                .ok();
+        assertThat(results.findValuesAsText("status")).containsExactly("refused", "applied");
+        assertThat(sizeOfProfile()).isOne();
+    }
+
+    @Test
+    void aRequestThatIsRefusedWholeIsListed() {
+        byte[] broken = ("{\"batch\":[{\"userId\":}],\"writeKey\":\"" + key + "\"}").getBytes(UTF_8);
+        keyless.send("POST", "/v1/batch", BodyPublishers.ofByteArray(broken)).fails(400, "malformed");
+        cluster.client(key)
+                .send("POST", "/v1/batch", BodyPublishers.ofString("{}"), "Content-Encoding", "gzip")
+                .fails(400, "malformed");
+        cluster.client(key)
+                .post("/v1/batch", "{batch:[{}" + ",{}".repeat(10_000) + "]}")
+                .fails(413, "too_large");
+
+        awaitRefusals("malformed_request", "malformed_request", "request_too_large");
+    }
+
+    @Test
+    void anErrorHasTheFieldsThatThePythonSdksRead() {
+        JsonNode error =
+                keyless.post("/v1/batch", "{batch:[], writeKey:'wrong'}").json();
+        assertThat(error.path("code").asText()).isEqualTo("unauthorized");
+        assertThat(error.path("message").asText()).isNotEmpty();
+    }
+
+    private void awaitRefusals(String... reasons) {
+        TestCluster.await(() ->
+                cluster.admin().get(tenant + "/refusals").ok().get("refusals").size() == reasons.length);
+        assertThat(cluster.admin().get(tenant + "/refusals").ok().findValuesAsText("reason"))
+                .containsExactlyInAnyOrder(reasons);
     }
 
     private int sizeOfProfile() {

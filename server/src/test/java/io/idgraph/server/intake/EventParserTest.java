@@ -57,6 +57,7 @@ class EventParserTest {
             {"identifiers":["login:b"]}                               | MISSING_TS
             {"ts":"yesterday","identifiers":["login:b"]}              | INVALID_TS
             {"ts":1767312000001,"identifiers":["login:b"]}            | FUTURE_TS
+            {"op":"unlink","id":"u","ts":1785000000,"identifiers":["x:a","x:b"]} | TS_IN_SECONDS
             {"ts":1}                                                  | NO_IDENTIFIERS
             {"ts":1,"identifiers":["login:null",7]}                   | NO_IDENTIFIERS
             {"op":"block","id":"b","identifiers":["login:b","x"]}     | INVALID_IDENTIFIER

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.core.JacksonException;
+import com.fasterxml.jackson.core.json.JsonReadFeature;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -29,6 +30,12 @@ class ParserFuzzTest {
     private static final ObjectMapper JACKSON = JsonMapper.builder()
             .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
             .build();
+    private static final ObjectMapper LENIENT_JACKSON = JsonMapper.builder()
+            .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
+            .enable(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS)
+            .enable(JsonReadFeature.ALLOW_UNESCAPED_CONTROL_CHARS)
+            .enable(JsonReadFeature.ALLOW_BACKSLASH_ESCAPING_ANY_CHARACTER)
+            .build();
     private static final String NATIVE = """
             {"op":"link","id":"e\\u00e9\\n","ts":"2026-01-01T00:00:00.5+01:00","x":[true,false,null,-0.5e+3,{}],\
             "identifiers":["login:a","email:A@b.c","phone:415 555 2671","x:\\ud83d\\ude00"]}""";
@@ -40,13 +47,13 @@ class ParserFuzzTest {
             "members":true,"at_least":9223372036854775807}""";
     private static final String[] PIECES = {
         "\"", "\\", "\\u", "\\ud800", "{", "}", "[", "]", ",", ":", " ", "\n", "\t", "\1", "0", "9", "-", "+", ".", "e",
-        "null", "\u00c3", "\u00a9", "\u00ff", "@"
+        "NaN", "null", "\u00c3", "\u00a9", "\u00ff", "@"
     };
 
     private final Random random = new Random(1);
 
     @Test
-    void theScannerAcceptsExactlyWhatJacksonAccepts() {
+    void theScannerSkipsExactlyWhatJacksonAccepts() {
         int valid = 0;
         for (int run = 0; run < RUNS; run++) {
             String text = mutate(run % 2 == 0 ? NATIVE : SEGMENT);
@@ -209,8 +216,8 @@ class ParserFuzzTest {
 
     private static boolean jacksonAccepts(String text) {
         try {
-            // JSON's grammar allows a lone surrogate anywhere, but Jackson turns one down in a name.
-            return !JACKSON.readTree(text.replace("\\ud", "\\u0")).isMissingNode();
+            // The escapes of a skipped string are not looked at.
+            return !LENIENT_JACKSON.readTree(text.replace("\\u", "\\x")).isMissingNode();
         } catch (JacksonException e) {
             return false;
         }

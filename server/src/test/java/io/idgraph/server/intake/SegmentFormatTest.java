@@ -8,16 +8,21 @@ import io.idgraph.graph.identifier.Flaw;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SegmentFormatTest {
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
             "userId":12345678901234567890                                     | login:12345678901234567890
-            "userId":null,"traits":{"email":"A@b.c","phone":"(415) 555-2671"} | email:a@b.c, phone:+14155552671
+            "type":"identify","userId":null,"traits":{"email":"A@b.c","phone":"(415) 555-2671"} | email:a@b.c, phone:+14155552671
             "userId":"","properties":{"email":"a@b.c"}                        | email:a@b.c
-            "traits":{"email":"a@b.c"},"context":{"traits":{"email":"a@b.c"}} | email:a@b.c
+            "type":"identify","traits":{"email":"a@b.c"},"context":{"traits":{"email":"a@b.c"}} | email:a@b.c
             "traits":{"email":"info@b.c"},"type":"group","userId":"u"         | login:u
-            "type":"alias","previousId":"p","userId":"u"                      | login:u
+            "traits":{"email":"info@b.c"},"type":" Group","userId":"u"        | login:u
+            "type":"Identify","traits":{"phone":"4155552671"},"properties":{"phone":"+14155552671"} | phone:+14155552671
+            "type":"alias","previousId":"c","userId":"u"                      | login:u
+            "context":{"externalIds":[{"id":"d","type":"ios.id","collection":"users"}]} | device:d
+            "properties":{"a":NaN,"b":[Infinity,-Infinity],"c":"\\q\t"},"userId":"u" | login:u
             "context":{"device":{"id":"d","advertisingId":"ad"}}              | device:d
             "context":{"device":{"advertisingId":"ad","adTrackingEnabled":true}} | device:ad
             "properties":{"userId":"other","x":{"email":"a@b.c"}},"userId":"u"   | login:u
@@ -39,7 +44,109 @@ class SegmentFormatTest {
                   {"id":"x","type":"no good","collection":"users"}]}}]}""");
         assertThat(only(parsed).identifiers()).hasToString("[login:u, crm:7]");
         assertThat(parsed.remarks().getFirst().ignored())
-                .containsExactly(new Remark.Ignored("no good:x", Flaw.INVALID_TYPE));
+                .containsExactly(
+                        new Remark.Ignored("crm:no-collection", Flaw.NOT_READ),
+                        new Remark.Ignored("no good:x", Flaw.INVALID_TYPE));
+    }
+
+    @Test
+    void readsAnAliasAsALoginOfTheAnonymousVisitor() {
+        assertThat(only(batch("{\"batch\":[{\"type\":\"alias\",\"previousId\":\"p\",\"userId\":\"u\"}]}"))
+                        .identifiers())
+                .hasToString("[login:u, cookie:p]");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            "type":"alias","previousId":"old-login"                 | cookie:old-login
+            "type":"track","properties":{"phone":"+14155552671"}    | phone:+14155552671
+            "traits":{"email":"info@b.c"}                           | email:info@b.c
+            "type":"company","traits":{"email":"info@b.c"}          | email:info@b.c
+            "type":"track","groupId":7,"traits":{"email":"info@b.c"} | email:info@b.c
+            """)
+    void reportsWhatMayBeSomebodyElses(String fields, String leftOut) {
+        Submission parsed = batch("{\"batch\":[{\"anonymousId\":\"c\"," + fields + "}]}");
+        assertThat(only(parsed).identifiers()).hasToString("[cookie:c]");
+        assertThat(parsed.remarks().getFirst().ignored()).containsExactly(new Remark.Ignored(leftOut, Flaw.NOT_READ));
+    }
+
+    @Test
+    void nothingInAnUnreadFieldCostsTheBatchItsEvents() {
+        String deep = "[{\"a\":".repeat(5_000) + 1 + "}]".repeat(5_000);
+        Submission parsed = batch("{\"batch\":[{\"userId\":\"a\",\"properties\":{\"x\":" + deep
+                + "}},{\"userId\":\"b\\q\"},{\"userId\":\"c\",\"anonymousId\":NaN}]}");
+        assertThat(parsed.batch().events())
+                .map(event -> event.identifiers().toString())
+                .containsExactly("[login:a]", "[login:c]");
+        assertThat(parsed.remarks()).map(Remark::refusal).containsExactly(RefusalReason.MALFORMED_JSON, null);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            1970-01-02T10:00:00.123456             | 122400123
+            1970-01-02 10:00:00                    | 122400000
+            1970-01-02T10:00Z                      | 122400000
+            1970-01-02T11:00:00,5+01               | 122400500
+            19700102T100000Z                       | 122400000
+            1970-01-02 11:00:00 +0100              | 122400000
+            1970-01-02 10:00:00 UTC                | 122400000
+            1970-01-02T11:00+01:00[Europe/Paris]   | 122400000
+            1970-W01-5T10:00:00Z                   | 122400000
+            1970-002T10                            | 122400000
+            1970-01-02                             | 86400000
+            """)
+    void readsEveryFormOfIso8601(String time, long expected) {
+        assertThat(only(batch("{\"batch\":[{\"userId\":\"u\",\"timestamp\":\"" + time + "\"}]}"))
+                        .ts())
+                .isEqualTo(expected);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"01/02/1970", "1970-02-30T10:00", "1970-01-02T10:00 CET", "1970-01-02T10:00[Europe/Paris]"})
+    void guessesNoOtherTime(String time) {
+        assertThat(batch("{\"batch\":[{\"userId\":\"u\",\"timestamp\":\"" + time + "\"}]}")
+                        .remarks())
+                .map(Remark::refusal)
+                .containsExactly(RefusalReason.INVALID_TS);
+    }
+
+    /** Stamps each event as RudderStack's server does, on a first delivery and on a later one. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            # timestamp | originalTimestamp | sentAt | ts
+            1000        |              |              | 1000
+            1000        |              | 2000         | 1000
+            1000        | 1500         | 2000         | 1000
+                        | 1500         | 2000         | 1500
+                        | 1500         |              | 1500
+                        |              | 2000         | 0
+                        |              |              | 0
+                        | 900000000000 | 900000002000 | 0
+            1000        | 900000000000 | 900000002000 | 1000
+            """)
+    void aVendorsServerCannotMoveTheTime(Long timestamp, Long original, Long sentAt, long expected) {
+        for (long receivedAt : new long[] {5_000, 9_000_000}) {
+            long filledOriginal = original == null ? receivedAt : original;
+            long filledSentAt = sentAt == null ? receivedAt : sentAt;
+            long filledTimestamp = timestamp == null ? receivedAt - (filledSentAt - filledOriginal) : timestamp;
+            String body = """
+                    {"batch":[{"userId":"u","timestamp":%d,"originalTimestamp":%d,"sentAt":%d,"receivedAt":%d}]}""".formatted(filledTimestamp, filledOriginal, filledSentAt, receivedAt);
+            assertThat(only(batch(body)).ts()).isEqualTo(expected);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            "type":"identify","traits":{"email":"own@b.c"}   | email:own@b.c, device:batch
+            "properties":{"email":"own@b.c"}                 | email:own@b.c, device:batch
+            "type":"identify","traits":{"email":"none"}      | device:batch
+            "context":{"externalIds":[{"id":"h","type":"email_sha256","collection":"users"}]}  | email_sha256:h, device:batch
+            "context":{"device":{"advertisingId":"ad","adTrackingEnabled":true}} | email:batch@b.c, device:ad
+            """)
+    void inheritsNoTypeThatItHasItself(String fields, String expected) {
+        Submission parsed = batch("""
+                {"context":{"traits":{"email":"batch@b.c"},"device":{"id":"batch"}},"batch":[{%s}]}""".formatted(fields));
+        assertThat(only(parsed).identifiers()).hasToString("[" + expected + "]");
     }
 
     @ParameterizedTest
@@ -74,7 +181,7 @@ class SegmentFormatTest {
 
     private static Submission batch(String body) {
         byte[] bytes = body.getBytes(UTF_8);
-        return new EventParser(bytes, bytes.length, "US", 10_000)
+        return new EventParser(bytes, bytes.length, "US", 100_000_000)
                 .segmentBatch(new SegmentEnvelope(bytes, bytes.length));
     }
 }
