@@ -7,9 +7,14 @@
     <version>0.2.0</version>
   </parent>
   <artifactId>idgraph-testkit</artifactId>
-  <description>Naive model, history checker, traffic generator and load driver. Shares no code with the system</description>
+  <description>Naive model, history checker, traffic generator and load driver. Shares no code with the server</description>
 
   <dependencies>
+    <dependency>
+      <groupId>io.idgraph</groupId>
+      <artifactId>idgraph-client</artifactId>
+      <version>${project.version}</version>
+    </dependency>
     <dependency>
       <groupId>com.fasterxml.jackson.core</groupId>
       <artifactId>jackson-databind</artifactId>

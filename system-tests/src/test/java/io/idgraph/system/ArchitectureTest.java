@@ -69,7 +69,7 @@ class ArchitectureTest {
         "server,      wire platform replication graph rpc control cluster",
         "client,      ''",
         "connectors,  graph client",
-        "testkit,     ''",
+        "testkit,     client",
         "cli,         platform replication control cluster server client connectors testkit"
     })
     void aModuleUsesOnlyThoseBelowIt(String module, String allowed) {
