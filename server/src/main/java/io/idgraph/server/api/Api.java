@@ -29,6 +29,7 @@ public final class Api implements Application {
     private final Router router;
     private final Authenticator authenticator;
     private final Metrics metrics;
+    private final ReadShares readShares = new ReadShares();
 
     /**
      * What the API serves.
@@ -107,18 +108,27 @@ public final class Api implements Application {
         new Metrics().answered("", failure(HttpError.unavailable("")).status().code(), 0);
     }
 
-    private static Admission admit(Route route, Call call) {
+    private Admission admit(Route route, Call call) {
         route.gate().check(call);
         boolean hasKey = call.caller() != null;
         String account = call.knownTenant() != null ? call.tenant() : hasKey ? OPERATOR_ACCOUNT : KEYLESS_ACCOUNT;
         int maxBodyBytes =
                 hasKey ? route.maxBodyBytes() : Math.min(route.maxBodyBytes(), IntakeCalls.KEYLESS_BYTES_MAX);
         return new Admission(
-                account,
+                route.kind() == Route.Kind.PROBE ? PROBES : account,
                 hasKey,
-                hasKey && route.quick(),
+                hasKey && route.kind().isQuick(),
                 maxBodyBytes,
-                () -> route.handler().serve(call));
+                () -> serve(route, call, account));
+    }
+
+    private CompletableFuture<Response> serve(Route route, Call call, String account) {
+        Route.Handler handler = route.handler();
+        return switch (route.kind()) {
+            case LOOKUP -> readShares.lookup(call.request(), account, () -> handler.serve(call));
+            case READ -> readShares.read(call.request(), account, () -> handler.serve(call));
+            case PROBE, EVENTS, OTHER -> handler.serve(call);
+        };
     }
 
     private static @Nullable String tenantInPath(Router.Match match) {

@@ -1,19 +1,14 @@
 package io.idgraph.server.api;
 
 import com.fasterxml.jackson.core.JsonGenerator;
-import io.idgraph.cluster.api.IdentityService;
 import io.idgraph.cluster.history.LogEntry;
 import io.idgraph.graph.event.Event;
-import io.idgraph.graph.profile.ProfileView;
 import io.idgraph.graph.result.Change;
-import io.idgraph.server.http.BodyStream;
 import io.idgraph.server.http.JsonFields;
 import io.idgraph.server.http.Response;
 import io.idgraph.wire.ByteWriter;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** The calls with which a consumer keeps a copy: the log, the changes and the export. */
@@ -25,7 +20,7 @@ record FeedCalls(Tenants tenants) {
     List<Route> routes() {
         return List.of(
                 Route.get(Route.TENANT + "/log", Access.READ, this::log),
-                Route.get(Route.TENANT + "/changes", Access.READ, this::changes),
+                Route.get(Route.TENANT + "/changes", Access.READ, this::changes).as(Route.Kind.OTHER),
                 Route.get(Route.TENANT + "/export", Access.READ, this::export));
     }
 
@@ -82,33 +77,5 @@ record FeedCalls(Tenants tenants) {
             json.writeStringField(moved.getKey().toString(), moved.getValue());
         }
         json.writeEndObject();
-    }
-
-    private record ExportLines(Call call, IdentityService.Export export) implements BodyStream {
-        @Override
-        public CompletableFuture<Optional<ByteWriter>> next() {
-            return call.onLoop(export::next)
-                    .thenApply(page -> Optional.ofNullable(page).map(ExportLines::lines));
-        }
-
-        @Override
-        public void close() {
-            call.tellLoop(export::close);
-        }
-
-        private static ByteWriter lines(List<ProfileView> profiles) {
-            ByteWriter out = new ByteWriter();
-            try (JsonGenerator json = JsonFields.generatorOn(out)) {
-                for (ProfileView profile : profiles) {
-                    json.writeStartObject();
-                    JsonParts.profile(json, profile);
-                    json.writeEndObject();
-                    json.writeRaw('\n');
-                }
-            } catch (IOException e) {
-                throw new UncheckedIOException(e);
-            }
-            return out;
-        }
     }
 }

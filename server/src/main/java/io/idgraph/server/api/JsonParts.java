@@ -9,12 +9,18 @@ import io.idgraph.server.intake.Remark;
 import io.idgraph.wire.ByteWriter;
 import java.io.IOException;
 import java.util.Collection;
+import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The pieces of JSON that several answers share. */
 final class JsonParts {
     private static final int LONG_CHARS_MAX = 20;
+
+    private static final int PROFILE_BYTES = 128;
+    private static final int MEMBER_BYTES = 64;
 
     private JsonParts() {}
 
@@ -28,6 +34,16 @@ final class JsonParts {
     /** Writes the fields of one item's object. */
     interface Item<T> {
         void write(T item) throws IOException;
+    }
+
+    /** About the memory of these profiles. One that is there several times counts once. */
+    static long heldBytes(List<? extends @Nullable ProfileView> profiles) {
+        Set<ProfileView> seen = Collections.newSetFromMap(new IdentityHashMap<>());
+        long bytes = 0;
+        for (ProfileView profile : profiles) {
+            bytes += profile != null && seen.add(profile) ? PROFILE_BYTES + (long) MEMBER_BYTES * profile.size() : 0;
+        }
+        return bytes;
     }
 
     /** An array of objects. */

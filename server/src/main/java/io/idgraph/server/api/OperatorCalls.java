@@ -24,9 +24,10 @@ record OperatorCalls(Api.Backend backend, Metrics metrics) {
                 Route.post("/v1/cluster/accept-loss", Access.CLUSTER_ADMIN, this::acceptLoss),
                 Route.get("/v1/tenants", Access.CLUSTER_ADMIN, this::tenants),
                 Route.post("/v1/nodes/{id}/decommission", Access.CLUSTER_ADMIN, this::decommission),
-                Route.get("/metrics", backend.openMetrics() ? Access.OPEN : Access.CLUSTER_ADMIN, this::scrape),
-                Route.get("/healthz", Access.OPEN, OperatorCalls::health),
-                Route.get("/readyz", Access.OPEN, _ -> readiness()));
+                Route.get("/metrics", backend.openMetrics() ? Access.OPEN : Access.CLUSTER_ADMIN, this::scrape)
+                        .as(Route.Kind.PROBE),
+                Route.get("/healthz", Access.OPEN, OperatorCalls::health).as(Route.Kind.PROBE),
+                Route.get("/readyz", Access.OPEN, _ -> readiness()).as(Route.Kind.PROBE));
     }
 
     private CompletableFuture<Response> cluster(Call call) {

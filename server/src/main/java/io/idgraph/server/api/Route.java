@@ -8,17 +8,32 @@ import java.util.concurrent.CompletableFuture;
  * One call of the API.
  *
  * @param path with {@code {name}} for each part that varies, as in OpenAPI
- * @param quick whether a small body means little work
  * @param gate a cheap check that is made before the body is read
  */
-record Route(
-        HttpMethod method, String path, Access access, boolean quick, int maxBodyBytes, Gate gate, Handler handler) {
+record Route(HttpMethod method, String path, Access access, Kind kind, int maxBodyBytes, Gate gate, Handler handler) {
     static final String TENANT = "/v1/tenants/{tenant}";
 
     private static final int SMALL_BODY_BYTES = 64 * 1024;
 
+    /** Decides how a call is kept within its tenant's share. */
+    enum Kind {
+        /** Tells whether the node is well, and so is never refused. */
+        PROBE,
+        LOOKUP,
+        READ,
+        EVENTS,
+        /** Is cheap, or takes its own turns. */
+        OTHER;
+
+        /** Whether a small body means little work. */
+        boolean isQuick() {
+            return this == LOOKUP || this == EVENTS;
+        }
+    }
+
     static Route of(HttpMethod method, String path, Access access, Handler handler) {
-        return new Route(method, path, access, false, SMALL_BODY_BYTES, _ -> {}, handler);
+        Kind kind = method.equals(HttpMethod.GET) ? Kind.READ : Kind.OTHER;
+        return new Route(method, path, access, kind, SMALL_BODY_BYTES, _ -> {}, handler);
     }
 
     static Route get(String path, Access access, Handler handler) {
@@ -30,15 +45,20 @@ record Route(
     }
 
     Route withBodyUpTo(int bytes) {
-        return new Route(method, path, access, quick, bytes, gate, handler);
+        return new Route(method, path, access, kind, bytes, gate, handler);
     }
 
+    /** Marks a call that takes events, or else one that looks up profiles. */
     Route asQuick() {
-        return new Route(method, path, access, true, maxBodyBytes, gate, handler);
+        return as(access == Access.WRITE || access == Access.SEGMENT ? Kind.EVENTS : Kind.LOOKUP);
+    }
+
+    Route as(Kind other) {
+        return new Route(method, path, access, other, other == Kind.PROBE ? 0 : maxBodyBytes, gate, handler);
     }
 
     Route withGate(Gate check) {
-        return new Route(method, path, access, quick, maxBodyBytes, check, handler);
+        return new Route(method, path, access, kind, maxBodyBytes, check, handler);
     }
 
     /** Runs on the request's thread, and may throw in place of returning a failed future. */

@@ -57,7 +57,7 @@ final class Router {
             }
             branch = next;
         }
-        Route route = branch.routes.get(method);
+        Route route = branch.routes.get(method.equals(HttpMethod.HEAD) ? HttpMethod.GET : method);
         if (route != null) {
             return new Match(route, parameters);
         }

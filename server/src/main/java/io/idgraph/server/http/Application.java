@@ -7,6 +7,9 @@ import java.util.concurrent.CompletableFuture;
  * in place of returning a failed future.
  */
 public interface Application {
+    /** The account of the calls that tell whether a node is well. They are never refused for want of room. */
+    String PROBES = "(probes)";
+
     /** Judges a request by its head, before any of the body is kept. */
     CompletableFuture<Admission> admit(Request request);
 

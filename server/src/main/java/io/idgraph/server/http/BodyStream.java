@@ -6,8 +6,11 @@ import java.util.concurrent.CompletableFuture;
 
 /** The rest of a long answer. Each part is asked for only once the one before has been sent. */
 public interface BodyStream {
-    /** Completes on the connection's thread; empty at the end. */
+    /** Called on the connection's thread, and may complete on any. Empty at the end. */
     CompletableFuture<Optional<ByteWriter>> next();
+
+    /** The memory that the stream holds now. */
+    long heldBytes();
 
     /** Called once, however the answer ends. */
     void close();

@@ -49,10 +49,11 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Respo
     private final Application application;
     private final HttpThreads threads;
     private final MemoryBudget budget;
+    private final Connections.Seat seat;
     private final HttpLimits limits;
     private final ResponseWriter writer;
     private final Queue<HttpObject> backlog = new ArrayDeque<>();
-    private final InputGate gate = new InputGate(this::bytesWanted);
+    private final InputGate gate = new InputGate(this::bytesWanted, this::inputEnded);
     private HttpWorker worker;
     private boolean isFirstRequest = true;
     private State state = State.IDLE;
@@ -79,7 +80,13 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Respo
     }
 
     HttpConnection(
-            Channel channel, Application application, HttpThreads threads, MemoryBudget budget, HttpLimits limits) {
+            Channel channel,
+            Application application,
+            HttpThreads threads,
+            MemoryBudget budget,
+            Connections.Seat seat,
+            HttpLimits limits) {
+        this.seat = seat;
         this.channel = channel;
         this.application = application;
         this.threads = threads;
@@ -151,11 +158,11 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Respo
     }
 
     @Override
-    public void sending(int bytes) {
+    public void sending(int bytes, long heldBytes) {
         allow(limits.unreadMillis() + limits.transferMillis(bytes));
         MemoryBudget.Lease lease = current().lease;
         if (lease != null) {
-            lease.set(bytes);
+            lease.set(Math.max(RequestBody.OVERHEAD_BYTES, bytes + heldBytes));
         }
     }
 
@@ -196,6 +203,12 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Respo
             draining = false;
         }
         gate.feed();
+    }
+
+    private void inputEnded() {
+        if (state != State.BUSY && !draining) {
+            channel.close();
+        }
     }
 
     private long bytesWanted() {
@@ -266,7 +279,13 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Respo
         }
         open.startMillis = worker.millis();
         open.endpoint = admission.endpoint();
-        open.lease = budget.lease(admission.account());
+        open.lease = budget.lease(admission.account(), RequestBody.OVERHEAD_BYTES);
+        if (!admission.account().equals(Application.PROBES)) {
+            seat.setBusy(true);
+            if (admission.trusted()) {
+                seat.claimFor(admission.account());
+            }
+        }
         open.request.setBody(new RequestBody(open.request, admission, open.lease));
         if (open.awaitsContinue) {
             open.awaitsContinue = false;
@@ -317,6 +336,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Respo
         open.keepAlive &= !open.awaitsContinue;
         application.answered(open.request, response.status().code(), System.nanoTime() - open.startNanos);
         writer.send(open.request.head(), response, open.keepAlive);
+        if (state == State.BUSY && open.lease != null && open.lease.isProbeBeyondShare()) {
+            channel.close();
+        }
     }
 
     private void awaitNextRequest() {
@@ -339,6 +361,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Respo
         if (exchange != null && exchange.lease != null) {
             exchange.request.dropBody();
             exchange.lease.end();
+            seat.setBusy(false);
         }
     }
 

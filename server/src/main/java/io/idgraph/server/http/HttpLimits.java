@@ -1,5 +1,8 @@
 package io.idgraph.server.http;
 
+import com.sun.management.UnixOperatingSystemMXBean;
+import java.lang.management.ManagementFactory;
+
 /**
  * What the listener puts up with.
  *
@@ -17,10 +20,39 @@ public record HttpLimits(
         long unreadMillis,
         int slowestBytesPerSecond) {
     private static final long MIB = 1 << 20;
+    private static final int CONNECTIONS_MAX = 10_000;
+
+    /** For its buffers, at worst. */
+    private static final int MEMORY_BYTES_PER_CONNECTION = 256 << 10;
+
+    /** Longer than load balancers can be set to keep theirs. Idle connections give way when room is needed. */
+    private static final long IDLE_MILLIS = 70 * 60_000;
 
     public static HttpLimits forMemory(long memoryBytes) {
+        return forNode(
+                memoryBytes,
+                ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean unix
+                        ? unix.getMaxFileDescriptorCount()
+                        : Long.MAX_VALUE);
+    }
+
+    /** Half of the descriptors are left to files and peers. */
+    static HttpLimits forNode(long memoryBytes, long descriptors) {
+        long connections = Math.min(
+                descriptors / 2 - Connections.OVERLAP,
+                Math.clamp(memoryBytes / MEMORY_BYTES_PER_CONNECTION, 2048, CONNECTIONS_MAX));
         return new HttpLimits(
-                Math.clamp(memoryBytes / 16, 48 * MIB, 512 * MIB), 10_000, 120_000, 10_000, 60_000, 32 * 1024);
+                Math.clamp(memoryBytes / 16, 48 * MIB, 512 * MIB),
+                Math.clamp(connections, 8, CONNECTIONS_MAX),
+                IDLE_MILLIS,
+                10_000,
+                60_000,
+                32 * 1024);
+    }
+
+    /** Fewer than the connections, so that some can always give way to newcomers. */
+    int requests() {
+        return connections - connections / 8 - 1;
     }
 
     long transferMillis(long bytes) {

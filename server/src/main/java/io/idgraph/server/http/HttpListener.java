@@ -5,6 +5,8 @@ import io.idgraph.platform.system.Transport;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.handler.codec.http.HttpDecoderConfig;
@@ -12,7 +14,6 @@ import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /** Serves an {@link Application} over HTTP/1.1. */
@@ -26,11 +27,12 @@ public final class HttpListener implements AutoCloseable {
     private final HttpLimits limits;
     private final MemoryBudget budget;
     private final HttpThreads threads;
-    private final AtomicInteger connections = new AtomicInteger();
+    private final Connections connections;
 
     public HttpListener(SystemLoop loop, HttpLimits limits) {
         this.limits = limits;
-        this.budget = new MemoryBudget(limits.inFlightBytes());
+        this.budget = new MemoryBudget(limits.inFlightBytes(), limits.requests());
+        this.connections = new Connections(limits.connections());
         this.threads = new HttpThreads(loop, limits, budget::leaseCount);
     }
 
@@ -41,6 +43,15 @@ public final class HttpListener implements AutoCloseable {
                 .group(threads.acceptor(), threads.group())
                 .channel(Transport.BEST.serverChannel())
                 .option(ChannelOption.SO_REUSEADDR, true)
+                .childOption(ChannelOption.ALLOW_HALF_CLOSURE, true)
+                .childOption(ChannelOption.SO_KEEPALIVE, true)
+                .handler(new ChannelInboundHandlerAdapter() {
+                    @Override
+                    public void channelRead(ChannelHandlerContext context, Object accepted) {
+                        connections.accepted(context.channel());
+                        context.fireChannelRead(accepted);
+                    }
+                })
                 .childHandler(new ChannelInitializer<>() {
                     @Override
                     protected void initChannel(Channel channel) {
@@ -59,7 +70,7 @@ public final class HttpListener implements AutoCloseable {
     }
 
     public int connectionCount() {
-        return connections.get();
+        return connections.count();
     }
 
     public long inFlightBytes() {
@@ -72,11 +83,7 @@ public final class HttpListener implements AutoCloseable {
     }
 
     private void accept(Channel channel, @Nullable SslContext tls, Application application) {
-        channel.closeFuture().addListener(_ -> connections.decrementAndGet());
-        if (connections.incrementAndGet() > limits.connections()) {
-            channel.close();
-            return;
-        }
+        Connections.Seat seat = connections.seat(channel);
         if (tls != null) {
             channel.pipeline().addLast(tls.newHandler(channel.alloc()));
         }
@@ -84,7 +91,7 @@ public final class HttpListener implements AutoCloseable {
                 .setMaxInitialLineLength(LINE_BYTES_MAX)
                 .setMaxHeaderSize(HEADER_BYTES_MAX)
                 .setMaxChunkSize(CHUNK_BYTES_MAX);
-        HttpConnection connection = new HttpConnection(channel, application, threads, budget, limits);
+        HttpConnection connection = new HttpConnection(channel, application, threads, budget, seat, limits);
         channel.pipeline()
                 .addLast(connection.gate(), connection.headTimer(), new HttpServerCodec(decoding), connection);
     }

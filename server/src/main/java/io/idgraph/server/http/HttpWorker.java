@@ -2,13 +2,13 @@ package io.idgraph.server.http;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.idgraph.platform.system.SystemLoop;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 
 /**
  * What the connections of one thread share. One sweep checks all their deadlines, and its count serves as their clock.
@@ -22,9 +22,9 @@ final class HttpWorker {
     private final Set<HttpConnection> connections = new HashSet<>();
     private long millis;
 
-    HttpWorker(EventLoop thread, Executor loop, HttpLimits limits) {
+    HttpWorker(EventLoop thread, SystemLoop loop, HttpLimits limits) {
         this.thread = thread;
-        bridge = new LoopBridge(thread, loop);
+        bridge = new LoopBridge(thread, loop, thread.equals(loop.eventLoop()));
         long period = limits.stallMillis() / SWEEPS_PER_STALL;
         thread.scheduleWithFixedDelay(() -> sweep(period), period, period, MILLISECONDS);
     }

@@ -3,6 +3,8 @@ package io.idgraph.server.http;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
+import io.netty.channel.socket.ChannelInputShutdownReadComplete;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.function.LongSupplier;
@@ -17,11 +19,15 @@ final class InputGate extends ChannelInboundHandlerAdapter {
     static final int STEP_BYTES = 2048;
 
     private final LongSupplier bytesWanted;
+    private final Runnable onEnd;
     private final Queue<ByteBuf> waiting = new ArrayDeque<>(2);
     private @Nullable ChannelHandlerContext context;
     private boolean feeding;
+    private boolean inputEnded;
 
-    InputGate(LongSupplier bytesWanted) {
+    /** {@code onEnd} runs, perhaps often, once the decoder has had all that the client will send. */
+    InputGate(LongSupplier bytesWanted, Runnable onEnd) {
+        this.onEnd = onEnd;
         this.bytesWanted = bytesWanted;
     }
 
@@ -38,6 +44,18 @@ final class InputGate extends ChannelInboundHandlerAdapter {
         waiting.clear();
     }
 
+    /** A client may close its half and still await answers, so the decoder must not hear of it before the bytes. */
+    @Override
+    public void userEventTriggered(ChannelHandlerContext eventContext, Object event) {
+        if (event instanceof ChannelInputShutdownEvent) {
+            context = eventContext;
+            inputEnded = true;
+            feed();
+        } else if (!(event instanceof ChannelInputShutdownReadComplete)) {
+            eventContext.fireUserEventTriggered(event);
+        }
+    }
+
     /** Call it whenever more bytes may be wanted. */
     void feed() {
         if (feeding || context == null) {
@@ -48,6 +66,9 @@ final class InputGate extends ChannelInboundHandlerAdapter {
             context.fireChannelRead(take(bytesWanted.getAsLong()));
         }
         feeding = false;
+        if (inputEnded && waiting.isEmpty()) {
+            onEnd.run();
+        }
         context.channel().config().setAutoRead(bytesWanted.getAsLong() > 0);
     }
 

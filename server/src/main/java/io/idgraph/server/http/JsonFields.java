@@ -2,6 +2,7 @@ package io.idgraph.server.http;
 
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.StreamWriteFeature;
 import com.fasterxml.jackson.core.json.JsonWriteFeature;
 import io.idgraph.wire.ByteWriter;
 import java.io.IOException;
@@ -12,9 +13,21 @@ import java.io.UncheckedIOException;
 public interface JsonFields {
     JsonFactory FACTORY = JsonFactory.builder()
             .enable(JsonWriteFeature.COMBINE_UNICODE_SURROGATES_IN_UTF8)
+            // A failed answer must not look whole.
+            .disable(StreamWriteFeature.AUTO_CLOSE_CONTENT)
             .build();
 
     void write(JsonGenerator json) throws IOException;
+
+    /** Writes the whole object, and a newline. */
+    default void writeLine(OutputStream out) throws IOException {
+        try (JsonGenerator json = FACTORY.createGenerator(out)) {
+            json.writeStartObject();
+            write(json);
+            json.writeEndObject();
+            json.writeRaw('\n');
+        }
+    }
 
     /** Appends the whole object, braces included. */
     default void appendTo(ByteWriter out) {

@@ -16,12 +16,26 @@ final class LoopBridge {
     private final Mailbox calls;
     private final Mailbox results;
 
-    LoopBridge(Executor httpThread, Executor loop) {
+    private final Executor loop;
+    private final boolean isOnLoop;
+
+    LoopBridge(Executor httpThread, Executor loop, boolean isOnLoop) {
+        this.loop = loop;
+        this.isOnLoop = isOnLoop;
         calls = new Mailbox(httpThread, loop);
         results = new Mailbox(loop, httpThread);
     }
 
+    boolean isOnLoop() {
+        return isOnLoop;
+    }
+
     <T> CompletableFuture<T> call(Supplier<CompletableFuture<T>> call) {
+        if (isOnLoop) {
+            // A later result waits for a task of its own, or the next request would run in the midst of protocol code.
+            CompletableFuture<T> direct = Futures.attempt(call);
+            return direct.isDone() ? direct : direct.whenCompleteAsync((_, _) -> {}, loop);
+        }
         CompletableFuture<T> result = new CompletableFuture<>();
         // On the loop a throw would stop the node.
         calls.post(() -> Futures.attempt(call)

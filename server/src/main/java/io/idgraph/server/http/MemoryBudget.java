@@ -2,74 +2,121 @@ package io.idgraph.server.http;
 
 import java.util.HashMap;
 import java.util.Map;
-import java.util.concurrent.atomic.AtomicInteger;
 
 /**
- * Bounds the memory held by requests and answers in flight. An account may use no more than it leaves free, so one
- * takes at most half, a second half of the rest, and a quiet tenant always finds room.
+ * Bounds the requests in flight, and the memory that they and their answers hold. Of either, an account may use no more
+ * than it leaves free, so one takes at most half, a second half of the rest, and a quiet tenant always finds room.
+ * Probes are counted, but never refused.
  */
-public final class MemoryBudget {
-    private final long capacity;
-    private final Map<String, Long> usedByAccount = new HashMap<>();
-    private final AtomicInteger leases = new AtomicInteger();
-    private long used;
+final class MemoryBudget {
+    private static final int PROBES_ONE_IN = 16;
 
-    public MemoryBudget(long capacity) {
-        this.capacity = capacity;
+    private final long bytesMax;
+    private final int requestsMax;
+    private final Map<String, Account> accounts = new HashMap<>();
+    private long usedBytes;
+    private volatile int requests;
+
+    private static final class Account {
+        final String name;
+        final boolean isProbes;
+        long bytes;
+        int requests;
+
+        Account(String name) {
+            this.name = name;
+            isProbes = name.equals(Application.PROBES);
+        }
     }
 
-    public synchronized long usedBytes() {
-        return used;
+    MemoryBudget(long bytesMax, int requestsMax) {
+        this.bytesMax = bytesMax;
+        this.requestsMax = requestsMax;
+    }
+
+    synchronized long usedBytes() {
+        return usedBytes;
     }
 
     int leaseCount() {
-        return leases.get();
+        return requests;
     }
 
-    Lease lease(String account) {
-        leases.incrementAndGet();
-        return new Lease(account);
+    /** Throws a 429 if there is no room. */
+    Lease lease(String account, long bytes) {
+        return new Lease(open(account, bytes), bytes);
     }
 
-    private synchronized boolean tryCharge(String account, long bytes) {
-        if (usedByAccount.getOrDefault(account, 0L) + bytes > capacity - used - bytes) {
-            return false;
+    private synchronized Account open(String name, long bytes) {
+        Account account = accounts.computeIfAbsent(name, Account::new);
+        account.requests++;
+        requests = requests + (account.isProbes ? 0 : 1);
+        if (!(account.isProbes || account.requests <= requestsMax - requests) || !tryCharge(account, bytes)) {
+            close(account, 0);
+            throw refusal();
         }
-        charge(account, bytes);
-        return true;
+        return account;
     }
 
-    private synchronized void charge(String account, long bytes) {
-        used += bytes;
-        usedByAccount.merge(account, bytes, (before, change) -> before + change == 0 ? null : before + change);
+    private synchronized void close(Account account, long bytes) {
+        charge(account, -bytes);
+        requests = requests - (account.isProbes ? 0 : 1);
+        if (--account.requests == 0) {
+            accounts.remove(account.name);
+        }
+    }
+
+    private synchronized boolean tryCharge(Account account, long bytes) {
+        boolean fits = account.isProbes || account.bytes + bytes <= bytesMax - usedBytes - bytes;
+        if (fits) {
+            charge(account, bytes);
+        }
+        return fits;
+    }
+
+    private synchronized void charge(Account account, long bytes) {
+        usedBytes += bytes;
+        account.bytes += bytes;
+    }
+
+    private static HttpError refusal() {
+        return HttpError.overloaded("this tenant has too many requests and answers in flight; nothing was saved");
     }
 
     /** One request's part of the budget. Once it has ended, work that outlived the request can charge nothing. */
     final class Lease {
-        private String account;
+        private Account account;
         private long bytes;
         private boolean ended;
 
-        private Lease(String account) {
+        private Lease(Account account, long bytes) {
             this.account = account;
+            this.bytes = bytes;
+        }
+
+        long bytes() {
+            return bytes;
         }
 
         /** Throws a 429 if there is no room. */
         void growTo(long newBytes) {
             if (newBytes > bytes && !ended) {
                 if (!tryCharge(account, newBytes - bytes)) {
-                    throw HttpError.overloaded("too many requests are in flight; nothing was saved");
+                    throw refusal();
                 }
                 bytes = newBytes;
             }
         }
 
+        /** Throws a 429 if the other account has no room. */
         void moveTo(String other) {
-            if (!other.equals(account)) {
+            if (!other.equals(account.name) && !ended) {
                 long held = bytes;
                 set(0);
-                account = other;
-                growTo(held);
+                Account opened = open(other, held);
+                close(account, 0);
+                account = opened;
+                bytes = held;
             }
         }
 
@@ -81,11 +128,17 @@ public final class MemoryBudget {
             }
         }
 
+        /** Since probes are never refused, their unread answers must be bounded by hanging up. */
+        boolean isProbeBeyondShare() {
+            synchronized (MemoryBudget.this) {
+                return account.isProbes && account.bytes > bytesMax / PROBES_ONE_IN;
+            }
+        }
+
         void end() {
             if (!ended) {
-                set(0);
                 ended = true;
-                leases.decrementAndGet();
+                close(account, bytes);
             }
         }
     }

@@ -73,6 +73,11 @@ public final class Request {
         return Objects.requireNonNull(body, "the request has not been admitted");
     }
 
+    /** Whether this request's thread is the node's loop, so that protocol code may be called directly. */
+    public boolean isOnLoop() {
+        return bridge.get().isOnLoop();
+    }
+
     /** Starts the call on the node's loop. The result completes on this request's thread. */
     public <T> CompletableFuture<T> onLoop(Supplier<CompletableFuture<T>> call) {
         return bridge.get().call(call);
@@ -88,6 +93,9 @@ public final class Request {
      * the client's, and does not count.
      */
     public <T> CompletableFuture<T> within(long millis, CompletableFuture<T> result) {
+        if (result.isDone()) {
+            return result;
+        }
         long nanosLeft = TimeUnit.MILLISECONDS.toNanos(millis) - (System.nanoTime() - waitingSinceNanos);
         Future<?> timer = channel.eventLoop()
                 .schedule(
@@ -97,6 +105,18 @@ public final class Request {
                         TimeUnit.NANOSECONDS);
         result.whenComplete((_, _) -> timer.cancel(false));
         return result;
+    }
+
+    /** The request's age, as {@link #within} counts it. */
+    public long ageMillis() {
+        return (System.nanoTime() - waitingSinceNanos) / 1_000_000;
+    }
+
+    /** Completes on this request's thread. */
+    public CompletableFuture<Void> sleep(long millis) {
+        var over = new CompletableFuture<Void>();
+        channel.eventLoop().schedule(() -> over.complete(null), millis, TimeUnit.MILLISECONDS);
+        return over;
     }
 
     /** Somewhere to keep a thing for this connection's later requests. */

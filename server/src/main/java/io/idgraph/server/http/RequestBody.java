@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 public final class RequestBody {
     private static final byte[] EMPTY = {};
     /** Covers a request's objects, so that requests without bodies are bounded too. */
-    private static final int OVERHEAD_BYTES = 2048;
+    static final int OVERHEAD_BYTES = 2048;
 
     private final int limit;
     private final boolean gzipped;
@@ -45,6 +45,18 @@ public final class RequestBody {
         length = 0;
         lease.growTo(OVERHEAD_BYTES + parsedBytes);
         lease.set(OVERHEAD_BYTES + parsedBytes);
+    }
+
+    /** Makes room for an answer that may still be withheld. Throws a 429 if there is none. */
+    public void reserveFor(Response answer) {
+        try {
+            lease.growTo(answer.heldBytes());
+        } catch (HttpError refusal) {
+            if (answer.rest() != null) {
+                answer.rest().close();
+            }
+            throw refusal;
+        }
     }
 
     /** Moves the memory to another account, once the body has told whose it is. Throws a 429 if that has no room. */

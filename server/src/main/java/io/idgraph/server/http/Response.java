@@ -7,6 +7,8 @@ import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpHeadersFactory;
 import io.netty.handler.codec.http.HttpResponseStatus;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +21,12 @@ public record Response(
         HttpHeaders headers,
         ByteWriter body,
         @Nullable BodyStream rest) {
+    /** About a third of a millisecond's writing. */
+    private static final int WHOLE_BYTES_MAX = 128 << 10;
+
+    /** Two thousand pairs of the longest identifiers. */
+    private static final long USUAL_HELD_BYTES_MAX = 9 << 18;
+
     /** No header's name or value comes from a client, so they need no checking. */
     private static final HttpHeadersFactory HEADERS =
             DefaultHttpHeadersFactory.headersFactory().withValidation(false);
@@ -28,10 +36,32 @@ public record Response(
                 HttpResponseStatus.OK, HEADERS.newHeaders().add(HttpHeaderNames.CONTENT_TYPE, contentType), body, null);
     }
 
+    /**
+     * An answer that is streamed if it proves long.
+     *
+     * @param heldBytes the memory of what the writer reads, which is kept until the client has had it all
+     */
+    public static Response written(CharSequence contentType, long heldBytes, BodySink.Writer writer) {
+        ByteWriter whole = heldBytes <= WHOLE_BYTES_MAX ? writeIfShort(writer) : null;
+        return whole != null
+                ? of(contentType, whole)
+                : of(contentType, new ByteWriter(0))
+                        .followedBy(new LongBody(heldBytes < 0 ? USUAL_HELD_BYTES_MAX : heldBytes, writer));
+    }
+
+    /** For fields that are made of no more than a page of pairs. They may be written twice, and on another thread. */
     public static Response json(JsonFields fields) {
-        ByteWriter body = new ByteWriter(128);
-        fields.appendTo(body);
-        return of(HttpHeaderValues.APPLICATION_JSON, body.u8('\n'));
+        return json(-1, fields);
+    }
+
+    /** See {@link #written}. */
+    public static Response json(long heldBytes, JsonFields fields) {
+        return written(HttpHeaderValues.APPLICATION_JSON, heldBytes, fields::writeLine);
+    }
+
+    /** The memory that the answer takes until it is sent. */
+    public long heldBytes() {
+        return body.size() + (rest == null ? 0 : rest.heldBytes());
     }
 
     public Response withStatus(HttpResponseStatus other) {
@@ -45,5 +75,26 @@ public record Response(
 
     public Response followedBy(BodyStream stream) {
         return new Response(status, headers, body, stream);
+    }
+
+    private static @Nullable ByteWriter writeIfShort(BodySink.Writer writer) {
+        var sink = new BodySink(256, WHOLE_BYTES_MAX) {
+            @Override
+            void passOn() throws TooLong {
+                throw new TooLong();
+            }
+        };
+        try {
+            writer.writeTo(sink);
+            return sink.bytes();
+        } catch (TooLong e) {
+            return null;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private static final class TooLong extends IOException {
+        private static final long serialVersionUID = 1;
     }
 }

@@ -20,8 +20,8 @@ import io.netty.handler.codec.http.LastHttpContent;
 final class ResponseWriter {
     /** Hears how the sending goes. */
     interface Progress {
-        /** These bytes now wait for the client to read them. */
-        void sending(int bytes);
+        /** These bytes now wait for the client to read them, and the rest of the answer holds that much memory. */
+        void sending(int bytes, long heldBytes);
 
         /** The client has had everything so far, and it is the server's turn. */
         void producing();
@@ -62,7 +62,7 @@ final class ResponseWriter {
     private void sendWhole(Response response) {
         response.headers()
                 .setInt(HttpHeaderNames.CONTENT_LENGTH, response.body().size());
-        progress.sending(response.body().size());
+        progress.sending(response.body().size(), 0);
         channel.writeAndFlush(new DefaultFullHttpResponse(
                         HttpVersion.HTTP_1_1,
                         response.status(),
@@ -73,33 +73,38 @@ final class ResponseWriter {
     }
 
     private void stream(ByteWriter part, BodyStream rest, boolean chunked) {
-        sendPart(part).addListener(sent -> {
+        sendPart(part, rest.heldBytes()).addListener(sent -> {
             if (!sent.isSuccess()) {
                 rest.close();
                 progress.done(false);
                 return;
             }
             progress.producing();
-            Futures.attempt(rest::next).whenComplete((next, thrown) -> {
-                if (thrown == null && next.isPresent()) {
-                    stream(next.get(), rest, chunked);
-                    return;
-                }
-                rest.close();
-                if (thrown == null) {
-                    progress.sending(0);
-                    channel.writeAndFlush(LastHttpContent.EMPTY_LAST_CONTENT)
-                            .addListener(ended -> progress.done(ended.isSuccess() && chunked));
-                } else {
-                    // The error is the last line, and the closing chunk is withheld, so no client sees a whole answer.
-                    sendPart(application.failure(thrown).body()).addListener(_ -> progress.done(false));
-                }
-            });
+            Futures.attempt(rest::next)
+                    .whenCompleteAsync(
+                            (next, thrown) -> {
+                                if (thrown == null && next.isPresent()) {
+                                    stream(next.get(), rest, chunked);
+                                    return;
+                                }
+                                rest.close();
+                                if (thrown == null) {
+                                    progress.sending(0, 0);
+                                    channel.writeAndFlush(LastHttpContent.EMPTY_LAST_CONTENT)
+                                            .addListener(ended -> progress.done(ended.isSuccess() && chunked));
+                                } else {
+                                    // The error is the last line, and the closing chunk is withheld, so no client sees
+                                    // a whole answer.
+                                    sendPart(application.failure(thrown).body(), 0)
+                                            .addListener(_ -> progress.done(false));
+                                }
+                            },
+                            channel.eventLoop());
         });
     }
 
-    private ChannelFuture sendPart(ByteWriter part) {
-        progress.sending(part.size());
+    private ChannelFuture sendPart(ByteWriter part, long heldBytes) {
+        progress.sending(part.size(), heldBytes);
         return channel.writeAndFlush(new DefaultHttpContent(wrap(part)));
     }
 

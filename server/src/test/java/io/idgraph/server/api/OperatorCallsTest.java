@@ -22,6 +22,15 @@ class OperatorCallsTest {
     }
 
     @Test
+    void aHeadRequestGetsTheStatusWithoutABody() {
+        for (String path : new String[] {"/readyz", "/healthz", "/metrics"}) {
+            TestClient.Reply reply = cluster.admin().send("HEAD", path, "");
+            assertThat(reply.status()).isEqualTo(200);
+            assertThat(reply.body()).isEmpty();
+        }
+    }
+
+    @Test
     void theDescriptionHasExactlyTheRoutes() {
         JsonNode description = admin.get("/v1/openapi.json").ok();
         List<String> described = new ArrayList<>();

@@ -61,14 +61,20 @@ class HttpConnectionTest implements Application {
     public void answered(Request request, int status, long nanos) {}
 
     private Channel connect(ServerSocket peer, HttpThreads threads) {
-        var budget = new MemoryBudget(LIMITS.inFlightBytes());
+        var budget = new MemoryBudget(LIMITS.inFlightBytes(), LIMITS.requests());
         return new Bootstrap()
                 .group(threads.group())
                 .channel(Transport.BEST.clientChannel())
                 .handler(new ChannelInitializer<>() {
                     @Override
                     protected void initChannel(Channel channel) {
-                        var connection = new HttpConnection(channel, HttpConnectionTest.this, threads, budget, LIMITS);
+                        var connection = new HttpConnection(
+                                channel,
+                                HttpConnectionTest.this,
+                                threads,
+                                budget,
+                                new Connections(1).seat(channel),
+                                LIMITS);
                         channel.pipeline().addLast(new HttpResponseEncoder(), connection);
                     }
                 })

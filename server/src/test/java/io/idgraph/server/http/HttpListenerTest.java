@@ -35,6 +35,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** The listener's handling of connections, under an application whose paths each do one simple thing. */
 class HttpListenerTest implements Application {
     private static final int BODY_BYTES_MAX = 1 << 20;
+    private static final int LONG_PARTS = 400;
     private static final long LONG = 60_000;
     private static final HttpLimits PATIENT = new HttpLimits(5 * BODY_BYTES_MAX, 100, LONG, LONG, LONG, 1024);
     private static final HttpLimits IMPATIENT = new HttpLimits(5 * BODY_BYTES_MAX, 100, LONG, 200, 200, 100 << 20);
@@ -172,7 +173,7 @@ class HttpListenerTest implements Application {
         connect(PATIENT).send(post("/wait?account=greedy", large));
         RawClient gone = connect(PATIENT).send(post("/wait?account=greedy", large));
         await(() -> served.get() == 2);
-        gone.close();
+        gone.reset();
         await(() -> listener.connectionCount() == 1);
 
         assertThat(connect(PATIENT)
@@ -185,6 +186,80 @@ class HttpListenerTest implements Application {
                         .read()
                         .status())
                 .isEqualTo(200);
+    }
+
+    @Test
+    void answersAClientThatHasClosedItsHalf() throws IOException {
+        RawClient client = connect(PATIENT)
+                .send(post("/wait", "a") + post("/echo", "b").repeat(200))
+                .endOutput();
+        await(() -> served.get() > 0);
+        loop.execute(() -> released.complete(true));
+
+        assertThat(client.read().body()).isEqualTo("a");
+        for (int i = 0; i < 200; i++) {
+            assertThat(client.read().body()).isEqualTo("b");
+        }
+        assertThat(client.readToEnd()).isEmpty();
+        assertThat(connect(PATIENT)
+                        .send(head("/echo", "Content-Length: 9") + "cut")
+                        .endOutput()
+                        .readToEnd())
+                .isEmpty();
+    }
+
+    @Test
+    void aFloodOfWaitingAndIdleConnectionsKeepsNobodyOut() throws IOException {
+        RawClient quiet = connect(PATIENT);
+        assertThat(quiet.send(post("/echo?account=quiet", "")).read().status()).isEqualTo(200);
+        int share = PATIENT.requests() / 2;
+        for (int i = 1; i <= 3 * PATIENT.connections(); i++) {
+            RawClient greedy = connect(PATIENT).send(post("/wait?account=greedy", ""));
+            if (i > share) {
+                assertThat(greedy.read().status()).isEqualTo(429);
+            } else {
+                int sent = i;
+                await(() -> served.get() > sent);
+            }
+            connect(PATIENT);
+            assertThat(listener.connectionCount()).isLessThanOrEqualTo(PATIENT.connections() + Connections.OVERLAP);
+        }
+
+        assertThat(quiet.send(post("/echo?account=quiet", "")).read().status()).isEqualTo(200);
+        assertThat(connect(PATIENT).send(post("/echo?account=new", "")).read().status())
+                .isEqualTo(200);
+        loop.execute(() -> released.complete(true));
+        assertThat(clients.get(1).read().status()).isEqualTo(200);
+    }
+
+    @Test
+    void probesGetInWhenAllMemoryIsTaken() throws IOException {
+        connect(PATIENT).send(post("/huge?account=greedy", ""));
+        await(() -> listener.inFlightBytes() > PATIENT.inFlightBytes());
+
+        assertThat(connect(PATIENT)
+                        .send(post("/echo?account=" + PROBES, ""))
+                        .read()
+                        .status())
+                .isEqualTo(200);
+    }
+
+    @Test
+    void aLongAnswerIsWrittenOnlyAsFastAsItIsRead() throws IOException {
+        RawClient client = connect(PATIENT).send(head("/long", "Connection: close"));
+        await(() -> partsMade.get() > 0);
+        assertThat(connect(PATIENT).send(post("/echo", "other")).read().body()).isEqualTo("other");
+        assertThat(partsMade.get()).isLessThan(LONG_PARTS);
+
+        assertThat(client.readToEnd()).hasSizeGreaterThan(LONG_PARTS * 65_536).endsWith("\r\n0\r\n\r\n");
+    }
+
+    @Test
+    void leavesHalfOfTheDescriptorsAndOutwaitsALoadBalancer() throws IOException {
+        HttpLimits limits = HttpLimits.forNode(4L << 30, 1024);
+        assertThat(limits.connections() + Connections.OVERLAP).isEqualTo(512);
+        assertThat(limits.idleMillis()).isGreaterThan(600_000);
+        assertThat(connect(limits).send(post("/echo", "")).read().status()).isEqualTo(200);
     }
 
     @Test
@@ -279,6 +354,14 @@ class HttpListenerTest implements Application {
                         new ByteWriter().raw(Thread.currentThread().getName().getBytes(ISO_8859_1))));
             case "/wait" -> request.onLoop(() -> released).thenApply(_ -> echo);
             case "/stream" -> completedFuture(echo.followedBy(new Parts(request)));
+            case "/huge" -> completedFuture(Response.of("text/plain", new ByteWriter().raw(new byte[32 << 20])));
+            case "/long" ->
+                completedFuture(Response.written("text/plain", 0, sink -> {
+                    for (int i = 0; i < LONG_PARTS; i++) {
+                        sink.write(new byte[65_536]);
+                        partsMade.incrementAndGet();
+                    }
+                }));
             default -> completedFuture(echo);
         };
     }
@@ -301,6 +384,11 @@ class HttpListenerTest implements Application {
             Optional<ByteWriter> part =
                     left-- == 0 ? Optional.empty() : Optional.of(new ByteWriter().raw(new byte[65_536]));
             return request.onLoop(() -> completedFuture(part));
+        }
+
+        @Override
+        public long heldBytes() {
+            return 0;
         }
 
         @Override

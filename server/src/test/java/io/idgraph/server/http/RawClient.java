@@ -56,6 +56,17 @@ final class RawClient implements AutoCloseable {
         return new Reply(Integer.parseInt(head.substring(9, 12)), head.toString(), new String(body, ISO_8859_1));
     }
 
+    RawClient endOutput() throws IOException {
+        socket.shutdownOutput();
+        return this;
+    }
+
+    /** Hangs up in a way that the server cannot take for a half-close. */
+    void reset() throws IOException {
+        socket.setSoLinger(true, 0);
+        socket.close();
+    }
+
     /** Returns only once the server has closed the connection. */
     String readToEnd() throws IOException {
         return new String(in.readAllBytes(), ISO_8859_1);
