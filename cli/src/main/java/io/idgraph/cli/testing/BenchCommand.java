@@ -8,27 +8,48 @@ import io.idgraph.testkit.bench.Plan;
 import io.idgraph.testkit.http.Json;
 import io.idgraph.testkit.load.Driver;
 import java.io.IOException;
+import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
 
 @Command(
         name = "bench",
         description = {
             "Measure a cluster's speed and cost, and check its answers.",
-            "The last line is JSON: events a second and per server CPU-second, latencies, and resident bytes per"
-                    + " copy of an identifier."
+            "The last line is JSON: events a second and per server CPU-second, and latencies."
         })
 public final class BenchCommand implements Callable<Integer> {
     private static final long EXACT_PEOPLE_MAX = 1_000_000;
     private static final long EXACT_EVENTS_MAX = 20_000_000;
     private static final int EXACT_SECONDS_MAX = 20;
+    private static final List<String> BATCH_OPTIONS = List.of(
+            "--partitions",
+            "--people-per-partition",
+            "--connections",
+            "--at-least",
+            "--members",
+            "--check",
+            "--pids",
+            "--by-person",
+            "--events",
+            "--batch",
+            "--probes",
+            "--hot-key",
+            "--warm",
+            "--cap",
+            "--rehearsals");
 
     @Mixin
     private TrafficOptions traffic = new TrafficOptions();
+
+    @Mixin
+    private FieldOptions field = new FieldOptions();
 
     @Option(names = "--partitions", paramLabel = "N", description = "Of each new tenant. Default: ${DEFAULT-VALUE}.")
     private int partitions = 1;
@@ -45,7 +66,7 @@ public final class BenchCommand implements Callable<Integer> {
             description = "Requests in flight. Default: 16, or 4 for a file.")
     private @Nullable Integer connections;
 
-    @Option(names = "--any-node", description = "Send each request to a random node, not to its tenant's leader.")
+    @Option(names = "--any-node", description = "Send to a random node, not to one that holds the tenant.")
     private boolean anyNode;
 
     @Option(names = "--at-least", description = "Single lookups carry at_least and go to a random node.")
@@ -76,8 +97,28 @@ public final class BenchCommand implements Callable<Integer> {
     @Mixin
     private Terminal terminal = new Terminal();
 
+    @Spec
+    @SuppressWarnings("NullAway.Init")
+    private CommandSpec command;
+
     @Override
     public Integer call() throws IOException {
+        if (traffic.isField()) {
+            refuse(BATCH_OPTIONS, "is for --traffic steady or backfill, or --file");
+            return field.run(traffic, anyNode, target, terminal);
+        }
+        refuse(command.mixins().getOrDefault("field", command).optionsMap().keySet(), "is for field traffic");
+        return runBatches();
+    }
+
+    private void refuse(Collection<String> options, String reason) {
+        for (String option : options) {
+            TrafficOptions.require(
+                    !command.commandLine().getParseResult().hasMatchedOption(option), option + " " + reason);
+        }
+    }
+
+    private int runBatches() throws IOException {
         int lanes = connections != null ? connections : traffic.isFile() ? 4 : 16;
         if (lanes < 1 || partitions < 1 || peoplePerPartition < 1) {
             throw new IllegalArgumentException("connections and partitions must be positive");

@@ -12,8 +12,11 @@ import picocli.CommandLine.Option;
 /** What a benchmark sends. */
 final class TrafficOptions {
     private static final int BATCH_SIZE_MAX = 10_000;
+    private static final int FIELD_TENANTS = 2400;
+    private static final int BATCH_TENANTS = 24;
 
     enum Kind {
+        FIELD,
         STEADY,
         BACKFILL
     }
@@ -21,8 +24,9 @@ final class TrafficOptions {
     @Option(
             names = "--traffic",
             paramLabel = "KIND",
-            description = "backfill: all is new. steady (the default): a backfill, then 90%% repeats.")
-    private Kind kind = Kind.STEADY;
+            description =
+                    "field (the default): a backfill, then many tenants' events interleaved and single lookups, at a fixed rate. steady: a backfill, then full batches with 90%% repeats. backfill: full batches, all new.")
+    private Kind kind = Kind.FIELD;
 
     @Option(names = "--by-person", description = "Backfill each person's events together, which loads faster.")
     private boolean byPerson;
@@ -33,8 +37,11 @@ final class TrafficOptions {
             description = "Each has about 5 identifiers. Default: ${DEFAULT-VALUE}.")
     private long people = 400_000;
 
-    @Option(names = "--tenants", paramLabel = "N", description = "Of very uneven size. Default: ${DEFAULT-VALUE}.")
-    private int tenants = 24;
+    @Option(
+            names = "--tenants",
+            paramLabel = "N",
+            description = "Of very uneven size. Default: 2400, or 24 for full batches.")
+    private @Nullable Integer tenants;
 
     @Option(
             names = "--largest-tenant",
@@ -48,14 +55,18 @@ final class TrafficOptions {
             description = "Steady events to time, after half as many to warm up. Default: ${DEFAULT-VALUE}.")
     private long events = 6_000_000;
 
-    @Option(names = "--seconds", paramLabel = "S", description = "Time steady traffic for this long instead.")
+    @Option(
+            names = "--seconds",
+            paramLabel = "S",
+            description = "How long to time. Default: 30 for field traffic, where 0 only backfills.")
     private @Nullable Integer seconds;
 
     @Option(
             names = "--rate",
             paramLabel = "N",
-            description = "Events a second from this driver. Default: as fast as they are taken.")
-    private double rate;
+            description =
+                    "Events a second. Field traffic: from all drivers, 50000 by default. Full batches: from this driver, by default as fast as they are taken.")
+    private @Nullable Double rate;
 
     @Option(names = "--batch", paramLabel = "N", description = "Events in a request. Default: ${DEFAULT-VALUE}.")
     private int batchSize = 500;
@@ -82,8 +93,7 @@ final class TrafficOptions {
             names = "--round",
             paramLabel = "N",
             description =
-                    "Skip the backfill, which an earlier run has sent, and send new steady traffic: 1 to 49, rising"
-                            + " from run to run.")
+                    "Skip the backfill, which an earlier run has sent, and send new traffic. It rises from run to run, from 1.")
     private int round;
 
     @Option(
@@ -115,6 +125,32 @@ final class TrafficOptions {
                     + " timed.")
     private int rehearsals;
 
+    boolean isField() {
+        return kind == Kind.FIELD && !isFile();
+    }
+
+    Population population() {
+        int count = tenants != null ? tenants : isField() ? FIELD_TENANTS : BATCH_TENANTS;
+        return new Population(seed, prefix, count, people, largestTenant);
+    }
+
+    Plan.Share share() {
+        require(driver >= 0 && driver < drivers, "--driver must be below --drivers");
+        return new Plan.Share(driver, drivers);
+    }
+
+    int round() {
+        return round;
+    }
+
+    double rateOr(double otherwise) {
+        return rate != null ? rate : otherwise;
+    }
+
+    int secondsOr(int otherwise) {
+        return seconds != null ? seconds : otherwise;
+    }
+
     boolean isFile() {
         return file != null;
     }
@@ -127,23 +163,22 @@ final class TrafficOptions {
 
     Plan plan() throws IOException {
         require(batchSize >= 1 && batchSize <= BATCH_SIZE_MAX, "--batch must be from 1 to " + BATCH_SIZE_MAX);
-        require(driver >= 0 && driver < drivers, "--driver must be below --drivers");
-        require(rate >= 0 && probes >= 0 && warmLines >= 0 && rehearsals >= 0, "a rate or a count cannot be negative");
+        require(
+                rateOr(0) >= 0 && probes >= 0 && warmLines >= 0 && rehearsals >= 0,
+                "a rate or a count cannot be negative");
         require(events > 0 && (seconds == null || seconds > 0), "--events and --seconds must be positive");
-        require(kind == Kind.STEADY || round == 0, "--round is for steady traffic");
-        var rates = new Plan.Rates(rate, probes);
+        require(kind != Kind.BACKFILL || round == 0, "a backfill has no --round");
+        var rates = new Plan.Rates(rateOr(0), probes);
         if (file != null) {
             return Plan.recorded(new Plan.Recording(file, warmLines, cap, rehearsals), prefix, batchSize, rates);
         }
         Duration time = seconds == null ? null : Duration.ofSeconds(seconds);
         Plan.Live live = kind == Kind.STEADY ? new Plan.Live(events, time, round, hotKeyShare) : null;
-        var population = new Population(seed, prefix, tenants, people, largestTenant);
         Backfill.Order order = byPerson ? Backfill.Order.BY_PERSON : Backfill.Order.SCATTERED;
-        return Plan.generated(
-                population, batchSize, new Plan.Share(driver, drivers), rates, round == 0 ? order : null, live);
+        return Plan.generated(population(), batchSize, share(), rates, round == 0 ? order : null, live);
     }
 
-    private static void require(boolean condition, String message) {
+    static void require(boolean condition, String message) {
         if (!condition) {
             throw new IllegalArgumentException(message);
         }

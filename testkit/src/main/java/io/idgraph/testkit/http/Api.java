@@ -12,7 +12,7 @@ import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
-import javax.net.ssl.SSLSocketFactory;
+import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 
 /** A cluster's HTTP API, over kept-alive connections. Safe for any thread. */
@@ -25,7 +25,7 @@ public final class Api implements AutoCloseable {
 
     private final CopyOnWriteArrayList<URI> nodes;
     private final String key;
-    private final SSLSocketFactory tls;
+    private final SSLContext tls;
     private final Map<URI, Deque<Connection>> idle = new ConcurrentHashMap<>();
 
     /** {@code authorities} is a PEM file of the certificate authorities to trust for https. */
@@ -37,6 +37,11 @@ public final class Api implements AutoCloseable {
 
     public List<URI> nodes() {
         return List.copyOf(nodes);
+    }
+
+    /** The same cluster, for a sender that must not wait for answers. */
+    public AsyncApi async(int connectionsPerNode) {
+        return new AsyncApi(key, tls, connectionsPerNode);
     }
 
     public void addNode(URI node) {
@@ -58,7 +63,7 @@ public final class Api implements AutoCloseable {
         Connection connection = pool.pollFirst();
         try {
             if (connection == null) {
-                connection = new Connection(node, key, tls);
+                connection = new Connection(node, key, tls.getSocketFactory());
             }
             Response response = connection.exchange(request, (int) timeout.toMillis());
             if (connection.isReusable()) {

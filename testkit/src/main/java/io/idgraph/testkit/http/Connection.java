@@ -22,7 +22,7 @@ import javax.net.ssl.SSLSocketFactory;
  * falsify a history, and it answers on the caller's thread, so latencies are the server's alone.
  */
 final class Connection implements Closeable {
-    private static final int CONNECT_MILLIS = 2000;
+    static final int CONNECT_MILLIS = 2000;
     private static final int HTTP_PORT = 80;
     private static final int HTTPS_PORT = 443;
 
@@ -62,13 +62,20 @@ final class Connection implements Closeable {
         }
     }
 
+    static boolean isSecure(URI node) {
+        return "https".equals(node.getScheme());
+    }
+
+    static int portOf(URI node) {
+        return node.getPort() >= 0 ? node.getPort() : isSecure(node) ? HTTPS_PORT : HTTP_PORT;
+    }
+
     private static Socket connect(URI node, SSLSocketFactory tls) throws IOException {
-        boolean secure = "https".equals(node.getScheme());
-        int port = node.getPort() >= 0 ? node.getPort() : secure ? HTTPS_PORT : HTTP_PORT;
+        int port = portOf(node);
         var plain = new Socket();
         plain.setTcpNoDelay(true);
         plain.connect(new InetSocketAddress(node.getHost(), port), CONNECT_MILLIS);
-        if (!secure) {
+        if (!isSecure(node)) {
             return plain;
         }
         var wrapped = (SSLSocket) tls.createSocket(plain, node.getHost(), port, true);

@@ -40,6 +40,11 @@ public final class Json {
         }
     }
 
+    /** For answers that come too fast to build a tree of each. */
+    public static JsonParser tokens(byte[] json) throws IOException {
+        return MAPPER.createParser(json);
+    }
+
     static long firstNumber(byte[] json, String field) {
         try (JsonParser parser = MAPPER.createParser(json)) {
             for (JsonToken token = parser.nextToken(); token != null; token = parser.nextToken()) {

@@ -38,6 +38,11 @@ public record Request(String method, String target, byte[] body) {
         return new Request("POST", path(tenant) + "/events", jsonLines);
     }
 
+    /** Each event names its tenant. */
+    public static Request eventsOfManyTenants(byte[] jsonLines) {
+        return new Request("POST", "/v1/events", jsonLines);
+    }
+
     public static Request resolve(String tenant, String identifier, boolean members, long atLeast) {
         return get(path(tenant) + "/resolve?identifier=" + encode(identifier) + "&" + options(members, atLeast));
     }

@@ -9,7 +9,6 @@ import java.security.KeyStore;
 import java.security.cert.Certificate;
 import java.security.cert.CertificateFactory;
 import javax.net.ssl.SSLContext;
-import javax.net.ssl.SSLSocketFactory;
 import javax.net.ssl.TrustManagerFactory;
 import org.jspecify.annotations.Nullable;
 
@@ -18,10 +17,15 @@ final class Trust {
     private Trust() {}
 
     /** Trusts only the authorities in a PEM file, or the system's if there is none. */
-    static SSLSocketFactory in(@Nullable Path authorities) throws IOException {
-        if (authorities == null) {
-            return (SSLSocketFactory) SSLSocketFactory.getDefault();
+    static SSLContext in(@Nullable Path authorities) throws IOException {
+        try {
+            return authorities == null ? SSLContext.getDefault() : only(authorities);
+        } catch (GeneralSecurityException e) {
+            throw new IOException("cannot use " + authorities + " as a certificate authority", e);
         }
+    }
+
+    private static SSLContext only(Path authorities) throws IOException, GeneralSecurityException {
         try (InputStream pem = Files.newInputStream(authorities)) {
             KeyStore store = KeyStore.getInstance(KeyStore.getDefaultType());
             store.load(null, null);
@@ -33,9 +37,7 @@ final class Trust {
             trust.init(store);
             SSLContext context = SSLContext.getInstance("TLS");
             context.init(null, trust.getTrustManagers(), null);
-            return context.getSocketFactory();
-        } catch (GeneralSecurityException e) {
-            throw new IOException("cannot use " + authorities + " as a certificate authority", e);
+            return context;
         }
     }
 }

@@ -1,0 +1,136 @@
+package io.idgraph.testkit.field;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.idgraph.testkit.Workers;
+import io.idgraph.testkit.field.Tally.Count;
+import io.idgraph.testkit.history.Violations;
+import io.idgraph.testkit.http.Api;
+import io.idgraph.testkit.http.AsyncApi;
+import io.idgraph.testkit.http.ClusterView;
+import io.idgraph.testkit.http.Request;
+import io.idgraph.testkit.http.Response;
+import io.idgraph.testkit.load.Driver;
+import io.idgraph.testkit.load.Load;
+import io.idgraph.testkit.load.Measurement;
+import io.idgraph.testkit.load.Observer;
+import io.idgraph.testkit.traffic.FieldTraffic;
+import io.idgraph.testkit.traffic.KnownVisitors;
+import io.idgraph.testkit.traffic.Population;
+import io.idgraph.testkit.traffic.Tenant;
+import java.io.IOException;
+import java.net.URI;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/** One driver of field traffic, from making the tenants to reading back. */
+public final class FieldBench {
+    private static final int CALLS_AT_ONCE = 16;
+    private static final int CONNECTIONS_PER_NODE = 128;
+    private static final Duration PROGRESS_PERIOD = Duration.ofSeconds(10);
+
+    /** A spread tenant has this many slices for each node's worth of its traffic, and at least this many. */
+    private static final int SLICES_PER_NODE = 2;
+
+    private final Api api;
+    private final Population population;
+    private final Consumer<String> progress;
+
+    public FieldBench(Api api, Population population, Consumer<String> progress) {
+        this.api = api;
+        this.population = population;
+        this.progress = progress;
+    }
+
+    /** Makes the tenants, with the {@code spread} largest on several shards, and sends their people. */
+    public void backfill(int spread) throws IOException {
+        List<Tenant> tenants = population.tenants();
+        double peoplePerNode = tenants.stream().mapToDouble(Tenant::people).sum()
+                / view().nodes().size();
+        progress.accept("making %,d tenants".formatted(tenants.size()));
+        Workers.forEach(IntStream.range(0, tenants.size()).boxed().toList(), CALLS_AT_ONCE, rank -> {
+            Tenant tenant = tenants.get(rank);
+            int slices = (int) Math.ceil(SLICES_PER_NODE * tenant.people() / peoplePerNode);
+            api.require(Request.partitions(tenant.name(), rank < spread ? Math.max(SLICES_PER_NODE, slices) : 1));
+        });
+        var people = new KnownVisitors(population);
+        var sent = new Measurement();
+        new Driver(api, new Driver.Settings(CALLS_AT_ONCE, true, false), Observer.NONE).run(Load.all(people), sent);
+        progress.accept("backfilled %,d events in %.0f s".formatted(sent.events.sum(), sent.seconds()));
+    }
+
+    /** Sends this driver's share of one round of traffic, to tenants that have had their backfill. */
+    public Tally run(FieldLoad load, int round, Violations violations) throws IOException {
+        FieldLoad.Schedule schedule = load.schedule();
+        var traffic = new FieldTraffic(population, round, schedule.driver());
+        var positions = new ConcurrentHashMap<String, Run.Positions>();
+        var places = new ConcurrentHashMap<String, Router.Place>();
+        Workers.forEach(population.tenants(), CALLS_AT_ONCE, tenant -> {
+            JsonNode info = api.require(Request.tenant(tenant.name())).json();
+            positions.put(tenant.name(), new Run.Positions(info.path("position").asLong()));
+            places.put(
+                    tenant.name(),
+                    new Router.Place(
+                            info.path("home").asText(), info.path("shards").size() > 1));
+        });
+        var router = new Router(places, view());
+        var tally = new Tally();
+        try (AsyncApi forWrites = api.async(CONNECTIONS_PER_NODE);
+                AsyncApi forLookups = api.async(CONNECTIONS_PER_NODE)) {
+            var run = new Run(load, traffic, Window.of(schedule), router, positions, tally, violations);
+            var lookups = new LookupSender(run, forLookups);
+            var senders = List.of(new Collector(run, forWrites, lookups::lookUpFresh).start(), lookups.start());
+            watch(run, senders);
+            senders.forEach(CompletableFuture::join);
+            ReadBack.check(run, api);
+        } catch (CompletionException e) {
+            Throwable cause = e.getCause();
+            throw cause != null && cause.getCause() instanceof IOException refusal ? refusal : new IOException(e);
+        }
+        tally.add(Count.DRIVERS, 1);
+        tally.add(Count.DRIVERS_EXPECTED, schedule.drivers());
+        tally.add(Count.TIMED_MILLIS, schedule.timed().toMillis());
+        return tally;
+    }
+
+    /** Reads the meters at both ends of the window, and keeps the routes fresh between them. */
+    private void watch(Run run, List<CompletableFuture<?>> senders) throws IOException {
+        List<URI> metered = run.load().schedule().driver() == 0 ? run.router().nodes() : List.of();
+        Window window = run.window();
+        // A node's first page of metrics is slow to make.
+        NodeMeters.read(api, metered);
+        Window.sleepUntil(window.timedFromNanos());
+        long ownCpuBefore = ownCpuNanos();
+        NodeMeters before = NodeMeters.read(api, metered);
+        long period = PROGRESS_PERIOD.toNanos();
+        for (long next = window.timedFromNanos() + period; window.endNanos() - next > period / 2; next += period) {
+            senders.stream().filter(CompletableFuture::isDone).forEach(CompletableFuture::join);
+            Window.sleepUntil(next);
+            progress.accept("%,d events and %,d lookups so far"
+                    .formatted(run.tally().get(Count.EVENTS), run.tally().get(Count.LOOKUPS)));
+            Response latest = api.send(api.anyNode(), Request.cluster(), PROGRESS_PERIOD.dividedBy(4));
+            if (latest.isOk()) {
+                run.router().renew(ClusterView.of(latest));
+            }
+        }
+        Window.sleepUntil(window.endNanos());
+        run.tally().add(Count.DRIVER_CPU_NANOS, ownCpuNanos() - ownCpuBefore);
+        NodeMeters.read(api, metered).addUseSince(before, metered, run.tally());
+    }
+
+    private ClusterView view() throws IOException {
+        return ClusterView.of(api.require(Request.cluster()));
+    }
+
+    private static long ownCpuNanos() {
+        return ProcessHandle.current()
+                .info()
+                .totalCpuDuration()
+                .orElse(Duration.ZERO)
+                .toNanos();
+    }
+}

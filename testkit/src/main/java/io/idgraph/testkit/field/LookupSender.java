@@ -1,0 +1,151 @@
+package io.idgraph.testkit.field;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.idgraph.testkit.field.Tally.Count;
+import io.idgraph.testkit.field.Tally.Wait;
+import io.idgraph.testkit.history.Promise;
+import io.idgraph.testkit.history.Read;
+import io.idgraph.testkit.http.AsyncApi;
+import io.idgraph.testkit.http.Request;
+import io.idgraph.testkit.http.Response;
+import io.idgraph.testkit.traffic.Visit;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.URI;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+
+/** Asks about one visitor at a time, as an ad system does, and holds each answer against what was acknowledged. */
+final class LookupSender {
+    private static final Duration RETRY_PAUSE = Duration.ofMillis(20);
+    private static final int BACKLOG_SECONDS_MAX = 5;
+
+    /** No answer may be older than {@code floor}. */
+    private record Lookup(Visit visit, long floor, boolean atLeast, long due, Wait timedAs) {
+        String tenant() {
+            return visit.visitor().tenant().name();
+        }
+    }
+
+    private final Run run;
+    private final AsyncApi api;
+    private final Timetable timetable;
+    private final FieldLoad.Lookups load;
+    private final double perSecond;
+
+    LookupSender(Run run, AsyncApi api) {
+        this.run = run;
+        this.api = api;
+        this.timetable = new Timetable(api.loop(), run.window(), run.tally().of(Wait.LOOKUP_LATENESS));
+        this.load = run.load().lookups();
+        this.perSecond = load.perSecond() / run.load().schedule().drivers();
+    }
+
+    CompletableFuture<?> start() {
+        return timetable.run(perSecond, run.phase(), due -> {
+            Visit visit = run.traffic().nextLookup();
+            Run.Positions known = run.positionsOf(visit.visitor().tenant().name());
+            long floor = load.atLeast() ? known.read : Math.max(known.read, known.acknowledged);
+            begin(new Lookup(visit, floor, load.atLeast(), due, Wait.LOOKUP));
+        });
+    }
+
+    /** Reads back an event that has just been acknowledged. Safe for any thread. */
+    void lookUpFresh(Visit visit, long position) {
+        long now = System.nanoTime();
+        if (perSecond > 0 && now - run.window().endNanos() < 0) {
+            timetable.later(0, () -> begin(new Lookup(visit, position, true, now, Wait.FRESH_LOOKUP)));
+        }
+    }
+
+    private void begin(Lookup lookup) {
+        timetable.began(1);
+        if (timetable.unfinished() > BACKLOG_SECONDS_MAX * perSecond + 1) {
+            giveUp(lookup);
+        } else {
+            send(lookup, load.routed());
+        }
+    }
+
+    private void send(Lookup lookup, boolean routed) {
+        String cookie = lookup.visit().visitor().cookie();
+        URI node = routed
+                ? run.router().forLookup(lookup.tenant(), cookie, lookup.atLeast())
+                : run.router().anyNode();
+        api.send(
+                node,
+                Request.resolve(lookup.tenant(), cookie, false, lookup.atLeast() ? lookup.floor() : Read.LATEST),
+                response -> timetable.guarded(() -> answered(lookup, response)));
+    }
+
+    private void answered(Lookup lookup, Response response) {
+        long now = System.nanoTime();
+        if (response.isAnswer()) {
+            check(lookup, response);
+            if (run.window().times(now)) {
+                run.tally().add(Count.LOOKUPS, 1);
+            }
+            end(lookup, now - lookup.due());
+        } else if (!response.asksForRetry()) {
+            throw new UncheckedIOException(new IOException("a lookup was answered " + response));
+        } else {
+            run.tally().troubled("lookup", response);
+            if (now - lookup.due() > Run.RETRY_FOR.toNanos()) {
+                giveUp(lookup);
+            } else {
+                timetable.later(RETRY_PAUSE.toNanos(), () -> send(lookup, false));
+            }
+        }
+    }
+
+    private void check(Lookup lookup, Response response) {
+        JsonNode answer = response.json();
+        long asOf = answer.path("as_of").asLong();
+        int size = answer.path("size").asInt();
+        Visit visit = lookup.visit();
+        int sizeMin = asOf >= visit.linkedAt() ? 2 : asOf >= visit.savedAt() ? 1 : 0;
+        int sizeMax = switch (visit.kind()) {
+            case UNKNOWN -> 0;
+            case ANONYMOUS -> 1;
+            case SIGNS_IN -> Integer.MAX_VALUE;
+        };
+        if (asOf < lookup.floor()) {
+            run.violated(Promise.FRESH, describe(lookup, response));
+        } else if (size < sizeMin) {
+            run.violated(Promise.SAVED, describe(lookup, response));
+        } else if (size > sizeMax || answer.path("version").asLong() > asOf) {
+            run.violated(Promise.PREFIX, describe(lookup, response));
+        }
+        Run.Positions known = run.positionsOf(lookup.tenant());
+        if (lookup.timedAs() == Wait.LOOKUP && asOf > known.read) {
+            known.read = asOf;
+        }
+    }
+
+    private void giveUp(Lookup lookup) {
+        if (run.window().times(lookup.due())) {
+            run.tally().add(Count.LOOKUPS_FAILED, 1);
+        }
+        end(lookup, Run.RETRY_FOR.toNanos());
+    }
+
+    private void end(Lookup lookup, long waitNanos) {
+        if (run.window().times(lookup.due())) {
+            run.tally().of(lookup.timedAs()).recordValue(waitNanos);
+        }
+        timetable.ended(1);
+    }
+
+    private static String describe(Lookup lookup, Response response) {
+        Visit visit = lookup.visit();
+        return "%s of %s (%s, saved at %d, linked at %d), asked for no earlier than %d, was answered %s"
+                .formatted(
+                        visit.visitor().cookie(),
+                        lookup.tenant(),
+                        visit.kind(),
+                        visit.savedAt(),
+                        visit.linkedAt(),
+                        lookup.floor(),
+                        response);
+    }
+}
