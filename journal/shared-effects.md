@@ -61,3 +61,13 @@ log. On loopback that is cheap. It was not measured between machines, and `--no-
   only once it leads, and then only after a retraction. Each run now ends by comparing the links on all nodes, and seed 16 caught it.
 - The first in-place version assumed that a profile in bytes at the leader is in bytes at the follower. A replica restored from a
   checkpoint can hold it in another form, and the follower would have stopped. That was found by reading, and has a test.
+
+## Taken out after 0.2.0
+
+The gain above is for batches of 500. Field traffic brings a one-shard tenant about two events at a time, so the parcel, its
+header and the follower's timer cost what the rules would have. In four alternating runs on six nodes, turning it off moved
+the CPU by less than the noise of 5%. Meanwhile a follower waited up to 200 ms for effects, which is the opposite of what a
+lookup on a follower needs, and the cluster side alone was 260 lines with a failure mode of its own: a wrong record computed
+by the leader reached all three replicas.
+
+The wrong guess was that the rules dominate. They do only when batches are full.

@@ -14,7 +14,6 @@ import io.idgraph.cluster.read.ExportPins;
 import io.idgraph.cluster.read.HistoryReads;
 import io.idgraph.cluster.read.HomeReads;
 import io.idgraph.cluster.request.RecentOutcomes;
-import io.idgraph.cluster.shard.EffectsPost;
 import io.idgraph.cluster.shard.ShardContext;
 import io.idgraph.cluster.shard.Shards;
 import io.idgraph.cluster.shard.WorkScheduler;
@@ -53,9 +52,8 @@ public final class Node {
                     throw damage;
                 }));
         var scheduler = new WorkScheduler(loop, settings.shards().workPerTurn());
-        var effectsPost = new EffectsPost(loop, calls);
-        var context = new ShardContext(
-                loop, settings.shards(), new Memory(), scratch, scheduler, new RecentOutcomes(), effectsPost);
+
+        var context = new ShardContext(loop, settings.shards(), new Memory(), scratch, scheduler, new RecentOutcomes());
         control = new Control(platform, calls, self, seeds, settings.control());
         shards = new Shards(context);
         replicas = new ReplicaHost(
@@ -77,7 +75,7 @@ public final class Node {
         new HomeWrites(shards, sequencers).serve(calls);
         new SliceWrites(shards, capacity).serve(calls);
         new HomeReads(homes, shards, sequencers, new ExportPins(loop, calls, groups, questions)).serve(calls);
-        effectsPost.deliverTo(shards);
+
         new HistoryReads(shards).serve(calls);
         gateway = new Gateway(loop, calls, groups, control.directory(), questions);
 

@@ -18,10 +18,6 @@ public record NodeSettings(ReplicationSettings replication, ControlSettings cont
         return new NodeSettings(replication, changed, shards);
     }
 
-    public NodeSettings withoutSharedEffects() {
-        return new NodeSettings(replication, control, shards.withoutSharedEffects());
-    }
-
     public NodeSettings withEventsKept(long events) {
         return new NodeSettings(replication, control, shards.withEventsKept(events));
     }

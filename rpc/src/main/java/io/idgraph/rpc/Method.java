@@ -27,6 +27,5 @@ public enum Method {
     RELAY,
     DRAFT_EPOCH,
     PASS_ON_WRITE_SETS,
-    SHARE_EFFECTS,
     VIEW
 }

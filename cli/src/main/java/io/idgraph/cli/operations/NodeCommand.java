@@ -91,11 +91,6 @@ public final class NodeCommand implements Callable<Integer> {
                             + " ${DEFAULT-VALUE}")
     private long syncIntervalMillis = NodeSettings.defaults().replication().syncIntervalMillis();
 
-    @Option(
-            names = "--no-shared-effects",
-            description = "Every replica runs the rules itself: more CPU, but less traffic between nodes.")
-    private boolean noSharedEffects;
-
     @Option(names = "--plain-http", description = "Serve clients without TLS, as behind a proxy that ends it.")
     private boolean plainHttp;
 
@@ -125,8 +120,7 @@ public final class NodeCommand implements Callable<Integer> {
     }
 
     private NodeSettings tuned(NodeSettings defaults) {
-        NodeSettings paced = (noSharedEffects ? defaults.withoutSharedEffects() : defaults)
-                .withSyncIntervalMillis(syncIntervalMillis);
+        NodeSettings paced = defaults.withSyncIntervalMillis(syncIntervalMillis);
         NodeSettings settings = eventsKept == null ? paced : paced.withEventsKept(eventsKept);
         return rebuildAfterSeconds == null
                 ? settings

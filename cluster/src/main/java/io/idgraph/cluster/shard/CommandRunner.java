@@ -11,6 +11,7 @@ import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.policy.PolicyChange;
 import io.idgraph.graph.result.Decided;
 import io.idgraph.graph.result.Outcomes;
+import io.idgraph.graph.rules.Rules;
 import io.idgraph.graph.state.Home;
 import io.idgraph.graph.state.RepairProgress;
 import io.idgraph.graph.table.Memory;
@@ -38,7 +39,6 @@ final class CommandRunner {
     private final HomeOwnership ownership;
     private final Histories histories;
     private final Memory memory;
-    private final SharedEffects effects;
 
     private int nextEvent;
     private boolean eventIsPaused;
@@ -46,19 +46,12 @@ final class CommandRunner {
     private List<Outcomes> outcomes = new ArrayList<>();
     private long work;
 
-    CommandRunner(
-            int tenant,
-            SliceReplica slice,
-            HomeOwnership ownership,
-            Histories histories,
-            Memory memory,
-            SharedEffects effects) {
+    CommandRunner(int tenant, SliceReplica slice, HomeOwnership ownership, Histories histories, Memory memory) {
         this.tenant = tenant;
         this.slice = slice;
         this.ownership = ownership;
         this.histories = histories;
         this.memory = memory;
-        this.effects = effects;
     }
 
     /** Starts or continues the command, and says whether it has ended. */
@@ -171,7 +164,7 @@ final class CommandRunner {
             throw new ServiceException(Failure.OVERTAKEN, "the tenant has spread");
         }
         home.takePendingLeap();
-        Decided piece = effects.decide(home.rules(), slice.records(), batch, nextEvent, budget);
+        Decided piece = Rules.decide(home.rules(), slice.records(), batch, nextEvent, null, budget);
         eventIsPaused = home.rules().isMidEvent();
         slice.changedInPlace(home.rules().position());
         record(batch, nextEvent, piece);

@@ -12,5 +12,4 @@ public record ShardContext(
         Memory memory,
         ScratchFile scratch,
         WorkScheduler scheduler,
-        RecentOutcomes recentOutcomes,
-        EffectsPost effectsPost) {}
+        RecentOutcomes recentOutcomes) {}

@@ -15,7 +15,6 @@ package io.idgraph.cluster.shard;
  *     From half as many, other nodes do the drafting
  * @param lowGiantLine above this size a spread tenant's profiles stay at its home, once its epochs have been carrying
  *     larger ones
- * @param sharesEffects whether a whole tenant's followers copy their leader's effects, which trades traffic for CPU
  */
 public record ShardSettings(
         long eventsKept,
@@ -25,8 +24,7 @@ public record ShardSettings(
         long heapBytesMax,
         int localQuestionBytes,
         int busyEpochBytes,
-        int lowGiantLine,
-        boolean sharesEffects) {
+        int lowGiantLine) {
     public ShardSettings {
         if (eventsKept < 1 || workPerTurn < 1 || epochEventsMax < 1 || chunkBytes < 1) {
             throw new IllegalArgumentException("every shard setting must be positive");
@@ -35,12 +33,12 @@ public record ShardSettings(
 
     public static ShardSettings defaults() {
         return new ShardSettings(
-                1_000_000, 1_000, 30_000, 2 << 20, Runtime.getRuntime().maxMemory() / 2, 16 << 10, 400 << 10, 64, true);
+                1_000_000, 1_000, 30_000, 2 << 20, Runtime.getRuntime().maxMemory() / 2, 16 << 10, 400 << 10, 64);
     }
 
     /** So small that a short test meets half-run batches, split requests and moves of many steps. */
     public static ShardSettings tiny() {
-        return new ShardSettings(1_000_000, 5, 12, 400, Long.MAX_VALUE, 24, 0, 1, true);
+        return new ShardSettings(1_000_000, 5, 12, 400, Long.MAX_VALUE, 24, 0, 1);
     }
 
     public ShardSettings withEventsKept(long events) {
@@ -52,33 +50,11 @@ public record ShardSettings(
                 heapBytesMax,
                 localQuestionBytes,
                 busyEpochBytes,
-                lowGiantLine,
-                sharesEffects);
-    }
-
-    public ShardSettings withoutSharedEffects() {
-        return new ShardSettings(
-                eventsKept,
-                workPerTurn,
-                epochEventsMax,
-                chunkBytes,
-                heapBytesMax,
-                localQuestionBytes,
-                busyEpochBytes,
-                lowGiantLine,
-                false);
+                lowGiantLine);
     }
 
     public ShardSettings withLocalQuestionBytes(int bytes) {
         return new ShardSettings(
-                eventsKept,
-                workPerTurn,
-                epochEventsMax,
-                chunkBytes,
-                heapBytesMax,
-                bytes,
-                busyEpochBytes,
-                lowGiantLine,
-                sharesEffects);
+                eventsKept, workPerTurn, epochEventsMax, chunkBytes, heapBytesMax, bytes, busyEpochBytes, lowGiantLine);
     }
 }

@@ -8,11 +8,9 @@ import io.idgraph.cluster.state.SliceReplica;
 import io.idgraph.cluster.state.TenantRef;
 import io.idgraph.cluster.transfer.Snapshots;
 import io.idgraph.graph.result.Outcomes;
-import io.idgraph.graph.rules.Effects;
 import io.idgraph.graph.slice.Slice;
 import io.idgraph.graph.state.Home;
 import io.idgraph.graph.table.Keys;
-import io.idgraph.platform.Loop;
 import io.idgraph.replication.StateMachine.Snapshot;
 import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.ServiceException;
@@ -36,13 +34,12 @@ public final class TenantReplica implements WorkScheduler.Worker {
 
     private final TenantRef ref;
     private final Keys keys;
-    private final Loop loop;
+
     private final WorkScheduler scheduler;
     private final SliceReplica slice;
     private final HomeOwnership ownership;
     private final CommandRunner runner;
-    private final SharedEffects effects;
-    private final Patience patience;
+
     private final Waiters waiters;
     private final Deque<Job> jobs = new ArrayDeque<>();
     private long jobsDone;
@@ -51,15 +48,14 @@ public final class TenantReplica implements WorkScheduler.Worker {
     TenantReplica(Shard shard, TenantRef ref, ShardContext context) {
         this.ref = ref;
         keys = new Keys(ref.seed());
-        loop = context.loop();
+
         scheduler = context.scheduler();
         slice = new SliceReplica(new Slice(keys, context.memory()));
         ownership = new HomeOwnership(() -> new HomeReplica(
                 shard.id(), new Home(keys, context.memory()), new Receipts(context.recentOutcomes()), shard.leap()));
-        effects = new SharedEffects(ref.id(), shard::group, context);
-        patience = new Patience(loop, scheduler, this::wakeIfReady);
-        runner = new CommandRunner(ref.id(), slice, ownership, shard.histories(), context.memory(), effects);
-        waiters = new Waiters(loop);
+
+        runner = new CommandRunner(ref.id(), slice, ownership, shard.histories(), context.memory());
+        waiters = new Waiters(context.loop());
     }
 
     public TenantRef ref() {
@@ -88,11 +84,11 @@ public final class TenantReplica implements WorkScheduler.Worker {
 
     /** Completes, between epochs, with whether the condition came true in time. */
     public CompletableFuture<Boolean> until(BooleanSupplier condition, long timeoutMillis) {
-        return hurryUntil(() -> !runner.isMidChange() && condition.getAsBoolean(), timeoutMillis);
+        return waiters.until(() -> !runner.isMidChange() && condition.getAsBoolean(), timeoutMillis);
     }
 
     public CompletableFuture<Void> untilSliceHas(long epoch) {
-        return orTryElsewhere(hurryUntil(() -> !runner.isChangingSlice() && slice.has(epoch), WAIT_MILLIS_MAX));
+        return orTryElsewhere(waiters.until(() -> !runner.isChangingSlice() && slice.has(epoch), WAIT_MILLIS_MAX));
     }
 
     /** The home, between epochs, once it has reached this position. Fails if it has left. */
@@ -110,7 +106,8 @@ public final class TenantReplica implements WorkScheduler.Worker {
     /** Completes once every command accepted so far has at least begun, which may be in the middle of an epoch. */
     public CompletableFuture<Void> untilBegun() {
         long accepted = jobsDone + jobs.size();
-        return orTryElsewhere(hurryUntil(() -> jobsDone + (runner.isMidChange() ? 1 : 0) >= accepted, WAIT_MILLIS_MAX));
+        return orTryElsewhere(
+                waiters.until(() -> jobsDone + (runner.isMidChange() ? 1 : 0) >= accepted, WAIT_MILLIS_MAX));
     }
 
     /** A time at which nothing was committed that has not run, given such a time for the shard's log as a whole. */
@@ -120,31 +117,19 @@ public final class TenantReplica implements WorkScheduler.Worker {
 
     CompletableFuture<List<Outcomes>> accept(Command command, long logFreshAt) {
         Job job = enqueue(command, logFreshAt);
-        wakeIfReady();
+        scheduler.wake(this);
         return job.result();
     }
 
-    void receive(Effects fromLeader) {
-        HomeReplica home = ownership.active();
-        if (home != null && home.isWhole()) {
-            effects.receive(fromLeader, home.rules());
-            wakeIfReady();
-        }
-    }
-
+    @Override
     public boolean hasWork() {
         return !jobs.isEmpty();
     }
 
     @Override
-    public boolean isReady() {
-        return hasWork() && !awaitsEffects(jobs.getFirst());
-    }
-
-    @Override
     public long work(long budget) {
         long done = 0;
-        while (done < budget && isReady()) {
+        while (done < budget && hasWork()) {
             done += step(budget - done);
         }
         waiters.recheck();
@@ -171,7 +156,7 @@ public final class TenantReplica implements WorkScheduler.Worker {
         while (!jobs.isEmpty()) {
             dequeue().completeExceptionally(replaced);
         }
-        effects.close();
+
         runner.close();
         ownership.close();
         slice.records().close();
@@ -231,29 +216,6 @@ public final class TenantReplica implements WorkScheduler.Worker {
         return runner.takeWork();
     }
 
-    private boolean awaitsEffects(Job job) {
-        HomeReplica home = ownership.active();
-        return job.command().kind() == Command.Kind.EVENTS
-                && home != null
-                && home.isWhole()
-                && effects.mayYetCome(home.rules())
-                && patience.lastsFor(job.acceptedAt());
-    }
-
-    private CompletableFuture<Boolean> hurryUntil(BooleanSupplier condition, long timeoutMillis) {
-        CompletableFuture<Boolean> met = waiters.until(condition, timeoutMillis);
-        if (!met.isDone()) {
-            patience.lose();
-        }
-        return met;
-    }
-
-    private void wakeIfReady() {
-        if (isReady()) {
-            scheduler.wake(this);
-        }
-    }
-
     private static CompletableFuture<Void> orTryElsewhere(CompletableFuture<Boolean> inTime) {
         return inTime.thenAccept(met -> {
             if (!met) {
@@ -263,7 +225,7 @@ public final class TenantReplica implements WorkScheduler.Worker {
     }
 
     private Job enqueue(Command command, long logFreshAt) {
-        var job = new Job(command, loop.millis(), logFreshAt, new CompletableFuture<>());
+        var job = new Job(command, logFreshAt, new CompletableFuture<>());
         jobs.add(job);
         scheduler.changeBacklog(command.byteSize());
         return job;
@@ -277,7 +239,7 @@ public final class TenantReplica implements WorkScheduler.Worker {
         return job.result();
     }
 
-    private record Job(Command command, long acceptedAt, long logFreshAt, CompletableFuture<List<Outcomes>> result) {}
+    private record Job(Command command, long logFreshAt, CompletableFuture<List<Outcomes>> result) {}
 
     /** The kinds of checkpoint chunk, in the order written. The ordinal is stored. */
     private enum Part {

@@ -59,11 +59,6 @@ public final class WorkScheduler {
         }
     }
 
-    /** Whether there is so much room for committed work that none of it needs doing soon. */
-    boolean hasRoomToSpare() {
-        return backlogBytes < BACKLOG_BYTES_MAX / 3;
-    }
-
     void changeBacklog(int bytes) {
         backlogBytes += bytes;
     }
@@ -86,11 +81,11 @@ public final class WorkScheduler {
         if (restMillis > 0) {
             resting.add(worker);
             loop.schedule(restMillis, () -> {
-                if (resting.remove(worker) && worker.isReady()) {
+                if (resting.remove(worker) && worker.hasWork()) {
                     unfinished.add(worker);
                 }
             });
-        } else if (worker.isReady()) {
+        } else if (worker.hasWork()) {
             unfinished.add(worker);
         }
         return work;
@@ -143,7 +138,7 @@ public final class WorkScheduler {
         /** Returns the work done, which is at least 1. */
         long work(long budget);
 
-        /** Whether it has work that it can do now. If that comes about later, it must be woken. */
-        boolean isReady();
+        /** It must be woken when work comes. */
+        boolean hasWork();
     }
 }

@@ -29,10 +29,7 @@ import io.idgraph.graph.policy.PolicyChange;
 import io.idgraph.graph.profile.Holds.PairState;
 import io.idgraph.graph.profile.Profile;
 import io.idgraph.graph.query.ProfileExport;
-import io.idgraph.graph.rules.Effects;
-import io.idgraph.graph.rules.Rules;
 import io.idgraph.graph.slice.Scan;
-import io.idgraph.graph.slice.Slice;
 import io.idgraph.graph.slice.Table;
 import io.idgraph.graph.state.Home;
 import io.idgraph.graph.table.Keys;
@@ -40,7 +37,6 @@ import io.idgraph.graph.table.Memory;
 import io.idgraph.platform.Loop;
 import io.idgraph.platform.Platform;
 import io.idgraph.replication.StateMachine.Snapshot;
-import io.idgraph.rpc.Calls;
 import io.idgraph.simulated.Mutator;
 import io.idgraph.simulated.World;
 import io.idgraph.wire.ByteReader;
@@ -54,13 +50,12 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
 /**
- * Damages what replicas take on trust from one another: commands, checkpoints and effects. Such input may stop a node
+ * Damages what replicas take on trust from one another: commands and checkpoints. Such input may stop a node
  * with an exception or change its answers. It must not hang it or fill its memory.
  */
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -71,7 +66,7 @@ class ReplicaFuzzTest {
     private static final int GIANT_LINE = 3;
     private static final int CHUNK_BYTES = 32;
     private static final ShardSettings SETTINGS =
-            new ShardSettings(1_000, 1, 12, CHUNK_BYTES, Long.MAX_VALUE, 0, 0, GIANT_LINE, true);
+            new ShardSettings(1_000, 1, 12, CHUNK_BYTES, Long.MAX_VALUE, 0, 0, GIANT_LINE);
 
     private static final EventBatch FIRST = batch(
             link(1, "login:a", "cookie:a1", "cookie:a2", "cookie:a3"),
@@ -125,26 +120,6 @@ class ReplicaFuzzTest {
             TenantReplica replica = newReplica();
             damaged.forEach(chunk -> replica.restore(new ByteReader(chunk)));
             finishAndRead(replica);
-        });
-    }
-
-    @Test
-    void effects() {
-        var keys = new Keys(TENANT.seed());
-        var leader = new Home(keys, memory);
-        var records = new Slice(keys, memory);
-        List<byte[]> sent = Stream.of(FIRST, CUT_INTO_TWINS, REPEATS_AND_A_JOIN)
-                .map(batch -> new Effects.Recorder().decide(leader, records, batch, 0, Long.MAX_VALUE))
-                .map(recorded ->
-                        new ByteWriter().add(recorded.effects()::writeTo).toBytes())
-                .toList();
-
-        fuzz(List.of(sent), damaged -> {
-            var home = new Home(keys, memory);
-            var slice = new Slice(keys, memory);
-            damaged.forEach(effects -> Effects.read(new ByteReader(effects)).copyTo(home, slice));
-            Rules.decide(home, slice, FIRST, 0, null, Long.MAX_VALUE);
-            drain(new ProfileExport(slice));
         });
     }
 
@@ -278,8 +253,7 @@ class ReplicaFuzzTest {
                     memory,
                     new ScratchFile(platform.disk(), Assertions::fail),
                     new WorkScheduler(loop, 1),
-                    new RecentOutcomes(),
-                    new EffectsPost(loop, new Calls(loop, platform.network())));
+                    new RecentOutcomes());
         } catch (IOException e) {
             throw new AssertionError(e);
         }

@@ -107,8 +107,7 @@ class SaveDirectory {
                 usual.heapBytesMax(),
                 usual.localQuestionBytes(),
                 /* busyEpochBytes= */ 0,
-                usual.lowGiantLine(),
-                usual.sharesEffects());
+                usual.lowGiantLine());
         return new TestCluster(directory, new NodeSettings(replication, ControlSettings.defaults(), shards));
     }
 
