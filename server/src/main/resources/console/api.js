@@ -160,6 +160,8 @@ export class TenantApi {
    */
   #get(call, query = {}) {
     const given = Object.entries(query).flatMap(([name, value]) => (value === undefined ? [] : [[name, value]]));
-    return this.#api.call(`${this.#path}/${call}?${new URLSearchParams(given)}`);
+    // A node refuses a bare plus where it could be part of a phone number or an address.
+    const encoded = new URLSearchParams(given).toString().replaceAll("+", "%20");
+    return this.#api.call(`${this.#path}/${call}?${encoded}`);
   }
 }

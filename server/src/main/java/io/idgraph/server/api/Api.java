@@ -27,6 +27,7 @@ public final class Api implements Application {
 
     private final List<Route> routes;
     private final Router router;
+    private final QueryCheck queryCheck;
     private final Authenticator authenticator;
     private final Metrics metrics;
     private final ReadShares readShares = new ReadShares();
@@ -59,6 +60,7 @@ public final class Api implements Application {
                 .flatMap(List::stream)
                 .toList();
         router = new Router(routes);
+        queryCheck = new QueryCheck(routes);
         rehearse();
     }
 
@@ -109,6 +111,7 @@ public final class Api implements Application {
     }
 
     private Admission admit(Route route, Call call) {
+        queryCheck.check(route, call.request());
         route.gate().check(call);
         boolean hasKey = call.caller() != null;
         String account = call.knownTenant() != null ? call.tenant() : hasKey ? OPERATOR_ACCOUNT : KEYLESS_ACCOUNT;

@@ -36,7 +36,7 @@ final class EventResults {
      * Prepares an answer.
      *
      * @param outcomes null if every event was refused
-     * @param discreet whether to hide all that would tell something of profiles, as from a write key
+     * @param discreet whether to tell no more of a saved event than whether it was held, as to a write key
      */
     EventResults(Submission submission, @Nullable Outcomes outcomes, boolean discreet) {
         this.submission = submission;
@@ -83,14 +83,15 @@ final class EventResults {
 
     private void writeSaved(Outcomes all, int event, @Nullable Remark remark, boolean isUnlink) {
         Status status = all.status(event);
+        boolean showStatus = status == Status.HELD || !discreet;
         boolean showHeld = status == Status.HELD && !discreet;
         if (remark == null && !showHeld && !isUnlink) {
-            out.raw(discreet ? SAVED_OPENING : OPENINGS[status.ordinal()]);
+            out.raw(showStatus ? OPENINGS[status.ordinal()] : SAVED_OPENING);
             JsonParts.number(out, all.position(event)).u8('}');
             return;
         }
         append(json -> {
-            json.writeStringField("status", discreet ? SAVED : status.text());
+            json.writeStringField("status", showStatus ? status.text() : SAVED);
             json.writeNumberField("position", all.position(event));
             if (showHeld) {
                 JsonParts.held(json, all.held(event));

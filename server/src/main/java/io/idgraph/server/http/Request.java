@@ -55,6 +55,10 @@ public final class Request {
         return head.headers().get(name);
     }
 
+    public String rawQuery() {
+        return uri.rawQuery();
+    }
+
     /** The query's parameters, with one character for each byte. */
     public Map<String, List<String>> query() {
         try {

@@ -83,13 +83,13 @@ class AccessTest {
     }
 
     @Test
-    void aWriteKeySendsOnlyLinksAndLearnsNothingOfProfiles() {
+    void aWriteKeySendsOnlyLinksAndSeesAHoldWithoutItsPairs() {
         JsonNode answer =
                 cluster.client(keys.get("write")).post(tenant + "/events", """
                 [{ts:1, identifiers:['login:a','device:k']}, {ts:1, identifiers:['login:b','device:k']},
                  {op:'unlink', id:'u', identifiers:['login:a','device:k']}]""").ok();
 
-        assertThat(answer.findValuesAsText("status")).containsExactly("saved", "saved", "refused");
+        assertThat(answer.findValuesAsText("status")).containsExactly("saved", "held", "refused");
         assertThat(answer.at("/results/1").fieldNames()).toIterable().containsExactly("status", "position");
         assertThat(answer.at("/results/2/reason").textValue()).isEqualTo("forbidden_op");
         assertThat(cluster.admin().get(tenant).ok().get("held").intValue()).isOne();

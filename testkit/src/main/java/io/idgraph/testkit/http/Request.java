@@ -93,6 +93,6 @@ public record Request(String method, String target, byte[] body) {
     }
 
     private static String encode(String text) {
-        return URLEncoder.encode(text, UTF_8);
+        return URLEncoder.encode(text, UTF_8).replace("+", "%20");
     }
 }
