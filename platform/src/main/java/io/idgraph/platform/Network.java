@@ -22,6 +22,9 @@ public interface Network {
     /** Calls back when a connection to a node breaks or is refused: a hint, for retrying sooner than a timeout. */
     void onUnreachable(Consumer<String> listener);
 
+    /** Rises with each message from another node. */
+    long messagesReceived();
+
     /** Which layer a message is for. */
     enum Lane {
         REPLICATION,

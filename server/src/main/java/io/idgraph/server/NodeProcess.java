@@ -2,8 +2,10 @@ package io.idgraph.server;
 
 import io.idgraph.cluster.Node;
 import io.idgraph.control.api.NodeInfo;
+import io.idgraph.platform.Disk;
 import io.idgraph.platform.Platform;
 import io.idgraph.platform.system.ClusterCredentials;
+import io.idgraph.platform.system.ClusterMembership;
 import io.idgraph.platform.system.FileDisk;
 import io.idgraph.platform.system.SystemLoop;
 import io.idgraph.platform.system.TcpNetwork;
@@ -16,6 +18,7 @@ import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CountDownLatch;
@@ -36,6 +39,7 @@ public final class NodeProcess implements AutoCloseable {
     private final HttpListener listener;
     private final CountDownLatch closed = new CountDownLatch(1);
     private @Nullable FileDisk disk;
+    private volatile @Nullable String stopReason;
 
     private NodeProcess(NodeOptions options) {
         this.options = options;
@@ -49,6 +53,7 @@ public final class NodeProcess implements AutoCloseable {
             CompletableFuture.supplyAsync(() -> ReplicaHost.format(disk), loop)
                     .thenCompose(Function.identity())
                     .join();
+            ClusterMembership.format(dataDirectory);
         } catch (CompletionException e) {
             Throwable cause = e.getCause() == null ? e : e.getCause();
             throw new IOException("cannot format " + dataDirectory + ": " + cause.getMessage(), cause);
@@ -81,18 +86,27 @@ public final class NodeProcess implements AutoCloseable {
         return options.advertisedUrl();
     }
 
-    public void awaitClose() throws InterruptedException {
+    /** Throws if the node had to stop by itself. */
+    public void awaitClose() throws IOException, InterruptedException {
         closed.await();
+        if (stopReason != null) {
+            throw new IOException(stopReason);
+        }
     }
 
     /** Stops at once. All that was acknowledged is on disk already, so there is nothing to save. */
     @Override
-    public synchronized void close() {
+    public void close() {
+        close(() -> {});
+    }
+
+    private synchronized void close(Runnable lastWrite) {
         if (closed.getCount() == 0) {
             return;
         }
         listener.close();
         loop.close();
+        lastWrite.run();
         try {
             if (disk != null) {
                 disk.close();
@@ -105,9 +119,12 @@ public final class NodeProcess implements AutoCloseable {
 
     private void open(ClusterCredentials credentials) throws IOException {
         SslContext tls = options.https() ? credentials.httpsContext() : null;
-        disk = new FileDisk(options.dataDirectory(), loop);
-        TcpNetwork network =
-                TcpNetwork.start(loop, options.id(), options.peer(), options.advertisedPeer(), credentials);
+        var platformDisk = new FileDisk(options.dataDirectory(), loop);
+        disk = platformDisk;
+        var membership = ClusterMembership.open(
+                options.dataDirectory(), options.id(), options.seeds().keySet(), OptionalLong.empty());
+        TcpNetwork network = TcpNetwork.start(loop, membership, options.peer(), options.advertisedPeer(), credentials);
+        network.turnedAway().thenAccept(reason -> stopAsDuplicate(platformDisk, reason));
         Platform platform = new Platform(loop, network, disk);
         CompletableFuture<Node> starting = CompletableFuture.supplyAsync(() -> newNode(platform), loop);
         Metrics metrics = new Metrics();
@@ -122,6 +139,13 @@ public final class NodeProcess implements AutoCloseable {
         var backend = new Api.Backend(
                 node.service(), node.administration(), node::isReady, credentials.adminKey(), options.openMetrics());
         listener.bind(options.http(), tls, new Api(backend, metrics));
+    }
+
+    /** The other process has made promises in this node's name, so the note may no longer vouch for this disk. */
+    private void stopAsDuplicate(Disk ownDisk, String reason) {
+        stopReason = reason + ". Give each node an ID of its own";
+        LOG.error("Stopping: {}", stopReason);
+        Thread.ofPlatform().name("stop").start(() -> close(() -> ownDisk.note(new byte[Disk.NOTE_BYTES])));
     }
 
     private Node newNode(Platform platform) {

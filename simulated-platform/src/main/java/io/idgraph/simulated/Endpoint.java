@@ -17,6 +17,7 @@ final class Endpoint implements Network {
     private final Map<Lane, Receiver> receivers = new EnumMap<>(Lane.class);
     private final List<Consumer<String>> unreachableListeners = new ArrayList<>();
     private final Set<String> addressBook = new HashSet<>();
+    private long messagesReceived;
 
     Endpoint(SimulatedNetwork network, String localNode, SimulatedLoop loop) {
         this.network = network;
@@ -56,6 +57,11 @@ final class Endpoint implements Network {
         unreachableListeners.add(listener);
     }
 
+    @Override
+    public long messagesReceived() {
+        return messagesReceived;
+    }
+
     boolean knows(String node) {
         return addressBook.contains(node);
     }
@@ -64,6 +70,7 @@ final class Endpoint implements Network {
     void receive(String fromNode, Lane lane, byte[] message) {
         addressBook.add(fromNode);
         loop.execute(() -> {
+            messagesReceived += fromNode.equals(localNode) ? 0 : 1;
             Receiver receiver = receivers.get(lane);
             if (receiver != null) {
                 receiver.receive(fromNode, message);

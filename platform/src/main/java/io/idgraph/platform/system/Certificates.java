@@ -39,7 +39,7 @@ import org.bouncycastle.util.IPAddress;
 final class Certificates {
     private static final X500Name AUTHORITY = new X500Name("CN=idgraph cluster authority");
     private static final X500Name NODE = new X500Name("CN=idgraph node");
-    private static final Duration VALIDITY = Duration.ofDays(3_650);
+    static final Duration VALIDITY = Duration.ofDays(3_650);
     private static final Duration CLOCK_SKEW = Duration.ofDays(1);
 
     private Certificates() {}
@@ -49,7 +49,8 @@ final class Certificates {
     static Pem newAuthority() throws IOException {
         try {
             KeyPair keys = newKeys();
-            X509v3CertificateBuilder certificate = draft(AUTHORITY, AUTHORITY, keys)
+            X509v3CertificateBuilder certificate = draft(
+                            AUTHORITY, AUTHORITY, keys, Instant.now().plus(VALIDITY))
                     .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
                     .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign));
             return sign(certificate, keys, keys.getPrivate());
@@ -58,7 +59,7 @@ final class Certificates {
         }
     }
 
-    static Pem issue(Pem authority, List<String> hosts) throws IOException {
+    static Pem issue(Pem authority, List<String> hosts, Instant expiry) throws IOException {
         if (hosts.isEmpty()) {
             throw new IllegalArgumentException("a certificate needs at least one host name or address");
         }
@@ -67,7 +68,7 @@ final class Certificates {
         KeyPurposeId[] purposes = {KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth};
         try {
             KeyPair keys = newKeys();
-            X509v3CertificateBuilder certificate = draft(issuer.getSubject(), NODE, keys)
+            X509v3CertificateBuilder certificate = draft(issuer.getSubject(), NODE, keys, expiry)
                     .addExtension(Extension.basicConstraints, true, new BasicConstraints(false))
                     .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
                     .addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(purposes))
@@ -95,14 +96,14 @@ final class Certificates {
         return generator.generateKeyPair();
     }
 
-    private static X509v3CertificateBuilder draft(X500Name issuer, X500Name subject, KeyPair keys)
+    private static X509v3CertificateBuilder draft(X500Name issuer, X500Name subject, KeyPair keys, Instant expiry)
             throws GeneralSecurityException, IOException {
         Instant now = Instant.now();
         return new JcaX509v3CertificateBuilder(
                         issuer,
                         new BigInteger(127, new SecureRandom()),
                         Date.from(now.minus(CLOCK_SKEW)),
-                        Date.from(now.plus(VALIDITY)),
+                        Date.from(expiry),
                         subject,
                         keys.getPublic())
                 .addExtension(

@@ -7,9 +7,14 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import java.io.File;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.security.cert.CertificateException;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
+import java.time.Instant;
 import java.util.HexFormat;
 import java.util.List;
 
@@ -62,15 +67,25 @@ public final class ClusterCredentials {
      * @param hosts the names and IP addresses by which HTTPS clients will reach the nodes
      */
     public void issueCertificate(List<String> hosts) throws IOException {
+        issueCertificate(hosts, Instant.now().plus(Certificates.VALIDITY));
+    }
+
+    void issueCertificate(List<String> hosts, Instant expiry) throws IOException {
         if (!Files.exists(caCertificate())) {
             save(Certificates.newAuthority(), CA_CERTIFICATE, CA_KEY);
         }
         Certificates.Pem authority = new Certificates.Pem(read(CA_CERTIFICATE), read(CA_KEY));
-        save(Certificates.issue(authority, hosts), NODE_CERTIFICATE, NODE_KEY);
+        save(Certificates.issue(authority, hosts, expiry), NODE_CERTIFICATE, NODE_KEY);
     }
 
     public boolean hasCertificate() {
         return Files.exists(directory.resolve(NODE_CERTIFICATE));
+    }
+
+    public CertificateCheck checkCertificate() throws IOException {
+        return new CertificateCheck(
+                certificates(NODE_CERTIFICATE),
+                Files.exists(caCertificate()) ? certificates(CA_CERTIFICATE) : List.of());
     }
 
     public String adminKey() {
@@ -109,6 +124,20 @@ public final class ClusterCredentials {
 
     byte[] clusterSecret() {
         return clusterSecret.getBytes(UTF_8);
+    }
+
+    private List<X509Certificate> certificates(String name) throws IOException {
+        try (InputStream in = Files.newInputStream(file(name).toPath())) {
+            List<X509Certificate> found = CertificateFactory.getInstance("X.509").generateCertificates(in).stream()
+                    .map(X509Certificate.class::cast)
+                    .toList();
+            if (found.isEmpty()) {
+                throw new CertificateException("it is empty");
+            }
+            return found;
+        } catch (CertificateException e) {
+            throw new IOException(directory.resolve(name) + " holds no certificate: " + e.getMessage(), e);
+        }
     }
 
     private void save(Certificates.Pem pem, String certificateName, String keyName) throws IOException {

@@ -1,6 +1,8 @@
 package io.idgraph.platform.system;
 
 import io.idgraph.platform.Network;
+import io.idgraph.wire.ByteReader;
+import io.idgraph.wire.ByteWriter;
 import io.idgraph.wire.MalformedException;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -8,13 +10,16 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.util.concurrent.CompletableFuture;
+import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
 /** One TCP connection to another node, used in both directions: its handshake, its input, and its signs of life. */
 final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
-    private static final int HANDSHAKE_BYTES_MAX = 1024;
+    private static final int HANDSHAKE_BYTES_MAX = 1536;
 
     private final Channel channel;
     private final Handshake handshake;
@@ -23,7 +28,10 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     private final Events events;
     private final FrameReader reader = new FrameReader();
     private final CompletableFuture<Void> handshakeEnded = new CompletableFuture<>();
-    private Handshake.@Nullable Identity claimed;
+    private @Nullable Hello claimed;
+    private @Nullable Verdict verdict;
+    private boolean failed;
+    private String remoteHost = "";
     private State state = State.HANDSHAKING;
     private boolean owesReceipt;
     private boolean awaitsReceipt;
@@ -38,13 +46,22 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
 
     /** What a connection tells its network. */
     interface Events {
-        void authenticated(Connection connection, Handshake.Identity peer);
+        /** The peer knows the cluster secret. */
+        Verdict judge(Connection connection, Hello peer);
+
+        /** Each end has welcomed the other. */
+        void authenticated(Connection connection, Hello peer);
+
+        void refusedBy(Hello peer, Verdict verdict);
+
+        void answeredPing(String node, long token);
 
         void received(String node, Frame message);
 
         void writable(String node);
 
-        void refused(Connection connection, String reason);
+        /** Called once at most, and not for a connection that merely broke. */
+        void failed(Connection connection, Throwable cause);
     }
 
     /** @param dialedNode who must answer, or null for a connection that the other side opened */
@@ -67,6 +84,22 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
         return channel;
     }
 
+    /** Who the other end says it is. */
+    @Nullable
+    Hello claimed() {
+        return claimed;
+    }
+
+    @Nullable
+    String dialedNode() {
+        return dialedNode;
+    }
+
+    /** Known also after the connection has closed. */
+    String remoteHost() {
+        return remoteHost;
+    }
+
     boolean isOpen() {
         return state == State.OPEN && channel.isActive();
     }
@@ -80,6 +113,13 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
         owesReceipt = false;
         idleTicks = 0;
         channel.writeAndFlush(messages).addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
+    }
+
+    void ping(long token) {
+        if (isOpen()) {
+            awaitsReceipt = true;
+            send(new Frame(Frame.PING, new ByteWriter().i64(token).toBytes()));
+        }
     }
 
     void tick() {
@@ -103,6 +143,9 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
 
     @Override
     public void channelActive(ChannelHandlerContext context) {
+        if (channel.remoteAddress() instanceof InetSocketAddress remote) {
+            remoteHost = remote.getHostString();
+        }
         send(new Frame(Frame.HELLO, handshake.hello()));
     }
 
@@ -130,27 +173,56 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
 
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-        if (!(cause instanceof IOException) && channel.isActive()) {
-            events.refused(this, String.valueOf(cause.getMessage()));
-        }
+        fail(cause);
         abort();
+    }
+
+    @Override
+    public void userEventTriggered(ChannelHandlerContext context, Object event) {
+        if (event instanceof SslHandshakeCompletionEvent tls && !tls.isSuccess()) {
+            fail(tls.cause());
+        }
+    }
+
+    private void fail(Throwable cause) {
+        if (!failed && (cause instanceof SSLException || !(cause instanceof IOException))) {
+            failed = true;
+            events.failed(this, cause);
+        }
     }
 
     private void take(Frame frame) {
         if (claimed == null) {
             claimed = handshake.readHello(expect(Frame.HELLO, frame));
             send(new Frame(Frame.PROOF, handshake.proof()));
-        } else if (state == State.HANDSHAKING) {
+        } else if (verdict == null) {
             handshake.verify(expect(Frame.PROOF, frame));
             if (dialedNode != null && !dialedNode.equals(claimed.node())) {
                 throw new MalformedException("it is " + claimed.node() + ", not " + dialedNode);
             }
-            state = State.OPEN;
-            events.authenticated(this, claimed);
-            handshakeEnded.complete(null);
+            verdict = events.judge(this, claimed);
+            send(verdict.toFrame());
+        } else if (state == State.HANDSHAKING) {
+            Verdict theirs = Verdict.read(expect(Frame.VERDICT, frame));
+            if (verdict.isWelcome() && theirs.isWelcome()) {
+                state = State.OPEN;
+                events.authenticated(this, claimed);
+                handshakeEnded.complete(null);
+            } else {
+                // A stranger's word counts for nothing.
+                if (verdict.isWelcome()) {
+                    events.refusedBy(claimed, theirs);
+                }
+                state = State.RETIRING;
+                abort();
+            }
         } else if (frame.kind() >= Frame.FIRST_LANE) {
             noteMessageBytes();
             events.received(claimed.node(), frame);
+        } else if (frame.kind() == Frame.PING) {
+            send(new Frame(Frame.PONG, frame.body()));
+        } else if (frame.kind() == Frame.PONG) {
+            events.answeredPing(claimed.node(), new ByteReader(frame.body()).i64());
         } else if (frame.kind() == Frame.GOODBYE) {
             state = State.RETIRING;
             awaitsReceipt = true;
@@ -168,7 +240,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     }
 
     /** Closes below any TLS handler, which would first wait to flush to a peer that may be gone. */
-    private void abort() {
+    void abort() {
         ChannelHandlerContext first = channel.pipeline().firstContext();
         if (first != null) {
             first.close();

@@ -16,6 +16,14 @@ record Frame(int kind, byte[] body) {
     /** The sender will write nothing more on this connection, and nothing is wrong. */
     static final int GOODBYE = 3;
 
+    /** The last step of the handshake. */
+    static final int VERDICT = 4;
+
+    /** Asks for a {@link #PONG} with the same body. */
+    static final int PING = 5;
+
+    static final int PONG = 6;
+
     /** A message's kind is this plus its lane. */
     static final int FIRST_LANE = 8;
 

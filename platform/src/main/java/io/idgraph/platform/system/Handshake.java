@@ -14,7 +14,7 @@ import javax.crypto.spec.SecretKeySpec;
  * then a MAC of its role and both hellos, so a proof is of no use on another connection or in the other direction.
  */
 final class Handshake {
-    private static final int PROTOCOL_VERSION = 2;
+    private static final int PROTOCOL_VERSION = 3;
     private static final int NONCE_BYTES = 16;
     private static final String MAC = "HmacSHA256";
     private static final SecureRandom RANDOM = new SecureRandom();
@@ -24,18 +24,14 @@ final class Handshake {
     private final byte[] hello;
     private byte[] peerHello = new byte[0];
 
-    /** Who a node says it is, and where it listens. */
-    record Identity(String node, String address) {}
-
-    Handshake(byte[] secret, Identity local, boolean dialer) {
+    Handshake(byte[] secret, Hello local, boolean dialer) {
         this.secret = secret;
         this.dialer = dialer;
         byte[] nonce = new byte[NONCE_BYTES];
         RANDOM.nextBytes(nonce);
         this.hello = new ByteWriter()
                 .varint(PROTOCOL_VERSION)
-                .string(local.node())
-                .string(local.address())
+                .add(local::writeTo)
                 .raw(nonce)
                 .toBytes();
     }
@@ -45,14 +41,14 @@ final class Handshake {
     }
 
     /** The identity is only a claim until {@link #verify} has passed. */
-    Identity readHello(byte[] message) {
+    Hello readHello(byte[] message) {
         peerHello = message;
         ByteReader in = new ByteReader(message);
         long version = in.varint();
         if (version != PROTOCOL_VERSION) {
             throw new MalformedException("it speaks protocol version " + version + ", not " + PROTOCOL_VERSION);
         }
-        return new Identity(in.string(), in.string());
+        return Hello.read(in);
     }
 
     byte[] proof() {

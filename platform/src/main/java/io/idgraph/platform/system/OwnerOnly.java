@@ -33,9 +33,17 @@ final class OwnerOnly {
 
     /** A crash leaves the old file or the whole new one. */
     static void write(Path directory, String name, String text) throws IOException {
+        write(directory, name, text.getBytes(UTF_8));
+    }
+
+    static void write(Path directory, String name, byte[] content) throws IOException {
         Path draft = Files.createTempFile(directory, name, ".new", asFileAttribute(fromString("rw-------")));
-        Files.writeString(draft, text, UTF_8, StandardOpenOption.WRITE, StandardOpenOption.SYNC);
-        Files.move(draft, directory.resolve(name), ATOMIC_MOVE);
+        try {
+            Files.write(draft, content, StandardOpenOption.WRITE, StandardOpenOption.SYNC);
+            Files.move(draft, directory.resolve(name), ATOMIC_MOVE);
+        } finally {
+            Files.deleteIfExists(draft);
+        }
         sync(directory);
     }
 

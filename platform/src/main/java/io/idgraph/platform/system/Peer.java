@@ -44,12 +44,6 @@ final class Peer {
         }
     }
 
-    /** The node itself has said where it is. */
-    void confirm(String ownAddress) {
-        address = ownAddress;
-        otherAddress = null;
-    }
-
     void tryOtherAddress() {
         if (otherAddress != null) {
             learn(otherAddress);

@@ -1,6 +1,7 @@
 package io.idgraph.platform.system;
 
 import io.idgraph.platform.Network;
+import io.idgraph.platform.Problem;
 import io.idgraph.wire.MalformedException;
 import io.netty.channel.Channel;
 import java.io.IOException;
@@ -12,6 +13,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -28,7 +30,8 @@ public final class TcpNetwork implements Network {
     private static final int WARNING_GAP_MILLIS = 10_000;
 
     private final SystemLoop loop;
-    private final Handshake.Identity local;
+    private final String localNode;
+    private final Gatekeeper gatekeeper;
     private final byte[] secret;
     private final PeerTimeouts timeouts;
     private final PeerSockets sockets;
@@ -38,16 +41,19 @@ public final class TcpNetwork implements Network {
     private final List<Consumer<String>> unreachableListeners = new ArrayList<>();
     private final Connection.Events events = new ConnectionEvents();
     private long nextWarningMillis;
+    private long messagesReceived;
 
     private TcpNetwork(
             SystemLoop loop,
-            Handshake.Identity local,
+            ClusterMembership membership,
+            String advertised,
             ClusterCredentials credentials,
             boolean tls,
             PeerTimeouts timeouts)
             throws IOException {
         this.loop = loop;
-        this.local = local;
+        this.localNode = membership.node();
+        this.gatekeeper = new Gatekeeper(loop, membership, advertised);
         this.secret = credentials.clusterSecret();
         this.timeouts = timeouts;
         this.sockets = new PeerSockets(loop, credentials, tls, timeouts);
@@ -59,7 +65,11 @@ public final class TcpNetwork implements Network {
      * @param advertised the {@code host:port} at which other nodes reach this one
      */
     public static TcpNetwork start(
-            SystemLoop loop, String node, InetSocketAddress listen, String advertised, ClusterCredentials credentials)
+            SystemLoop loop,
+            ClusterMembership membership,
+            InetSocketAddress listen,
+            String advertised,
+            ClusterCredentials credentials)
             throws IOException {
         if (listen.isUnresolved()) {
             throw new IOException("unknown host " + listen.getHostString());
@@ -68,18 +78,19 @@ public final class TcpNetwork implements Network {
         if (tls && !credentials.hasCertificate()) {
             throw new IOException("listening beyond loopback needs TLS, but the credentials have no certificate");
         }
-        return start(loop, new Handshake.Identity(node, advertised), listen, credentials, tls, PeerTimeouts.DEFAULT);
+        return start(loop, membership, listen, advertised, credentials, tls, PeerTimeouts.DEFAULT);
     }
 
     static TcpNetwork start(
             SystemLoop loop,
-            Handshake.Identity local,
+            ClusterMembership membership,
             InetSocketAddress listen,
+            String advertised,
             ClusterCredentials credentials,
             boolean tls,
             PeerTimeouts timeouts)
             throws IOException {
-        TcpNetwork network = new TcpNetwork(loop, local, credentials, tls, timeouts);
+        TcpNetwork network = new TcpNetwork(loop, membership, advertised, credentials, tls, timeouts);
         network.sockets.listen(listen, channel -> network.adopt(channel, null));
         loop.execute(() -> loop.every(timeouts.tickMillis(), network::tick));
         return network;
@@ -87,14 +98,14 @@ public final class TcpNetwork implements Network {
 
     @Override
     public String localNode() {
-        return local.node();
+        return localNode;
     }
 
     @Override
     public void send(String node, Lane lane, byte[] message) {
         if (message.length > MESSAGE_BYTES_MAX) {
             warn("Dropped a message of " + message.length + " bytes for " + node);
-        } else if (node.equals(local.node())) {
+        } else if (node.equals(localNode)) {
             loop.execute(() -> deliver(node, lane, message));
         } else {
             Peer peer = peer(node);
@@ -116,6 +127,21 @@ public final class TcpNetwork implements Network {
     @Override
     public void onUnreachable(Consumer<String> listener) {
         unreachableListeners.add(listener);
+    }
+
+    @Override
+    public long messagesReceived() {
+        return messagesReceived;
+    }
+
+    /** Why handshakes have failed lately. */
+    public List<Problem> problems() {
+        return gatekeeper.problems();
+    }
+
+    /** Completes, with the reason, if another process has this node's ID and keeps it. This one must then stop. */
+    public CompletableFuture<String> turnedAway() {
+        return gatekeeper.turnedAway();
     }
 
     int connectionCount() {
@@ -151,7 +177,7 @@ public final class TcpNetwork implements Network {
     }
 
     private void adopt(Channel channel, @Nullable Peer dialed) {
-        Handshake handshake = new Handshake(secret, local, dialed != null);
+        Handshake handshake = new Handshake(secret, gatekeeper.hello(), dialed != null);
         Connection connection =
                 new Connection(channel, handshake, dialed == null ? null : dialed.node, timeouts, events);
         channel.pipeline().addLast(connection);
@@ -205,9 +231,30 @@ public final class TcpNetwork implements Network {
 
     private final class ConnectionEvents implements Connection.Events {
         @Override
-        public void authenticated(Connection connection, Handshake.Identity identity) {
+        public Verdict judge(Connection connection, Hello peer) {
+            boolean hadCluster = gatekeeper.hasCluster();
+            Verdict verdict = gatekeeper.judge(peer, connection);
+            if (gatekeeper.hasCluster() != hadCluster) {
+                // Those were with other empty nodes, which may join another cluster.
+                List.copyOf(connections).stream().filter(Connection::isOpen).forEach(Connection::abort);
+            }
+            return verdict;
+        }
+
+        @Override
+        public void refusedBy(Hello peer, Verdict verdict) {
+            gatekeeper.refusedBy(peer, verdict);
+        }
+
+        @Override
+        public void answeredPing(String node, long token) {
+            gatekeeper.outlived(node, token);
+        }
+
+        @Override
+        public void authenticated(Connection connection, Hello identity) {
             Peer peer = peer(identity.node());
-            peer.confirm(identity.address());
+            peer.learn(identity.address());
             peer.connection = connection;
             connection.channel().closeFuture().addListener(closed -> {
                 if (connection.equals(peer.connection) && !connection.isRetiring()) {
@@ -219,6 +266,7 @@ public final class TcpNetwork implements Network {
 
         @Override
         public void received(String node, Frame message) {
+            messagesReceived++;
             int lane = message.kind() - Frame.FIRST_LANE;
             if (lane < LANES.length) {
                 loop.runNow(() -> deliver(node, LANES[lane], message.body()));
@@ -231,8 +279,27 @@ public final class TcpNetwork implements Network {
         }
 
         @Override
-        public void refused(Connection connection, String reason) {
-            warn("Closed the peer connection with " + connection.channel().remoteAddress() + ": " + reason);
+        public void failed(Connection connection, Throwable cause) {
+            String certificate = HandshakeFailures.certificateTrouble(cause);
+            String reason = certificate != null ? certificate : cause.getMessage();
+            String peer = nameOf(connection);
+            if (certificate == null && connection.dialedNode() == null && connection.claimed() == null) {
+                // More likely a port scan than a node.
+                warn("Closed the peer connection with " + peer + ": " + reason);
+            } else {
+                gatekeeper.failed(peer, "handshake", "cannot connect with " + peer + ": " + reason);
+            }
+        }
+
+        private String nameOf(Connection connection) {
+            String dialed = connection.dialedNode();
+            Hello claimed = connection.claimed();
+            if (dialed != null) {
+                return Gatekeeper.nameOf(dialed, peer(dialed).address);
+            } else if (claimed != null) {
+                return Gatekeeper.nameOf(claimed);
+            }
+            return "a caller at " + connection.remoteHost();
         }
     }
 }

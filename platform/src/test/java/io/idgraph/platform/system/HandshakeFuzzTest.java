@@ -21,7 +21,7 @@ class HandshakeFuzzTest {
     @Test
     void aSoundHandshakeOpensHoweverItIsCut() {
         for (int i = 0; i < 100; i++) {
-            assertThat(dial(0)).containsExactly("authenticated", "received");
+            assertThat(dial(0)).containsExactly("judged", "authenticated", "received");
         }
     }
 
@@ -36,15 +36,16 @@ class HandshakeFuzzTest {
     private List<String> dial(int damage) {
         var events = new Recorder(new ArrayList<>());
         var channel = new EmbeddedChannel();
-        var listener = new Handshake(SECRET, new Handshake.Identity("a", "a:1"), false);
+        var listener = new Handshake(SECRET, new Hello("a", "a:1", ClusterId.upgraded(1), 1, 0), false);
         channel.pipeline().addLast(new Connection(channel, listener, null, PeerTimeouts.DEFAULT, events));
-        var dialer = new Handshake(SECRET, new Handshake.Identity("b", "b:1"), true);
+        var dialer = new Handshake(SECRET, new Hello("b", "b:1", ClusterId.upgraded(1), 2, 0), true);
         dialer.readHello(listener.hello());
 
         ByteBuf sent = new Frame(Frame.HELLO, dialer.hello()).writeTo(Unpooled.buffer());
         new Frame(Frame.PROOF, dialer.proof()).writeTo(sent);
         int at = random.nextInt(sent.writerIndex());
         sent.setByte(at, sent.getByte(at) ^ damage);
+        Verdict.WELCOME.toFrame().writeTo(sent);
         byte[] bytes = ByteBufUtil.getBytes(
                 Frame.message(Network.Lane.CALLS, new byte[9]).writeTo(sent));
         for (int start = 0, length; start < bytes.length && channel.isOpen(); start += length) {
@@ -57,7 +58,19 @@ class HandshakeFuzzTest {
 
     private record Recorder(List<String> heard) implements Connection.Events {
         @Override
-        public void authenticated(Connection connection, Handshake.Identity peer) {
+        public Verdict judge(Connection connection, Hello peer) {
+            heard.add("judged");
+            return Verdict.WELCOME;
+        }
+
+        @Override
+        public void refusedBy(Hello peer, Verdict verdict) {}
+
+        @Override
+        public void answeredPing(String node, long token) {}
+
+        @Override
+        public void authenticated(Connection connection, Hello peer) {
             heard.add("authenticated");
         }
 
@@ -70,7 +83,7 @@ class HandshakeFuzzTest {
         public void writable(String node) {}
 
         @Override
-        public void refused(Connection connection, String reason) {
+        public void failed(Connection connection, Throwable cause) {
             heard.add("refused");
         }
     }

@@ -121,7 +121,7 @@ class TcpNetworkTest {
         a.send("b", (byte) 2);
         assertThat(next(a.unreachable)).isEqualTo("b");
 
-        TestNode returned = new TestNode("b", b.port, credentials, false, PATIENT);
+        TestNode returned = new TestNode(TestNode.member(directory, "b", 1), b.port, credentials, false, PATIENT);
         nodes.add(returned);
         a.send("b", (byte) 3);
 
@@ -132,7 +132,7 @@ class TcpNetworkTest {
     void givesUpAConnectionThatSwallowsWhatIsSent() throws Exception {
         TestNode a = start("a", new PeerTimeouts(20, 500, NEVER, 10, NEVER));
         TestNode b = connected(a, "b", PATIENT);
-        Semaphore thaw = freeze(b);
+        Semaphore thaw = b.freeze();
 
         a.send("b", (byte) 2);
 
@@ -259,7 +259,8 @@ class TcpNetworkTest {
         ClusterCredentials secretsOnly = ClusterCredentials.create(directory.resolve("plain"));
         try (SystemLoop loop = new SystemLoop(failure -> {})) {
             assertThatIOException()
-                    .isThrownBy(() -> TcpNetwork.start(loop, "a", new InetSocketAddress(0), "a:1", secretsOnly))
+                    .isThrownBy(() -> TcpNetwork.start(
+                            loop, TestNode.member(directory, "a", 1), new InetSocketAddress(0), "a:1", secretsOnly))
                     .withMessageContaining("needs TLS");
         }
     }
@@ -276,17 +277,6 @@ class TcpNetworkTest {
         assertThat(callee.inbox).isEmpty();
     }
 
-    private static Semaphore freeze(TestNode node) {
-        Semaphore frozen = new Semaphore(0);
-        Semaphore thaw = new Semaphore(0);
-        node.loop.execute(() -> {
-            frozen.release();
-            thaw.acquireUninterruptibly();
-        });
-        frozen.acquireUninterruptibly();
-        return thaw;
-    }
-
     private TestNode connected(TestNode caller, String name, PeerTimeouts timeouts) throws Exception {
         TestNode callee = start(name, timeouts);
         caller.learn(name, callee.port);
@@ -301,7 +291,7 @@ class TcpNetworkTest {
 
     private TestNode start(String name, ClusterCredentials with, boolean tls, PeerTimeouts timeouts)
             throws IOException {
-        TestNode node = new TestNode(name, freePort(), with, tls, timeouts);
+        TestNode node = new TestNode(TestNode.member(directory, name, 1), freePort(), with, tls, timeouts);
         nodes.add(node);
         return node;
     }

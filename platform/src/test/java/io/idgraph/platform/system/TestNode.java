@@ -8,9 +8,14 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
 
 /** A loop and a network on a loopback port, with what they have heard. */
@@ -25,19 +30,24 @@ final class TestNode implements AutoCloseable {
 
     record Received(String from, Lane lane, byte[] message) {}
 
-    TestNode(String name, int port, ClusterCredentials credentials, boolean tls, PeerTimeouts timeouts)
+    TestNode(ClusterMembership membership, int port, ClusterCredentials credentials, boolean tls, PeerTimeouts timeouts)
             throws IOException {
-        this.name = name;
+        this.name = membership.node();
         this.port = port;
         InetSocketAddress listen = new InetSocketAddress(InetAddress.getLoopbackAddress(), port);
-        network =
-                TcpNetwork.start(loop, new Handshake.Identity(name, address(port)), listen, credentials, tls, timeouts);
+        network = TcpNetwork.start(loop, membership, listen, address(port), credentials, tls, timeouts);
         run(() -> {
             for (Lane lane : Lane.values()) {
                 network.listen(lane, (from, message) -> inbox.add(new Received(from, lane, message)));
             }
             network.onUnreachable(unreachable::add);
         });
+    }
+
+    /** Of a cluster whose mark is this number. */
+    static ClusterMembership member(Path parent, String name, long cluster) throws IOException {
+        return ClusterMembership.open(
+                Files.createTempDirectory(parent, name), name, Set.of(), OptionalLong.of(cluster));
     }
 
     static int freePort() throws IOException {
@@ -58,6 +68,18 @@ final class TestNode implements AutoCloseable {
 
     void send(String node, byte... message) {
         run(() -> network.send(node, Lane.CALLS, message));
+    }
+
+    /** Holds the loop until the result is released. */
+    Semaphore freeze() {
+        Semaphore frozen = new Semaphore(0);
+        Semaphore thaw = new Semaphore(0);
+        loop.execute(() -> {
+            frozen.release();
+            thaw.acquireUninterruptibly();
+        });
+        frozen.acquireUninterruptibly();
+        return thaw;
     }
 
     void run(Runnable task) {

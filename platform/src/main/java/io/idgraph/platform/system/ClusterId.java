@@ -1,0 +1,69 @@
+package io.idgraph.platform.system;
+
+import io.idgraph.wire.ByteReader;
+import io.idgraph.wire.ByteWriter;
+import java.util.Collection;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+
+/**
+ * What tells one cluster from another that has the same node IDs and credentials: a random mark for each founder.
+ * Founders are formatted apart and may first start days apart, so a node can lack some marks. Two IDs name the same
+ * cluster unless they differ in their founders or in a mark that both have.
+ */
+record ClusterId(SortedMap<String, Long> marks) {
+    static final long NO_MARK = 0;
+
+    /** That of an empty disk, which has yet to join. */
+    static final ClusterId NONE = new ClusterId(new TreeMap<>());
+
+    /** No node can have this name. */
+    private static final String BEFORE_UPGRADE = "";
+
+    static ClusterId foundedBy(Collection<String> founders, String self, long mark) {
+        SortedMap<String, Long> marks = new TreeMap<>();
+        founders.forEach(founder -> marks.put(founder, founder.equals(self) ? mark : NO_MARK));
+        return new ClusterId(marks);
+    }
+
+    /** For a cluster older than these IDs. Its one mark comes from data that all its nodes have. */
+    static ClusterId upgraded(long mark) {
+        return foundedBy(List.of(BEFORE_UPGRADE), BEFORE_UPGRADE, mark);
+    }
+
+    static ClusterId read(ByteReader in) {
+        SortedMap<String, Long> marks = new TreeMap<>();
+        in.list(item -> marks.put(item.string(), item.i64()));
+        return new ClusterId(marks);
+    }
+
+    void writeTo(ByteWriter out) {
+        out.list(marks.entrySet(), (mark, item) -> item.string(mark.getKey()).i64(mark.getValue()));
+    }
+
+    boolean isKnown() {
+        return !marks.isEmpty();
+    }
+
+    boolean agreesWith(ClusterId other) {
+        return marks.keySet().equals(other.marks.keySet()) && with(other).equals(other.with(this));
+    }
+
+    /** This ID, with the marks that only the other has. */
+    ClusterId with(ClusterId other) {
+        SortedMap<String, Long> merged = new TreeMap<>(marks);
+        merged.replaceAll((founder, mark) -> mark != NO_MARK ? mark : other.marks.getOrDefault(founder, NO_MARK));
+        return new ClusterId(merged);
+    }
+
+    /** Four digits of each mark. */
+    @Override
+    public String toString() {
+        return marks.values().stream()
+                .map(mark -> mark == NO_MARK ? "????" : HexFormat.of().toHexDigits(mark, 4))
+                .collect(Collectors.joining("-"));
+    }
+}

@@ -1,0 +1,134 @@
+package io.idgraph.platform.system;
+
+import io.idgraph.platform.Problem;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Which node of which cluster a data directory is. A directory never changes clusters. An empty one joins the cluster
+ * that most of its seeds are in, and exchanges no message with a member of any until then.
+ */
+public final class ClusterMembership {
+    private static final Logger LOG = LoggerFactory.getLogger(ClusterMembership.class);
+
+    /** How long an empty node waits for more seeds before it goes by the nodes that it has met. */
+    private static final long SEEDS_WAIT_MILLIS = 2_000;
+
+    private final Path directory;
+    private final String node;
+    private final Set<String> otherSeeds;
+    private final Map<String, ClusterId> met = new TreeMap<>();
+    private long firstMetMillis;
+    private ClusterId cluster;
+    private @Nullable ClusterFile saved;
+    private boolean saveFailed;
+
+    private ClusterMembership(Path directory, String node, Set<String> seeds, ClusterId cluster) {
+        this.directory = directory;
+        this.node = node;
+        this.otherSeeds = seeds.stream().filter(seed -> !seed.equals(node)).collect(Collectors.toSet());
+        this.cluster = cluster;
+    }
+
+    /** Lets the directory found a cluster, and keeps it from joining one that has had a founder of its name. */
+    public static void format(Path directory) throws IOException {
+        ClusterFile.FORMATTED.save(directory);
+    }
+
+    /**
+     * The caller must hold the directory's lock.
+     *
+     * @param upgradeMark for data from before clusters had IDs: a number that only this cluster's nodes can derive from
+     *     their data, or 0 if it has none to derive it from
+     */
+    public static ClusterMembership open(Path directory, String node, Set<String> seeds, OptionalLong upgradeMark)
+            throws IOException {
+        ClusterFile file = ClusterFile.load(directory);
+        ClusterId cluster;
+        if (file == null) {
+            cluster = upgradeMark.isPresent() ? ClusterId.upgraded(upgradeMark.getAsLong()) : ClusterId.NONE;
+        } else if (file.equals(ClusterFile.FORMATTED) && seeds.contains(node)) {
+            cluster = ClusterId.foundedBy(seeds, node, new SecureRandom().nextLong(1, Long.MAX_VALUE));
+            // Peers will remember the mark, so it may never be drawn again.
+            file = new ClusterFile(node, cluster);
+            file.save(directory);
+        } else if (file.node().equals(node) || file.equals(ClusterFile.FORMATTED)) {
+            cluster = file.cluster();
+        } else {
+            throw new IOException(directory + " holds the data of node " + file.node() + ", not of " + node);
+        }
+        var membership = new ClusterMembership(directory, node, seeds, cluster);
+        membership.saved = file;
+        membership.save();
+        return membership;
+    }
+
+    String node() {
+        return node;
+    }
+
+    ClusterId cluster() {
+        return cluster;
+    }
+
+    /** Learns what there is to learn from a node that has proved that it knows the cluster secret. */
+    void meet(String peer, ClusterId theirs, long nowMillis) {
+        if (cluster.isKnown()) {
+            cluster = cluster.agreesWith(theirs) ? cluster.with(theirs) : cluster;
+        } else if (theirs.isKnown()) {
+            firstMetMillis = met.isEmpty() ? nowMillis : firstMetMillis;
+            met.put(peer, theirs);
+            long seedsFor =
+                    otherSeeds.stream().filter(seed -> isIn(seed, theirs)).count();
+            long allFor =
+                    met.keySet().stream().filter(other -> isIn(other, theirs)).count();
+            if (2 * seedsFor > otherSeeds.size()
+                    || (nowMillis - firstMetMillis >= SEEDS_WAIT_MILLIS && 2 * allFor > met.size())) {
+                cluster = theirs;
+                LOG.info("Joining the cluster {}", cluster);
+            }
+        }
+        save();
+    }
+
+    List<Problem> problems() {
+        boolean torn = !cluster.isKnown()
+                && met.values().stream().anyMatch(one -> !met.values().stream().allMatch(one::agreesWith));
+        return torn
+                ? List.of(new Problem(
+                        "other_cluster",
+                        "cannot tell which cluster to join, as its peers are in several: " + met
+                                + ". Stop those that do not belong, and restart this node"))
+                : List.of();
+    }
+
+    /** What a full disk does not take is tried again later, and can be learned again. */
+    void save() {
+        var file = new ClusterFile(node, cluster);
+        try {
+            if (!file.equals(saved)) {
+                file.save(directory);
+                saved = file;
+            }
+        } catch (IOException e) {
+            if (!saveFailed) {
+                LOG.warn("Could not save the cluster's ID, and will keep trying: {}", e.toString());
+            }
+            saveFailed = true;
+        }
+    }
+
+    private boolean isIn(String peer, ClusterId some) {
+        return some.agreesWith(met.getOrDefault(peer, ClusterId.NONE));
+    }
+}

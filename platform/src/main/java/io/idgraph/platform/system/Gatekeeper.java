@@ -1,0 +1,88 @@
+package io.idgraph.platform.system;
+
+import io.idgraph.platform.Loop;
+import io.idgraph.platform.Problem;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Decides which of the processes that know the cluster secret this node talks to, and remembers why not. */
+final class Gatekeeper {
+    private final Loop loop;
+    private final ClusterMembership membership;
+    private final String address;
+    private final long process;
+    private final NodeIdClaims claims = new NodeIdClaims();
+    private final HandshakeFailures failures = new HandshakeFailures();
+    private final CompletableFuture<String> turnedAway = new CompletableFuture<>();
+
+    Gatekeeper(Loop loop, ClusterMembership membership, String address) {
+        this.loop = loop;
+        this.membership = membership;
+        this.address = address;
+        this.process = loop.random().nextLong(1, Long.MAX_VALUE);
+    }
+
+    Hello hello() {
+        return new Hello(membership.node(), address, membership.cluster(), process, loop.millis());
+    }
+
+    boolean hasCluster() {
+        return membership.cluster().isKnown();
+    }
+
+    Verdict judge(Hello peer, Connection connection) {
+        membership.meet(peer.node(), peer.cluster(), loop.millis());
+        ClusterId ours = membership.cluster();
+        if (ours.isKnown() != peer.cluster().isKnown()) {
+            return Verdict.LATER;
+        }
+        Verdict verdict = ours.agreesWith(peer.cluster())
+                ? claims.judge(peer, connection, loop.millis())
+                : new Verdict(
+                        Verdict.Kind.OTHER_CLUSTER,
+                        "%s has the data of another cluster (%s, where this node's is %s). Stop the node that does not belong, or start it on an empty directory, without init"
+                                .formatted(nameOf(peer), peer.cluster(), ours));
+        if (verdict.isWelcome()) {
+            failures.clear(nameOf(peer));
+        } else if (!verdict.equals(Verdict.LATER)) {
+            failed(nameOf(peer), verdict.kind().name().toLowerCase(Locale.ROOT), verdict.reason());
+        }
+        return verdict;
+    }
+
+    /** Both ends see for themselves that their clusters differ, but only the other knows of a duplicate. */
+    void refusedBy(Hello peer, Verdict verdict) {
+        if (verdict.kind() == Verdict.Kind.DUPLICATE_NODE) {
+            turnedAway.complete(peer.node() + " says that " + verdict.reason());
+        }
+    }
+
+    void outlived(String node, long rival) {
+        claims.outlived(node, rival);
+    }
+
+    void failed(String peer, String kind, String message) {
+        failures.add(peer, new Problem(kind, message), loop.millis());
+    }
+
+    CompletableFuture<String> turnedAway() {
+        return turnedAway;
+    }
+
+    List<Problem> problems() {
+        membership.save();
+        return Stream.concat(membership.problems().stream(), failures.problems(loop.millis()).stream())
+                .toList();
+    }
+
+    static String nameOf(Hello peer) {
+        return nameOf(peer.node(), peer.address());
+    }
+
+    static String nameOf(String node, @Nullable String address) {
+        return node + " at " + address;
+    }
+}

@@ -1,0 +1,20 @@
+package io.idgraph.platform.system;
+
+import io.idgraph.wire.ByteReader;
+import io.idgraph.wire.ByteWriter;
+
+/**
+ * Who is at one end of a connection.
+ *
+ * @param address where it listens
+ * @param process drawn at each start
+ */
+record Hello(String node, String address, ClusterId cluster, long process, long uptimeMillis) {
+    static Hello read(ByteReader in) {
+        return new Hello(in.string(), in.string(), ClusterId.read(in), in.i64(), in.varint());
+    }
+
+    void writeTo(ByteWriter out) {
+        out.string(node).string(address).add(cluster::writeTo).i64(process).varint(uptimeMillis);
+    }
+}

@@ -1,0 +1,96 @@
+package io.idgraph.platform.system;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedSet;
+
+/**
+ * Keeps each node ID to one process. Two with one ID would each make promises that the other does not know of.
+ *
+ * <p>The process that a peer is connected to keeps the ID for as long as it answers, and loses it for good once it has
+ * failed and another has come.
+ */
+final class NodeIdClaims {
+    /** Until a holder has been known for this long, other peers may have met a rival first. All then prefer the older. */
+    private static final long SETTLED_MILLIS = 5_000;
+
+    private static final int OUSTED_KEPT = 1_024;
+
+    private final Map<String, Holder> holders = new HashMap<>();
+    private final SequencedSet<Long> ousted = new LinkedHashSet<>();
+
+    private static final class Holder {
+        final Hello hello;
+        final long metMillis;
+        final List<Connection> connections = new ArrayList<>();
+
+        /** A rival whose coming it has provably outlived. */
+        long outlived;
+
+        /** Whether its last connection broke, and was not closed for being idle. */
+        boolean failed;
+
+        Holder(Hello hello, long metMillis) {
+            this.hello = hello;
+            this.metMillis = metMillis;
+        }
+    }
+
+    Verdict judge(Hello claim, Connection connection, long nowMillis) {
+        Holder holder = holders.get(claim.node());
+        if (holder != null && holder.hello.process() != claim.process()) {
+            Verdict verdict = contest(holder, claim, nowMillis);
+            if (!verdict.isWelcome()) {
+                return verdict;
+            }
+            oust(holder);
+            holder = null;
+        }
+        Holder winner = holder == null ? new Holder(claim, nowMillis) : holder;
+        holders.put(claim.node(), winner);
+        winner.connections.add(connection);
+        connection.channel().closeFuture().addListener(_ -> {
+            winner.connections.remove(connection);
+            winner.failed = !connection.isRetiring();
+        });
+        return Verdict.WELCOME;
+    }
+
+    /** The node has answered the ping that a rival's claim caused. */
+    void outlived(String node, long rival) {
+        Holder holder = holders.get(node);
+        if (holder != null) {
+            holder.outlived = rival;
+        }
+    }
+
+    private Verdict contest(Holder holder, Hello claim, long nowMillis) {
+        if (ousted.contains(claim.process()) || holder.outlived == claim.process()) {
+            return new Verdict(
+                    Verdict.Kind.DUPLICATE_NODE,
+                    "two processes have the node ID " + claim.node() + ": the one at " + holder.hello.address()
+                            + " keeps it, and the one at " + claim.address() + " is turned away");
+        }
+        long knownMillis = nowMillis - holder.metMillis;
+        boolean claimIsOlder = claim.uptimeMillis() > holder.hello.uptimeMillis() + knownMillis;
+        if (holder.connections.isEmpty() || (knownMillis < SETTLED_MILLIS && claimIsOlder)) {
+            return Verdict.WELCOME;
+        }
+        // A dead holder's connections break on this, or are given up for their silence.
+        List.copyOf(holder.connections).forEach(connection -> connection.ping(claim.process()));
+        return Verdict.LATER;
+    }
+
+    private void oust(Holder holder) {
+        if (holder.failed || !holder.connections.isEmpty()) {
+            ousted.add(holder.hello.process());
+        }
+        if (ousted.size() > OUSTED_KEPT) {
+            ousted.removeFirst();
+        }
+        List.copyOf(holder.connections).forEach(Connection::abort);
+    }
+}

@@ -1,0 +1,33 @@
+package io.idgraph.platform.system;
+
+import io.idgraph.wire.ByteReader;
+import io.idgraph.wire.ByteWriter;
+
+/** What one end of a connection decides, and tells the other, once it knows who that is. */
+record Verdict(Kind kind, String reason) {
+    static final Verdict WELCOME = new Verdict(Kind.WELCOME, "");
+    static final Verdict LATER = new Verdict(Kind.LATER, "");
+
+    enum Kind {
+        WELCOME,
+        /** Nothing is known to be wrong, but something must be found out first. */
+        LATER,
+        OTHER_CLUSTER,
+        /** Another process has the refused one's node ID, and keeps it. */
+        DUPLICATE_NODE
+    }
+
+    static Verdict read(byte[] body) {
+        var in = new ByteReader(body);
+        return new Verdict(in.constant(Kind.values()), in.string());
+    }
+
+    Frame toFrame() {
+        return new Frame(
+                Frame.VERDICT, new ByteWriter().constant(kind).string(reason).toBytes());
+    }
+
+    boolean isWelcome() {
+        return kind == Kind.WELCOME;
+    }
+}

@@ -1,0 +1,232 @@
+package io.idgraph.platform.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.concurrent.Semaphore;
+import java.util.function.BooleanSupplier;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Strangers, duplicates and bad certificates, on real sockets. */
+@Timeout(60)
+class GatekeeperTest {
+    private static final int NEVER = 1_000_000;
+    private static final PeerTimeouts PATIENT = new PeerTimeouts(20, 500, NEVER, NEVER, NEVER);
+    private static final Set<String> FOUNDERS = Set.of("a", "b", "c");
+
+    private final List<TestNode> nodes = new ArrayList<>();
+    private ClusterCredentials credentials;
+
+    @TempDir
+    Path directory;
+
+    @BeforeEach
+    void createCredentials() throws IOException {
+        credentials = ClusterCredentials.create(directory.resolve("credentials"));
+        credentials.issueCertificate(List.of("localhost"));
+    }
+
+    @AfterEach
+    void closeNodes() {
+        nodes.forEach(TestNode::close);
+        assertThat(nodes).allMatch(node -> node.failures.isEmpty());
+    }
+
+    @Test
+    void aNewFounderAndANodeOfAnEarlierClusterTurnEachOtherAwayByName() throws Exception {
+        TestNode oldC = founder("c");
+        assertReaches(founder("a"), oldC);
+        TestNode a = founder("a");
+
+        assertRefused(a, oldC, "c at localhost:" + oldC.port + " has the data of another cluster", "a at localhost");
+
+        assertReaches(a, founder("b"));
+        assertReaches(a, founder("c"));
+    }
+
+    @Test
+    void upgradedClustersAreToldApartByTheirMarks() throws Exception {
+        TestNode a = start(TestNode.member(directory, "a", 1), PATIENT);
+
+        assertRefused(a, start(TestNode.member(directory, "b", 2), PATIENT), "another cluster", "another cluster");
+        assertRefused(a, founder("c"), "another cluster", "another cluster");
+        assertReaches(a, start(TestNode.member(directory, "d", ClusterId.NO_MARK), PATIENT));
+    }
+
+    @Test
+    void anEmptyNodeJoinsMostOfItsSeedsEvenIfAStrangerCallsFirst() throws IOException {
+        Path data = Files.createDirectory(directory.resolve("d"));
+        ClusterMembership empty = ClusterMembership.open(data, "d", FOUNDERS, OptionalLong.empty());
+
+        empty.meet("c", ClusterId.upgraded(2), 0);
+        empty.meet("a", ClusterId.upgraded(1), 10);
+        empty.meet("c", ClusterId.upgraded(2), 60_000);
+        assertThat(empty.cluster()).isEqualTo(ClusterId.NONE);
+        assertThat(empty.problems()).hasSize(1);
+        empty.meet("b", ClusterId.upgraded(1), 60_010);
+
+        assertThat(ClusterMembership.open(data, "d", FOUNDERS, OptionalLong.empty())
+                        .cluster())
+                .isEqualTo(ClusterId.upgraded(1));
+        assertThatIOException()
+                .isThrownBy(() -> ClusterMembership.open(data, "e", FOUNDERS, OptionalLong.empty()))
+                .withMessageContaining("holds the data of node d");
+    }
+
+    @Test
+    void aNodeWhoseFileIsDamagedLearnsItsClusterFromTheOneSeedThatIsLeft() throws Exception {
+        Path data = Files.createDirectory(directory.resolve("b"));
+        Files.writeString(data.resolve(ClusterFile.NAME), "not what was written");
+
+        assertReaches(start(ClusterMembership.open(data, "b", FOUNDERS, OptionalLong.empty()), PATIENT), founder("a"));
+    }
+
+    @Test
+    void aSecondProcessWithALiveNodesIdIsTurnedAway() throws Exception {
+        TestNode a = member("a", PATIENT);
+        TestNode first = member("b", PATIENT);
+        assertReaches(first, a);
+        TestNode second = member("b", PATIENT);
+
+        callUntil(second, a, second.network.turnedAway()::isDone);
+
+        String clash = "the node ID b: the one at localhost:" + first.port + " keeps it";
+        assertThat(second.network.turnedAway().join()).contains(clash);
+        assertThat(troubleOf(a)).contains(clash);
+        assertReaches(a, first);
+        assertThat(first.network.turnedAway()).isNotDone();
+    }
+
+    @Test
+    void aSilentNodeIsReplacedAndMayNotComeBack() throws Exception {
+        TestNode a = member("a", new PeerTimeouts(20, 500, NEVER, 50, NEVER));
+        TestNode silent = member("b", PATIENT);
+        assertReaches(silent, a);
+        Semaphore thaw = silent.freeze();
+        TestNode replacement = member("b", PATIENT);
+
+        assertReaches(replacement, a);
+        replacement.close();
+        thaw.release();
+
+        callUntil(silent, a, silent.network.turnedAway()::isDone);
+        assertThat(replacement.network.turnedAway()).isNotDone();
+    }
+
+    @Test
+    void bothEndsSayThatACertificateHasExpired() throws Exception {
+        TestNode sound = secure("a", credentials);
+        credentials.issueCertificate(List.of("localhost"), Instant.now().minusSeconds(60));
+        TestNode expired = secure("b", credentials);
+
+        assertRefused(
+                sound,
+                expired,
+                "b at localhost:" + expired.port + ": its certificate has expired",
+                "this node's certificate");
+        assertRefused(
+                expired,
+                sound,
+                "a at localhost:" + sound.port + ": it says that this node's certificate has expired",
+                "its certificate has expired");
+    }
+
+    @Test
+    void bothEndsSayThatACertificateIsFromAnotherAuthority() throws Exception {
+        ClusterCredentials theirs = ClusterCredentials.create(directory.resolve("theirs"));
+        theirs.issueCertificate(List.of("localhost"));
+
+        assertRefused(
+                secure("a", credentials),
+                secure("b", theirs),
+                "its certificate is from another authority",
+                "does not accept this node's certificate");
+
+        Files.copy(credentials.caCertificate(), theirs.caCertificate(), StandardCopyOption.REPLACE_EXISTING);
+        assertThat(theirs.checkCertificate().problems(Instant.now()).toString())
+                .contains("not signed by the authority");
+    }
+
+    @Test
+    void aCertificatesEndIsAnnouncedAMonthAhead() throws IOException {
+        Instant expiry =
+                Instant.ofEpochSecond(Instant.now().plus(Duration.ofDays(40)).getEpochSecond());
+        credentials.issueCertificate(List.of("localhost"), expiry);
+        CertificateCheck check = credentials.checkCertificate();
+
+        assertThat(check.problems(Instant.now())).isEmpty();
+        assertThat(check.problems(expiry.minus(Duration.ofDays(29))).toString()).contains("expires at " + expiry);
+        assertThat(check.problems(expiry.plusSeconds(1)).toString()).contains("expired at " + expiry);
+    }
+
+    private static void assertRefused(TestNode caller, TestNode callee, String callerSays, String calleeSays)
+            throws InterruptedException {
+        callUntil(
+                caller,
+                callee,
+                () -> troubleOf(caller).contains(callerSays)
+                        && troubleOf(callee).contains(calleeSays));
+        caller.unreachable.clear();
+        caller.send(callee.name, (byte) 2);
+        assertThat(TestNode.next(caller.unreachable)).isEqualTo(callee.name);
+        assertThat(callee.inbox).noneMatch(received -> received.message()[0] == 2);
+    }
+
+    private static void assertReaches(TestNode caller, TestNode callee) throws InterruptedException {
+        callee.inbox.clear();
+        callUntil(
+                caller,
+                callee,
+                () -> callee.inbox.stream().anyMatch(message -> message.from().equals(caller.name)));
+    }
+
+    private static void callUntil(TestNode caller, TestNode callee, BooleanSupplier condition)
+            throws InterruptedException {
+        caller.learn(callee.name, callee.port);
+        for (int i = 0; !condition.getAsBoolean(); i++) {
+            assertThat(i)
+                    .as("tries, with %s and %s", troubleOf(caller), troubleOf(callee))
+                    .isLessThan(1_000);
+            caller.send(callee.name, (byte) 1);
+            Thread.sleep(20);
+        }
+    }
+
+    private static String troubleOf(TestNode node) {
+        return node.get(node.network::problems).toString();
+    }
+
+    private TestNode founder(String name) throws IOException {
+        Path data = Files.createTempDirectory(directory, name);
+        ClusterMembership.format(data);
+        return start(ClusterMembership.open(data, name, FOUNDERS, OptionalLong.empty()), PATIENT);
+    }
+
+    private TestNode member(String name, PeerTimeouts timeouts) throws IOException {
+        return start(TestNode.member(directory, name, 1), timeouts);
+    }
+
+    private TestNode secure(String name, ClusterCredentials with) throws IOException {
+        nodes.add(new TestNode(TestNode.member(directory, name, 1), TestNode.freePort(), with, true, PATIENT));
+        return nodes.getLast();
+    }
+
+    private TestNode start(ClusterMembership membership, PeerTimeouts timeouts) throws IOException {
+        nodes.add(new TestNode(membership, TestNode.freePort(), credentials, false, timeouts));
+        return nodes.getLast();
+    }
+}
