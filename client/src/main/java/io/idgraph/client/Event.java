@@ -10,9 +10,17 @@ import org.jspecify.annotations.Nullable;
  * same one whenever that decision is sent again.
  */
 public record Event(
-        String op, @Nullable String id, @Nullable Long ts, List<String> identifiers) {
+        String op,
+        @Nullable String id,
+        @Nullable Long ts,
+        List<String> identifiers,
+        @Nullable Boolean confirmed) {
     public Event {
         identifiers = List.copyOf(identifiers);
+    }
+
+    public Event(String op, @Nullable String id, @Nullable Long ts, List<String> identifiers) {
+        this(op, id, ts, identifiers, null);
     }
 
     /** Says that the identifiers were seen together. Give the event's own time, not the time of sending. */
@@ -45,6 +53,11 @@ public record Event(
 
     /** This event with another time. */
     public Event at(long millis) {
-        return new Event(op, id, millis, identifiers);
+        return new Event(op, id, millis, identifiers, confirmed);
+    }
+
+    /** This link, vouching that its emails are the person's own, so that a second one is not held as unconfirmed. */
+    public Event asConfirmed() {
+        return new Event(op, id, ts, identifiers, true);
     }
 }

@@ -67,6 +67,20 @@ class EverydayCommandsTest {
     }
 
     @Test
+    void aLinkThatIsRepeatedByItsIdNeverUndoesAnUnlink() throws IOException {
+        SharedCluster.newTenant("again", Map.of());
+        Run untimed = run("link -t again --id e1 login:a cookie:b");
+        assertThat(untimed.exitCode()).isNotEqualTo(Exit.OK);
+        assertThat(untimed.err()).contains("--ts");
+
+        String link = "link -t again --id e1 --ts 2026-01-31T09:30:00Z --confirmed login:a cookie:b";
+        assertThat(status(link)).isEqualTo("applied");
+        assertThat(status("unlink -t again login:a cookie:b")).isEqualTo("applied");
+        assertThat(status(link)).isEqualTo("stale");
+        assertThat(run("log -t again").succeeded().out()).contains("\"confirmed\":true");
+    }
+
+    @Test
     void aWriteKeyLinksAndDoesNothingElse() throws IOException {
         SharedCluster.newTenant("keyed", Map.of());
         JsonNode made = run("keys create -t keyed --scope write").json();

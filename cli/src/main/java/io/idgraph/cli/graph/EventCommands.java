@@ -22,7 +22,19 @@ public final class EventCommands {
     private EventCommands() {}
 
     @Command(name = "link", description = "Say that identifiers were seen together.")
-    public static final class Link extends Send {}
+    public static final class Link extends Send {
+        @Option(names = "--confirmed", description = "Vouch that the emails are this person's own.")
+        private boolean confirmed;
+
+        @Override
+        Event event() {
+            if (hasIdButNoTime()) {
+                throw new IllegalArgumentException(
+                        "a link is safe to repeat by its time, not by its ID; give --ts as well");
+            }
+            return confirmed ? super.event().asConfirmed() : super.event();
+        }
+    }
 
     @Command(name = "unlink", description = "Retract the links among identifiers.")
     public static final class Unlink extends Send {}
@@ -47,8 +59,9 @@ public final class EventCommands {
         @Option(
                 names = "--id",
                 paramLabel = "ID",
-                description = "The event's ID. Give one to make the command safe to repeat. Default: a new one.")
-        private String id = UUID.randomUUID().toString();
+                description = "The event's ID, which makes the command safe to repeat; a link needs --ts too."
+                        + " Default: a new one.")
+        private @Nullable String id;
 
         @Option(names = "--ts", paramLabel = "TIME", description = "Epoch milliseconds or RFC 3339. Default: now.")
         private @Nullable String ts;
@@ -59,11 +72,18 @@ public final class EventCommands {
 
         @Override
         public Integer call() throws IOException {
-            Event event = new Event(command.name(), id, millis(), identifiers);
-            JsonNode result = tenant().call(Request.of("POST", "events").withJson(List.of(event)))
+            JsonNode result = tenant().call(Request.of("POST", "events").withJson(List.of(event())))
                     .at("/results/0");
             terminal.show(result);
             return result.path("status").asText().equals("refused") ? Exit.REFUSED : Exit.OK;
+        }
+
+        Event event() {
+            return new Event(command.name(), id == null ? UUID.randomUUID().toString() : id, millis(), identifiers);
+        }
+
+        boolean hasIdButNoTime() {
+            return id != null && ts == null;
         }
 
         private long millis() {

@@ -18,22 +18,25 @@ final class BatchCheck {
         for (; in.hasMore(); count++) {
             hasLinks |= skipEvent(in) == Op.LINK;
         }
-        require(count > 0, "a batch is empty");
+        require(count > 0 && count <= EventBatch.EVENTS_MAX, "a batch is empty or has too many events");
         require(header == EventBatch.header(count, hasLinks), "a batch's header disagrees with its events");
     }
 
     private static Op skipEvent(ByteReader in) {
         int header = in.u8();
-        int code = header >> EventBatch.OP_SHIFT & EventBatch.OP_MASK;
+        boolean isLong = (header & EventBatch.LONG_HEADER) == EventBatch.LONG_HEADER;
+        int code = isLong ? header & EventBatch.COUNT_MASK : header >> EventBatch.OP_SHIFT & EventBatch.OP_MASK;
         require(code < OPS.length, "an event has an unknown op");
         Op op = OPS[code];
+        require(!isLong || (in.u8() & ~Flags.KNOWN) == 0, "an event has an unknown flag");
+        int identifiers = isLong ? in.u8() : (header & EventBatch.COUNT_MASK) + 1;
         in.zigzag();
         if ((header & EventBatch.HAS_ID) != 0) {
             PackedText.skipChecked(in.u8(), in);
         } else {
             require(op == Op.LINK, "an event lacks its ID");
         }
-        int identifiers = (header & EventBatch.COUNT_MASK) + 1;
+        require(identifiers <= Event.IDENTIFIERS_MAX, "an event has too many identifiers");
         require(identifiers >= op.fewestIdentifiers(), "an event has too few identifiers");
         skipIdentifiers(identifiers, in);
         return op;

@@ -5,6 +5,15 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** One event as objects, for reading the log and for tests. Hot paths use {@link EventCursor}. */
-public record Event(Op op, @Nullable String id, long ts, List<Identifier> identifiers) {
+public record Event(Op op, @Nullable String id, long ts, List<Identifier> identifiers, int flags) {
     public static final int IDENTIFIERS_MAX = 16;
+
+    public Event(Op op, @Nullable String id, long ts, List<Identifier> identifiers) {
+        this(op, id, ts, identifiers, Flags.NONE);
+    }
+
+    /** Whether it has this one of the {@link Flags}. */
+    public boolean is(int flag) {
+        return (flags & flag) != 0;
+    }
 }

@@ -19,18 +19,25 @@ import org.jspecify.annotations.Nullable;
  * stored format:
  *
  * <pre>
- * batch    4 bytes: the number of events times 2, plus 1 if any is a link; then the events
- * event    a header byte: 1 bit "has an ID", 3 bits op, 4 bits identifiers less one
+ * batch    3 bytes: the number of events times 2, plus 1 if any is a link
+ *          a byte of zeros: its bits are kept for announcing fields of the whole batch, such as who sent it and when
+ *          the events
+ * event    a short header, one byte: 1 bit "has an ID", 3 bits op, 4 bits identifiers less one
+ *          or a long one: 1 bit "has an ID", 3 ones, 4 bits op; a byte of {@link Flags}; identifiers, as a varint
  *          ts, as a zigzag varint
  *          the ID if there is one: an encoding byte and {@link PackedText}
- *          the packed identifiers, strongest first
+ *          the packed identifiers, in the order of {@code PackedIdentifier.compare}
  * </pre>
+ *
+ * An event has the short header if that can say all, so batches from before the long one need no converting.
  */
 public final class EventBatch {
     static final int HAS_ID = 0x80;
     static final int OP_SHIFT = 4;
     static final int OP_MASK = 7;
     static final int COUNT_MASK = 15;
+    static final int LONG_HEADER = OP_MASK << OP_SHIFT;
+    static final int EVENTS_MAX = (1 << 23) - 1;
 
     private static final int HEADER_BYTES = Integer.BYTES;
 
@@ -62,7 +69,7 @@ public final class EventBatch {
 
     public static EventBatch of(List<Event> events) {
         Builder builder = new Builder();
-        events.forEach(event -> builder.add(event.op(), event.id(), event.ts(), event.identifiers()));
+        events.forEach(event -> builder.add(event));
         return builder.build();
     }
 
@@ -149,21 +156,30 @@ public final class EventBatch {
 
         /** The identifiers may come in any order and may repeat. */
         public Builder add(Op op, @Nullable String id, long ts, List<Identifier> identifiers) {
+            return add(new Event(op, id, ts, identifiers));
+        }
+
+        public Builder add(Event event) {
             IdentifierSet set = new IdentifierSet();
-            identifiers.forEach(identifier -> set.add(identifier.packed(), 0));
-            byte[] idBytes = id == null ? new byte[0] : id.getBytes(UTF_8);
-            return add(op, idBytes, 0, idBytes.length, ts, set);
+            event.identifiers().forEach(identifier -> set.add(identifier.packed(), 0));
+            byte[] id = Objects.requireNonNullElse(event.id(), "").getBytes(UTF_8);
+            return add(event.op(), event.flags(), id, 0, id.length, event.ts(), set);
         }
 
         /** Does not allocate. The ID is UTF-8; a length of 0 means there is none. */
-        public Builder add(Op op, byte[] id, int idStart, int idLength, long ts, IdentifierSet identifiers) {
+        public Builder add(Op op, int flags, byte[] id, int idStart, int idLength, long ts, IdentifierSet identifiers) {
             if (identifiers.overflowed() || identifiers.size() < op.fewestIdentifiers()) {
                 throw new IllegalArgumentException("wrong number of identifiers for " + op.text());
             }
             if (idLength > PackedText.BYTES_MAX || (idLength == 0 && op != Op.LINK)) {
                 throw new IllegalArgumentException("missing or overlong id for " + op.text());
             }
-            out.u8((idLength > 0 ? HAS_ID : 0) | op.ordinal() << OP_SHIFT | identifiers.size() - 1);
+            int hasId = idLength > 0 ? HAS_ID : 0;
+            if (flags == Flags.NONE) {
+                out.u8(hasId | op.ordinal() << OP_SHIFT | identifiers.size() - 1);
+            } else {
+                out.u8(hasId | LONG_HEADER | op.ordinal()).u8(flags).varint(identifiers.size());
+            }
             out.zigzag(ts);
             if (idLength > 0) {
                 int encodingAt = out.size();
@@ -176,7 +192,7 @@ public final class EventBatch {
             return this;
         }
 
-        /** Copies the event that the cursor is at, which must be a link, and leaves out its ID. */
+        /** Copies the event that the cursor is at, which must be a link, and leaves out its ID and flags. */
         public void addWithoutId(EventCursor link) {
             int start = link.identifierOffset(0);
             out.u8(Op.LINK.ordinal() << OP_SHIFT | (link.identifierCount() - 1)).zigzag(link.ts());

@@ -16,7 +16,10 @@ public final class EventCursor {
     private final ByteReader in;
     private final int[] offsets = new int[Event.IDENTIFIERS_MAX + 1];
     private int index = -1;
-    private int header;
+    private boolean hasId;
+    private int op;
+    private int flags;
+    private int count;
     private long ts;
     private int idOffset;
 
@@ -46,7 +49,17 @@ public final class EventCursor {
         index = walk.taken++;
         // The batch has been checked, so its bytes are read without the reader's own checks.
         int at = in.position();
-        header = bytes[at++];
+        int header = bytes[at++];
+        hasId = (header & EventBatch.HAS_ID) != 0;
+        if ((header & EventBatch.LONG_HEADER) == EventBatch.LONG_HEADER) {
+            op = header & EventBatch.COUNT_MASK;
+            flags = bytes[at++];
+            count = bytes[at++]; // No op has more identifiers than a varint of one byte counts.
+        } else {
+            op = header >> EventBatch.OP_SHIFT & EventBatch.OP_MASK;
+            flags = Flags.NONE;
+            count = (header & EventBatch.COUNT_MASK) + 1;
+        }
         long zigzag = 0;
         for (int shift = 0, next = -1; next < 0; shift += 7) {
             next = bytes[at++];
@@ -54,10 +67,9 @@ public final class EventCursor {
         }
         ts = zigzag >>> 1 ^ -(zigzag & 1);
         idOffset = at;
-        if (hasId()) {
+        if (hasId) {
             at += 1 + PackedText.length(bytes[at], bytes, at + 1);
         }
-        int count = identifierCount();
         for (int i = 0; i < count; i++) {
             offsets[i] = at;
             at += PackedIdentifier.length(bytes, at);
@@ -78,7 +90,12 @@ public final class EventCursor {
     }
 
     public Op op() {
-        return OPS[header >> EventBatch.OP_SHIFT & EventBatch.OP_MASK];
+        return OPS[op];
+    }
+
+    /** Whether the event has this one of the {@link Flags}. */
+    public boolean is(int flag) {
+        return (flags & flag) != 0;
     }
 
     public long ts() {
@@ -87,11 +104,11 @@ public final class EventCursor {
 
     /** Allocates. Only a link can be without one. */
     public @Nullable String id() {
-        return hasId() ? PackedText.read(array()[idOffset], array(), idOffset + 1) : null;
+        return hasId ? PackedText.read(array()[idOffset], array(), idOffset + 1) : null;
     }
 
     public int identifierCount() {
-        return (header & EventBatch.COUNT_MASK) + 1;
+        return count;
     }
 
     /** The array in which {@link #identifierOffset} points. */
@@ -117,15 +134,11 @@ public final class EventCursor {
         for (int i = 0; i < identifierCount(); i++) {
             identifiers.add(identifier(i));
         }
-        return new Event(op(), id(), ts, identifiers);
+        return new Event(op(), id(), ts, identifiers, flags);
     }
 
     /** Where in {@link #array} the next event starts. */
     int nextOffset() {
         return in.position();
-    }
-
-    private boolean hasId() {
-        return (header & EventBatch.HAS_ID) != 0;
     }
 }

@@ -18,7 +18,7 @@ class EventBatchTest {
     private static final List<Event> EVENTS = List.of(
             new Event(Op.LINK, null, -5, List.of(LOGIN, COOKIE)),
             new Event(Op.UNLINK, "\u00e9-1", 1_767_225_600_000L, List.of(LOGIN, COOKIE)),
-            new Event(Op.UNBLOCK, "b", 0, cookies(16)));
+            new Event(Op.UNBLOCK, "b", 0, cookies(16), Flags.RECEIVED));
 
     @Test
     void readsBackInPlaceAmongOtherBytes() {
@@ -33,6 +33,26 @@ class EventBatchTest {
         assertThat(batch.count()).isEqualTo(3);
         assertThat(batch.hasLinks()).isTrue();
         assertThat(in.u8()).isEqualTo(9);
+    }
+
+    @Test
+    void onlyAnEventWithFlagsPaysForThem() {
+        Event plain = EVENTS.getFirst();
+        Event confirmed = new Event(Op.LINK, null, plain.ts(), plain.identifiers(), Flags.CONFIRMED);
+        EventBatch batch = EventBatch.of(List.of(confirmed, plain));
+
+        batch.check();
+        assertThat(batch.events()).containsExactly(confirmed, plain);
+        int identifierBytes = LOGIN.packed().length + COOKIE.packed().length;
+        assertThat(batch.slice(1, 2).byteSize()).isEqualTo(6 + identifierBytes);
+        assertThat(batch.slice(0, 1).byteSize()).isEqualTo(8 + identifierBytes);
+    }
+
+    @Test
+    void refusesFlagsOfALaterRelease() {
+        EventBatch batch = EventBatch.of(List.of(new Event(Op.LINK, null, 1, List.of(LOGIN), 1 << 2)));
+
+        assertThatThrownBy(batch::check).isInstanceOf(MalformedException.class);
     }
 
     @Test

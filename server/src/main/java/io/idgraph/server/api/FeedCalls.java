@@ -3,6 +3,7 @@ package io.idgraph.server.api;
 import com.fasterxml.jackson.core.JsonGenerator;
 import io.idgraph.cluster.history.LogEntry;
 import io.idgraph.graph.event.Event;
+import io.idgraph.graph.event.Flags;
 import io.idgraph.graph.result.Change;
 import io.idgraph.server.http.JsonFields;
 import io.idgraph.server.http.Response;
@@ -63,6 +64,12 @@ record FeedCalls(Tenants tenants) {
                 json.writeStringField("id", event.id());
                 json.writeNumberField("ts", event.ts());
                 JsonParts.texts(json, "identifiers", event.identifiers());
+                if (event.is(Flags.CONFIRMED)) {
+                    json.writeBooleanField("confirmed", true);
+                }
+                if (event.is(Flags.RECEIVED)) {
+                    json.writeBooleanField("received", true);
+                }
             }
         }
     }

@@ -13,6 +13,8 @@ final class NativeFormat implements EventFormat {
     private static final byte[] ID = "id".getBytes(US_ASCII);
     private static final byte[] TS = "ts".getBytes(US_ASCII);
     private static final byte[] IDENTIFIERS = "identifiers".getBytes(US_ASCII);
+    private static final byte[] CONFIRMED = "confirmed".getBytes(US_ASCII);
+    private static final byte[] TRUE = "true".getBytes(US_ASCII);
     private static final Op[] OPS = Op.values();
     private static final byte[][] OP_NAMES =
             Arrays.stream(OPS).map(op -> op.text().getBytes(US_ASCII)).toArray(byte[][]::new);
@@ -38,6 +40,9 @@ final class NativeFormat implements EventFormat {
                 events.readId(json);
             } else if (json.textIs(OP)) {
                 op = readOp(json);
+            } else if (json.textIs(CONFIRMED)) {
+                json.readRaw();
+                events.setConfirmed(json.textIs(TRUE));
             } else {
                 json.skipValue();
             }

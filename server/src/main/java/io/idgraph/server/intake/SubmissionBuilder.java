@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.idgraph.graph.event.Event;
 import io.idgraph.graph.event.EventBatch;
+import io.idgraph.graph.event.Flags;
 import io.idgraph.graph.event.IdentifierSet;
 import io.idgraph.graph.event.Op;
 import io.idgraph.graph.identifier.Flaw;
@@ -43,6 +44,7 @@ final class SubmissionBuilder {
     private final List<Remark.Ignored> ignored = new ArrayList<>();
     private final ByteWriter id = new ByteWriter();
     private boolean idInvalid;
+    private boolean confirmed;
 
     SubmissionBuilder(@Nullable String phoneRegion, long nowMillis, int bodyBytes) {
         // Typical events pack to a third of their JSON.
@@ -58,6 +60,12 @@ final class SubmissionBuilder {
         clearIdentifiers();
         id.resize(0);
         idInvalid = false;
+        confirmed = false;
+    }
+
+    /** Says whether the sender vouches for the event's emails. It means something only for a link. */
+    void setConfirmed(boolean vouchedFor) {
+        confirmed = vouchedFor;
     }
 
     /** Counts JSON from outside the event that is read again for it. */
@@ -145,7 +153,9 @@ final class SubmissionBuilder {
                 doubts.add(new Submission.Doubt(batchCount, remark(RefusalReason.STALE_WITHOUT_TS)));
             }
             batchCount++;
-            batch.add(op, id.array(), 0, id.size(), ts == Timestamps.ABSENT ? nowMillis : ts, identifiers);
+            boolean received = ts == Timestamps.ABSENT;
+            int flags = received ? Flags.RECEIVED : confirmed && op == Op.LINK ? Flags.CONFIRMED : Flags.NONE;
+            batch.add(op, flags, id.array(), 0, id.size(), received ? nowMillis : ts, identifiers);
             hasUnlinks |= op == Op.UNLINK;
             checkSize(batch.byteSize());
         }

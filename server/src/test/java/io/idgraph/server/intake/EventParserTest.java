@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 
 import io.idgraph.graph.event.Event;
+import io.idgraph.graph.event.Flags;
 import io.idgraph.graph.event.Op;
 import io.idgraph.graph.identifier.Flaw;
 import io.idgraph.graph.identifier.Identifier;
@@ -33,7 +34,20 @@ class EventParserTest {
         assertThat(parsed.batch().events())
                 .containsExactly(
                         new Event(Op.LINK, "17", 5, identifiers("email:a@b.c", "cookie:c")),
-                        new Event(Op.UNLINK, "u\n", NOW, identifiers("login:a", "login:\ud83d\ude00")));
+                        new Event(Op.UNLINK, "u\n", NOW, identifiers("login:a", "login:\ud83d\ude00"), Flags.RECEIVED));
+    }
+
+    @Test
+    void onlyTrueConfirmsALinkAndOnlyThatLink() {
+        Submission parsed = parse("""
+                {"confirmed":true,"ts":1,"identifiers":["login:a"]}
+                {"ts":1,"identifiers":["login:a"]}
+                {"confirmed":"false","ts":1,"identifiers":["login:a"]}
+                {"confirmed":true,"op":"block","id":"b","ts":1,"identifiers":["login:a"]}
+                """);
+        assertThat(parsed.batch().events())
+                .extracting(event -> event.is(Flags.CONFIRMED))
+                .containsExactly(true, false, false, false);
     }
 
     @ParameterizedTest
