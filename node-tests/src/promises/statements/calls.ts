@@ -145,8 +145,9 @@ export const calls: Statements = {
 
   async "a position that the log has not reached is never answered from"(user) {
     await user.link(["login:a"]);
-    const { status } = await user.call("/resolve?identifier=login:a&at_least=1000000");
-    assert.ok(status === 400 || status === 503, `status ${status}`);
+    await each(["/resolve?identifier=login:a&at_least=1000000", "/changes?after=1000&wait=1"], async (path) => {
+      assert.equal((await user.fails(409, path)).error, "position_ahead");
+    });
   },
 
   async "changes can be waited for, and a page never cuts a position in two"(user) {
@@ -158,7 +159,7 @@ export const calls: Statements = {
       (await waiting).changes.map(({ kind }) => kind),
       ["created", "created"],
     );
-    assert.deepEqual(await user.ok("/changes?after=1000&wait=1"), { changes: [] });
+    assert.deepEqual(await user.ok(`/changes?after=${position + 1}&wait=1`), { changes: [] });
   },
 
   async "history that is no longer kept gives 410, and the newest is kept"(user) {

@@ -44,6 +44,29 @@ class AcceptedLossTest {
         assertThat(cluster.log("n1", tenant, 0, 100).getLast().position()).isGreaterThan(lostPosition);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {1, 4})
+    void aMirrorThatHasSeenLostChangesIsToldToStartAgain(int partitions) {
+        TenantEntry tenant = tenantWithHistory(partitions);
+        long kept = cluster.call("n0", service -> service.describe(tenant)).position();
+        List<Drive.Image> backups = backUp();
+        long lost = write(tenant, "cookie:lost");
+
+        restore(backups);
+        assertFeedsAreGone(tenant, lost);
+        long next = write(tenant, "cookie:new");
+        assertFeedsAreGone(tenant, lost);
+        for (int i = 0; i < 100; i++) {
+            write(tenant, "cookie:kept"); // Enough for a checkpoint.
+        }
+        cluster.nodeMachines().forEach(Machine::kill);
+        cluster.startStopped();
+
+        assertFeedsAreGone(tenant, lost);
+        var changes = cluster.call("n1", service -> service.changes(tenant, kept, 10, 0));
+        assertThat(changes).singleElement().matches(change -> change.position() == next);
+    }
+
     @Test
     void restoredNodesSoonStopFoundingShardsInDoubt() {
         restore(backUp());
@@ -130,6 +153,13 @@ class AcceptedLossTest {
         write(tenant, "cookie:kept");
         cluster.world.runFor(1000);
         return tenant;
+    }
+
+    private void assertFeedsAreGone(TenantEntry tenant, long after) {
+        assertThat(cluster.failureOf("n1", service -> service.changes(tenant, after, 10, 0)))
+                .isEqualTo(Failure.GONE);
+        assertThat(cluster.failureOf("n1", service -> service.log(tenant, after, 10)))
+                .isEqualTo(Failure.GONE);
     }
 
     private void loseTwoDisksAndAccept() {

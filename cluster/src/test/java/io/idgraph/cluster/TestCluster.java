@@ -10,6 +10,8 @@ import io.idgraph.control.api.Administration;
 import io.idgraph.control.api.ControlSettings;
 import io.idgraph.control.api.NodeInfo;
 import io.idgraph.control.api.TenantEntry;
+import io.idgraph.control.catalog.Change;
+import io.idgraph.control.catalog.ShardEntry;
 import io.idgraph.graph.answer.Resolution;
 import io.idgraph.graph.event.Event;
 import io.idgraph.graph.event.EventBatch;
@@ -25,6 +27,7 @@ import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.ServiceException;
 import io.idgraph.simulated.Machine;
 import io.idgraph.simulated.World;
+import io.idgraph.wire.ByteWriter;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
@@ -149,6 +152,26 @@ public final class TestCluster {
 
     List<LogEntry> log(String node, TenantEntry tenant, long after, int limit) {
         return call(node, service -> service.log(tenant, after, limit));
+    }
+
+    /** Moves the home alone, as the planner would, and waits until every node's directory shows it. */
+    void moveHome(TenantEntry tenant, int to, List<Integer> slices) {
+        var wish = new Change.PlacementWanted(tenant.id(), to, slices);
+        String leader =
+                nodes.get("n0").replicas().group(ShardEntry.CONTROL_GROUP).leader();
+        byte[] entry = new ByteWriter()
+                .u8(1)
+                .list(List.<Change>of(wish), Change::writeTo)
+                .toBytes();
+        world.await(nodes.get(leader).replicas().group(ShardEntry.CONTROL_GROUP).propose(entry), CALL_MILLIS);
+        assertThat(world.runUntil(
+                        () -> nodes.keySet().stream()
+                                .allMatch(node -> administration(node)
+                                                .cachedTenant(tenant.name())
+                                                .home()
+                                        == to),
+                        120_000))
+                .isTrue();
     }
 
     String leaderOfHome(TenantEntry tenant) {

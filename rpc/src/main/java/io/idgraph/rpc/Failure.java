@@ -13,6 +13,8 @@ public enum Failure {
     /** That part of the log or changes is no longer kept. */
     GONE,
     TOO_LARGE,
+    /** The caller named a position beyond the end of the tenant's log. */
+    POSITION_AHEAD,
     /** Between nodes only: this node did nothing, and the message names a better one, or is empty. */
     TRY_OTHER_NODE,
     /** Between nodes only: the tenant's home is now the shard that the message names. */

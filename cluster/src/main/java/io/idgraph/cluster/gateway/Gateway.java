@@ -49,7 +49,7 @@ public final class Gateway implements IdentityService {
         this.calls = calls;
         this.directory = directory;
         this.questions = questions;
-        router = new HomeRouter(loop, groups);
+        router = new HomeRouter(loop, groups, directory);
         requestIds = new RequestIds(loop, calls.localNode());
         policies = new PolicyWriter(
                 loop, directory, router, requestIds, (tenant, deadline) -> describe(tenant, LATEST, deadline));

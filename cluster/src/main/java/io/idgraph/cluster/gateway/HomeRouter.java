@@ -2,6 +2,7 @@ package io.idgraph.cluster.gateway;
 
 import io.idgraph.cluster.api.IdentityService;
 import io.idgraph.cluster.state.Address;
+import io.idgraph.control.api.Directory;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.platform.Loop;
 import io.idgraph.rpc.Failure;
@@ -13,24 +14,34 @@ import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 
-/** Gets calls to a tenant's home, following it when it has moved. */
+/** Gets calls to a tenant's home: where the directory has it, or where a former home has pointed since. */
 final class HomeRouter {
     private static final long PAUSE_MILLIS = 10;
 
     private final Loop loop;
     private final GroupCalls groups;
-    private final Map<Integer, Integer> homes = new HashMap<>();
+    private final Directory directory;
+    private final Map<Integer, Forwarding> forwardings = new HashMap<>();
 
-    HomeRouter(Loop loop, GroupCalls groups) {
+    HomeRouter(Loop loop, GroupCalls groups, Directory directory) {
         this.loop = loop;
         this.groups = groups;
+        this.directory = directory;
     }
 
-    /** A shard that has been the home. */
+    /** A shard that has been the home. The entry may be of any age. */
     Address lastKnown(TenantEntry tenant) {
-        return new Address(homes.getOrDefault(tenant.id(), tenant.home()), tenant.id());
+        int listed = Objects.requireNonNullElse(directory.cachedTenant(tenant.id()), tenant)
+                .home();
+        Forwarding known = forwardings.get(tenant.id());
+        if (known != null && known.listed() != listed) {
+            forwardings.remove(tenant.id());
+            known = null;
+        }
+        return new Address(known == null ? listed : known.home(), tenant.id());
     }
 
     CompletableFuture<ByteReader> toLeader(TenantEntry tenant, Method method, Body body, long deadline) {
@@ -46,6 +57,9 @@ final class HomeRouter {
     interface Body {
         void writeTo(ByteWriter out, boolean forwarded);
     }
+
+    /** Holds only while the directory still names the {@code listed} shard. */
+    private record Forwarding(int listed, int home) {}
 
     private final class Call {
         private final Method method;
@@ -71,8 +85,17 @@ final class HomeRouter {
         }
 
         private void remember(Address home, boolean answered) {
-            if (answered) {
-                homes.put(home.tenant(), home.shard());
+            TenantEntry entry = directory.cachedTenant(home.tenant());
+            if (answered && entry != null) {
+                forwardings.put(home.tenant(), new Forwarding(entry.home(), home.shard()));
+            }
+        }
+
+        /** The home may have moved back unseen. Only while it is moving is the directory likely to be behind. */
+        private void forgetUnlessMoving(int tenant) {
+            TenantEntry entry = directory.cachedTenant(tenant);
+            if (entry == null || entry.home() == entry.wantedHome()) {
+                forwardings.remove(tenant);
             }
         }
 
@@ -82,6 +105,9 @@ final class HomeRouter {
             // An earlier hop may have saved the events without saying so, and "overloaded" would deny that.
             boolean inDoubt = hops > 0 && error.failure() == Failure.OVERLOADED;
             if (!moved && !stillOnItsWay && !inDoubt) {
+                if (error.failure() == Failure.UNAVAILABLE) {
+                    forgetUnlessMoving(from.tenant());
+                }
                 return CompletableFuture.failedFuture(error);
             }
             if (inDoubt || loop.millis() + PAUSE_MILLIS >= deadline) {

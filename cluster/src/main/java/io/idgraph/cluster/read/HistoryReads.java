@@ -34,8 +34,13 @@ public final class HistoryReads {
     private CompletableFuture<ByteWriter> fromHome(Address address, HistoryRequest request, long waitMillis) {
         Shard shard = shards.leader(address.shard());
         return shard.latest(address.tenant())
-                .thenCompose(tenant -> tenant.until(() -> hasNews(tenant, request.after()), waitMillis)
-                        .thenApply(_ -> tenant))
+                .thenCompose(tenant -> {
+                    HomeReplica home = tenant.ownership().require();
+                    home.requireNotLost(request.after());
+                    home.requireReached(request.after());
+                    return tenant.until(() -> hasNews(tenant, request.after()), waitMillis)
+                            .thenApply(_ -> tenant);
+                })
                 .thenApply(tenant -> {
                     HomeReplica home = tenant.ownership().require();
                     FormerHome former = home.formerHomes().stream()
@@ -49,7 +54,14 @@ public final class HistoryReads {
 
     private CompletableFuture<ByteWriter> fromFormerHome(Address address, HistoryRequest request, long through) {
         Shard shard = shards.leader(address.shard());
-        return shard.latest(address.tenant()).thenApply(_ -> page(shard, address, request, through, new ByteWriter()));
+        return shard.latest(address.tenant()).thenApply(tenant -> {
+            // A shard that has gone back to before it handed over lacks the end of its part.
+            HomeReplica unaware = tenant.ownership().active();
+            if (unaware != null) {
+                unaware.requireNotLost(through);
+            }
+            return page(shard, address, request, through, new ByteWriter());
+        });
     }
 
     private static boolean hasNews(TenantReplica tenant, long after) {

@@ -177,6 +177,13 @@ public final class HomeReads {
         if (tenant.freshAt(shard.logFreshAt()) < freshnessRequired()) {
             throw ServiceException.tryOtherNode();
         }
+        if (!tenant.ownership().hasReached(atLeast) && shard.group().isLeader()) {
+            return shard.latest(address.tenant()).thenCompose(_ -> {
+                HomeReplica home = tenant.ownership().require();
+                home.requireReached(atLeast);
+                return read.apply(tenant, home);
+            });
+        }
         return shard.group().hurryFor(tenant.homeAtLeast(atLeast)).thenCompose(home -> read.apply(tenant, home));
     }
 

@@ -8,6 +8,7 @@ import io.idgraph.cluster.transfer.Snapshots;
 import io.idgraph.graph.result.Outcomes;
 import io.idgraph.replication.Group;
 import io.idgraph.replication.StateMachine;
+import io.idgraph.replication.StateMachine.Snapshot;
 import io.idgraph.rpc.GroupCalls;
 import io.idgraph.rpc.ServiceException;
 import io.idgraph.wire.ByteReader;
@@ -23,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One replica of one shard: hands each committed command to its tenant, and checkpoints them all together. */
 public final class Shard implements StateMachine {
-    private static final int FORMAT_VERSION = 2;
+    private static final int FORMAT_VERSION = 3;
     private static final Section[] SECTIONS = Section.values();
 
     /** As in live traffic. A backfill's log takes about three times as long to replay, and a split's far longer. */

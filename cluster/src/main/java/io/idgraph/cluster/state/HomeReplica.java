@@ -25,6 +25,7 @@ public final class HomeReplica {
     private final Receipts receipts;
     private final List<FormerHome> formerHomes = new ArrayList<>();
     private final RecentEpochs recent = new RecentEpochs();
+    private final LostPositions lost = new LostPositions();
     private View view;
 
     /** Waits for the next entry, so that the tenant's position is always that of an entry. */
@@ -127,9 +128,29 @@ public final class HomeReplica {
         return (pendingLeap == null ? rules.position() : pendingLeap.pastPosition(rules.position())) + entries;
     }
 
+    /** Only a leader that has run all that is committed can tell that a position was never given out. */
+    public void requireReached(long position) {
+        if (position > rules.position()) {
+            throw new ServiceException(
+                    Failure.POSITION_AHEAD,
+                    "position " + position + " is beyond the end of the tenant's log, which is " + rules.position());
+        }
+    }
+
+    /** Whoever has followed the log to a lost position holds changes that the tenant no longer has. */
+    public void requireNotLost(long position) {
+        if (lost.contains(position) || (position > rules.position() && position <= positionAfter(0))) {
+            throw new ServiceException(
+                    Failure.GONE,
+                    "position " + position + " was lost when the tenant went back to an earlier state; "
+                            + "start again from an export");
+        }
+    }
+
     /** To be called before anything that takes a position. */
     public void takePendingLeap() {
         if (pendingLeap != null) {
+            lost.add(rules.position(), positionAfter(0));
             pendingLeap.applyTo(rules);
             pendingLeap = null;
         }
@@ -177,6 +198,7 @@ public final class HomeReplica {
         receipts.writeTo(ledger);
         recent.writeTo(ledger);
         ledger.optional(pendingLeap, Leap::writeTo);
+        lost.writeTo(ledger);
         users++;
         return Snapshots.concat(
                 List.of(Snapshots.of(ledger), Snapshots.of(rules.scan()), Snapshots.onClose(this::release)));
@@ -205,6 +227,9 @@ public final class HomeReplica {
             pendingLeap = in.optional(Leap::read);
         } else {
             recent.ended(ofVersion1);
+        }
+        if (in.hasMore()) { // Version 2 ends here.
+            lost.restore(in);
         }
     }
 

@@ -1,0 +1,29 @@
+package io.idgraph.cluster.state;
+
+import io.idgraph.wire.ByteReader;
+import io.idgraph.wire.ByteWriter;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The positions that a tenant's log has leapt over. Clients may have seen some of them before the loss. */
+final class LostPositions {
+    private final List<Range> ranges = new ArrayList<>();
+
+    void add(long lastKept, long lastLost) {
+        ranges.add(new Range(lastKept, lastLost));
+    }
+
+    boolean contains(long position) {
+        return ranges.stream().anyMatch(range -> range.lastKept() < position && position <= range.lastLost());
+    }
+
+    void writeTo(ByteWriter out) {
+        out.list(ranges, (range, item) -> item.varint(range.lastKept()).varint(range.lastLost()));
+    }
+
+    void restore(ByteReader in) {
+        ranges.addAll(in.list(item -> new Range(item.varint(), item.varint())));
+    }
+
+    private record Range(long lastKept, long lastLost) {}
+}
