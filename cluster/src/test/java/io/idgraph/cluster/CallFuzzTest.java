@@ -159,8 +159,14 @@ class CallFuzzTest {
         add(Method.ASK_SLICE, home.request().varint(0).varint(99).blob(new byte[] {0, 1, 0, 1, 'A'}));
         add(Method.CLOSE_EXPORT, new ByteWriter().i64(1));
         add(
-                Method.SHARD_FULL,
-                new ByteWriter().varint(tenant.home()).bool(false).bool(false));
+                Method.REPORT_SHORTAGE,
+                new ByteWriter()
+                        .varint(tenant.home())
+                        .zigzag(1L << 40)
+                        .zigzag(1L << 40)
+                        .varint(0)
+                        .bool(false));
+        add(Method.ASK_ROOM, home.request());
         add(Method.PING, new ByteWriter().u8(0));
         add(
                 Method.RELAY,

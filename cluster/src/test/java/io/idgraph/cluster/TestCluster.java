@@ -9,6 +9,7 @@ import io.idgraph.cluster.shard.ShardSettings;
 import io.idgraph.control.api.Administration;
 import io.idgraph.control.api.ControlSettings;
 import io.idgraph.control.api.NodeInfo;
+import io.idgraph.control.api.ShardLoad;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.control.catalog.Change;
 import io.idgraph.control.catalog.ShardEntry;
@@ -84,6 +85,10 @@ public final class TestCluster {
 
     Administration administration(String node) {
         return nodes.get(node).administration();
+    }
+
+    long graphBytes(String node) {
+        return nodes.get(node).loads().stream().mapToLong(ShardLoad::bytes).sum();
     }
 
     boolean anyNodeMayLackGroups() {

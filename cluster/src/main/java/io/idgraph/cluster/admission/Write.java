@@ -2,6 +2,8 @@ package io.idgraph.cluster.admission;
 
 import io.idgraph.cluster.request.RequestPart;
 import io.idgraph.graph.event.EventBatch;
+import io.idgraph.graph.event.EventCursor;
+import io.idgraph.graph.event.EventWeight;
 import io.idgraph.graph.result.Outcomes;
 import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.ServiceException;
@@ -15,6 +17,7 @@ public final class Write {
     private final RequestPart request;
     private final String phoneRegion;
     private final long arrivedAt;
+    private final long weight;
     private final List<Outcomes> outcomes = new ArrayList<>();
     private final CompletableFuture<Outcomes> result = new CompletableFuture<>();
     private int taken;
@@ -25,6 +28,7 @@ public final class Write {
         this.batch = batch;
         this.phoneRegion = phoneRegion;
         this.arrivedAt = arrivedAt;
+        weight = EventWeight.of(batch);
     }
 
     /** Shares outcomes, which come in pieces and in order, among the parts they are for. */
@@ -72,15 +76,29 @@ public final class Write {
         return taken == batch.count();
     }
 
-    Part take(int eventsMax) {
+    /** See {@link EventWeight}. */
+    public long weight() {
+        return weight;
+    }
+
+    Part take(int eventsMax, long weightMax) {
         int from = taken;
-        taken += Math.min(eventsMax, batch.count() - from);
-        return new Part(
-                this, taken - from == batch.count() ? batch : batch.slice(from, taken), request.slice(from, taken));
+        int end = from + Math.min(eventsMax, batch.count() - from);
+        long weightTaken = 0;
+        if (weight == 0) {
+            taken = end;
+        } else {
+            for (EventCursor event = batch.cursor(from); taken < end && weightTaken < weightMax; taken++) {
+                event.next();
+                weightTaken += EventWeight.of(event);
+            }
+        }
+        EventBatch events = taken - from == batch.count() ? batch : batch.slice(from, taken);
+        return new Part(this, events, request.slice(from, taken), weightTaken);
     }
 
     /** Some consecutive events of a write. */
-    public record Part(Write write, EventBatch events, RequestPart request) {
+    public record Part(Write write, EventBatch events, RequestPart request, long weight) {
         void putBack() {
             write.taken -= events.count();
         }

@@ -18,6 +18,7 @@ public final class WriteQueue {
     private static final long DELAY_MILLIS_MAX = 150;
     private static final long EXPIRY_MILLIS = 6_000;
     private static final int BYTES_MAX = 8 << 20;
+    private static final long WEIGHT_MAX = 32 << 20;
     /** So little waits out an election in place of being refused. */
     private static final int BYTES_ALWAYS_ADMITTED = 256 << 10;
 
@@ -39,15 +40,28 @@ public final class WriteQueue {
         return retractions.bytes + links.bytes;
     }
 
-    /** Throws if there is no room. */
-    public void requireRoomFor(EventBatch batch) {
+    /**
+     * Throws unless the batch may wait here, and the worst that it and the writes before it can take fits in the room.
+     * A tenant may reserve no more than it leaves.
+     */
+    public void requireRoomFor(EventBatch batch, long weight, long room) {
+        if (room <= 0) {
+            throw new ServiceException(
+                    Failure.OVERLOADED, "a shard of this tenant is out of memory or disk; add nodes");
+        }
         Lane lane = laneOf(batch);
+        if (weight > 0 && room - budget.weight - weight < lane.weight + weight) {
+            throw new ServiceException(
+                    Failure.OVERLOADED,
+                    "a shard of this tenant has no room for so many pairs; send fewer at a time, or add nodes");
+        }
         int bytes = batch.byteSize();
         Write oldest = lane.head();
         boolean backedUp = oldest != null
                 && lane.bytes + bytes > BYTES_ALWAYS_ADMITTED
                 && (lane.bytes + bytes > BYTES_MAX || loop.millis() - oldest.arrivedAt() > DELAY_MILLIS_MAX);
-        if (backedUp || !budget.hasRoom(bytes, oldest == null)) {
+        boolean weighedDown = weight > 0 && lane.weight > 0 && lane.weight + weight > WEIGHT_MAX;
+        if (backedUp || weighedDown || !budget.hasRoom(bytes, oldest == null)) {
             throw new ServiceException(Failure.OVERLOADED, "the tenant is sending more than can be saved just now");
         }
     }
@@ -63,21 +77,23 @@ public final class WriteQueue {
         retractions.addFirst(write);
     }
 
-    /** The next events, within these limits unless the first part alone is over the bytes. */
-    public List<Write.Part> take(int eventsMax, int bytesMax, String phoneRegion) {
+    /** The next events, within these limits, but that the last part may pass the bytes, and its last event the weight. */
+    public List<Write.Part> take(int eventsMax, int bytesMax, long weightMax, String phoneRegion) {
         List<Write.Part> parts = new ArrayList<>();
         int eventsLeft = eventsMax;
         int bytesLeft = bytesMax;
-        for (Write write = next(); write != null && eventsLeft > 0 && bytesLeft > 0; write = next()) {
+        long weightLeft = weightMax;
+        for (Write write = next(); write != null && eventsLeft > 0 && bytesLeft > 0 && weightLeft > 0; write = next()) {
             if (!write.phoneRegion().equals(phoneRegion)) {
                 write.result()
                         .completeExceptionally(new ServiceException(Failure.CONFLICT, "phone_region has just changed"));
                 continue;
             }
-            Write.Part part = write.take(eventsLeft);
+            Write.Part part = write.take(eventsLeft, weightLeft);
             parts.add(part);
             eventsLeft -= part.events().count();
             bytesLeft -= part.events().byteSize();
+            weightLeft -= part.weight();
             if (write.isAllTaken()) {
                 laneOf(write).removeFirst();
             }
@@ -127,7 +143,14 @@ public final class WriteQueue {
     private void charge(Write write) {
         int bytes = write.batch().byteSize();
         budget.used += bytes;
-        write.result().whenComplete((_, _) -> budget.used -= bytes);
+        Lane lane = laneOf(write);
+        budget.weight += write.weight();
+        lane.weight += write.weight();
+        write.result().whenComplete((_, _) -> {
+            budget.used -= bytes;
+            budget.weight -= write.weight();
+            lane.weight -= write.weight();
+        });
     }
 
     /** The bytes of all tenants' unfinished writes on a node. The last third is for tenants with none waiting. */
@@ -136,6 +159,7 @@ public final class WriteQueue {
         private static final long ALL_BYTES = 48 << 20;
 
         private long used;
+        private long weight;
 
         private boolean hasRoom(int bytes, boolean firstInLine) {
             return used + bytes <= (firstInLine ? ALL_BYTES : SHARED_BYTES);
@@ -145,6 +169,9 @@ public final class WriteQueue {
     private static final class Lane {
         private final Deque<Write> writes = new ArrayDeque<>();
         private long bytes;
+
+        /** Of the writes that wait here or are under way. */
+        private long weight;
 
         /** Passes over writes that have failed while waiting. */
         @Nullable

@@ -14,7 +14,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
-/** Commits one epoch's write sets to their shards, from here or through helpers. Gives the shards that are full. */
+/** Commits one epoch's write sets to their shards, from here or through helpers. Gives those with little room. */
 public record Delivery(LeaderContext context) {
     private static final int SHARDS_PER_HELPER = 12;
 

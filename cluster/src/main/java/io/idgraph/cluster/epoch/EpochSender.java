@@ -1,11 +1,9 @@
 package io.idgraph.cluster.epoch;
 
+import io.idgraph.cluster.admission.SliceRooms;
 import io.idgraph.cluster.state.HomeReplica;
 import io.idgraph.cluster.state.Outbox;
 import io.idgraph.cluster.state.TenantRef;
-import java.util.List;
-import java.util.Set;
-import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 
 /** Delivers one tenant's epochs in order, starting with all that an earlier leader may have left owing. */
@@ -15,7 +13,7 @@ public final class EpochSender {
     private final LeaderContext context;
     private final int shard;
     private final TenantRef tenant;
-    private final Set<Integer> fullShards = new TreeSet<>();
+    private final SliceRooms rooms;
     private CompletableFuture<Void> allButLast = CompletableFuture.completedFuture(null);
     private CompletableFuture<Void> all = allButLast;
     private long begunEpoch = NONE;
@@ -25,6 +23,7 @@ public final class EpochSender {
         this.context = context;
         this.shard = shard;
         this.tenant = tenant;
+        rooms = new SliceRooms(context.capacity(), tenant.id());
     }
 
     /** Completes once every slice has every epoch so far. */
@@ -58,29 +57,13 @@ public final class EpochSender {
         return all.isCompletedExceptionally();
     }
 
-    public boolean isFull(int target) {
-        return fullShards.contains(target);
-    }
-
-    public boolean anySliceIsFull(HomeReplica home) {
-        return !fullShards.isEmpty()
-                && home.view().placement().shards().stream().anyMatch(this::isFull);
-    }
-
-    /** Nothing is delivered to a full shard, so it has to be asked whether it still is. */
-    public void recheckFullShards() {
-        for (int target : List.copyOf(fullShards)) {
-            context.capacity().ask(target).thenAccept(full -> {
-                if (!full) {
-                    fullShards.remove(target);
-                }
-            });
-        }
+    public SliceRooms rooms() {
+        return rooms;
     }
 
     private CompletableFuture<Void> send(Outbox outbox) {
-        return new Delivery(context).send(shard, tenant, outbox).thenAccept(full -> {
-            fullShards.addAll(full);
+        return new Delivery(context).send(shard, tenant, outbox).thenAccept(low -> {
+            rooms.noteLow(low);
             deliveredEpoch = outbox.epoch();
         });
     }

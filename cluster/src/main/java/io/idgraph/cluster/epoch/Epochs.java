@@ -32,6 +32,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Epochs {
     private static final int BYTES_MAX = 4 << 20;
+
+    /** Bounds the write sets, which wide events make far larger than themselves. */
+    private static final long WEIGHT_MAX = 2 << 20;
     /** Enough to pay for a slice's messages. Other tenants' writes wait behind an epoch's entry, so no more. */
     private static final int EVENTS_PER_SLICE = 1_500;
 
@@ -81,8 +84,8 @@ public final class Epochs {
     public void begin(HomeReplica home) {
         int slices = home.view().placement().shards().size();
         while (!queue.isEmpty() && (!isBusy() || isWorthOverlapping())) {
-            List<Write.Part> parts =
-                    queue.take(Math.min(eventsMax, EVENTS_PER_SLICE * slices), BYTES_MAX, home.phoneRegion());
+            List<Write.Part> parts = queue.take(
+                    Math.min(eventsMax, EVENTS_PER_SLICE * slices), BYTES_MAX, WEIGHT_MAX, home.phoneRegion());
             if (parts.isEmpty()) {
                 return;
             }

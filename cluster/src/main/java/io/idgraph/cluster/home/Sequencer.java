@@ -20,7 +20,6 @@ import io.idgraph.graph.placement.RangeMove;
 import io.idgraph.graph.placement.ScatterGather;
 import io.idgraph.graph.query.ReadPlanner;
 import io.idgraph.graph.result.Outcomes;
-import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.Futures;
 import io.idgraph.rpc.ServiceException;
 import io.idgraph.wire.ByteWriter;
@@ -77,21 +76,22 @@ public final class Sequencer {
 
     /** Reads only the batch's header, so a refusal costs next to nothing. */
     void requireRoomFor(EventBatch batch) {
+        requireRoomFor(batch, 0);
+    }
+
+    private void requireRoomFor(EventBatch batch, long weight) {
         if (!context.capacity().diskTakesWrites() && !context.capacity().isShortOfDisk(shard.id())) {
             throw ServiceException.tryOtherNode();
         }
-        HomeReplica home = tenant.ownership().require();
-        if (!context.capacity().hasRoom(shard.id(), tenant.ref().id(), batch.hasLinks())
-                || (batch.hasLinks() && sender.anySliceIsFull(home))) {
-            throw new ServiceException(
-                    Failure.OVERLOADED, "a shard of this tenant is out of memory or disk; add nodes");
-        }
-        queue.requireRoomFor(batch);
+        long room = Math.min(
+                context.capacity().room(shard.id(), tenant.ref().id(), batch.hasLinks()),
+                sender.rooms().least(tenant.ownership().require(), batch.hasLinks()));
+        queue.requireRoomFor(batch, weight, room);
     }
 
     CompletableFuture<Outcomes> write(EventBatch batch, RequestPart request, String phoneRegion) {
-        requireRoomFor(batch);
         var write = new Write(batch, request, phoneRegion, context.loop().millis());
+        requireRoomFor(batch, write.weight());
         queue.add(write);
         advance();
         return write.result();
@@ -128,7 +128,7 @@ public final class Sequencer {
     /** Looks for work that no request announces. */
     void tick() {
         queue.expire();
-        sender.recheckFullShards();
+        sender.rooms().recheck();
         caughtUp &= !sender.hasFailed();
         HomeReplica home = tenant.ownership().active();
         if (home != null) {
@@ -191,7 +191,7 @@ public final class Sequencer {
 
     private void proposeBatches(HomeReplica home) {
         while (bytesInFlight < BYTES_IN_FLIGHT_MAX && !queue.isEmpty()) {
-            for (Write.Part part : queue.take(Integer.MAX_VALUE, 1, home.phoneRegion())) {
+            for (Write.Part part : queue.take(Integer.MAX_VALUE, 1, Long.MAX_VALUE, home.phoneRegion())) {
                 int bytes = part.events().byteSize();
                 var body = new ByteWriter(bytes + 16);
                 part.events().writeTo(body);
@@ -270,7 +270,7 @@ public final class Sequencer {
 
     private @Nullable RangeMove nextMove(HomeReplica home, TenantEntry wish) {
         RangeMove move = home.view().placement().nextMove(wish.wantedShards());
-        return move == null || sender.isFull(move.to()) ? null : move;
+        return move == null || sender.rooms().isFull(move.to()) ? null : move;
     }
 
     private void step(Supplier<CompletableFuture<?>> work) {

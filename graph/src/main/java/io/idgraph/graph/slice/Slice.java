@@ -269,6 +269,11 @@ public class Slice implements AutoCloseable {
         return store.bytes();
     }
 
+    /** The part of {@link #bytes} that is on the Java heap. */
+    public long heapBytes() {
+        return store.heapBytes();
+    }
+
     /** Gives all pages back to the pool, which leaves the slice empty. Open scans fail. */
     @Override
     public void close() {

@@ -56,6 +56,10 @@ final class Store {
                 + Arrays.stream(records).mapToLong(RecordTable::bytes).sum();
     }
 
+    long heapBytes() {
+        return Arrays.stream(records).mapToLong(RecordTable::heapBytes).sum();
+    }
+
     /** The record, or nothing if it is absent. Valid until the next read. */
     ByteReader read(Table table, long key) {
         records(table).read(key, emptiedRecord());

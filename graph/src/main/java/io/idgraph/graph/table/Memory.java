@@ -26,6 +26,7 @@ public final class Memory {
     private long chunkEnd;
     private int nextChunkBytes = FIRST_CHUNK_BYTES;
     private long usedBytes;
+    private long heapBytes;
     private long pooledBytes;
 
     public Memory() {
@@ -35,6 +36,11 @@ public final class Memory {
     /** What the tables hold now, including the large records that they keep on the Java heap. */
     public long usedBytes() {
         return usedBytes;
+    }
+
+    /** The part of {@link #usedBytes} that is on the Java heap. */
+    public long heapBytes() {
+        return heapBytes;
     }
 
     /** All pages ever handed out. Free ones are used again, and stay resident until then. */
@@ -70,6 +76,7 @@ public final class Memory {
 
     void countHeapBytes(long change) {
         usedBytes += change;
+        heapBytes += change;
     }
 
     private LongArrayList freeBlocksOf(int blockBytes) {

@@ -66,6 +66,10 @@ public final class RecordTable {
         return bytes;
     }
 
+    public long heapBytes() {
+        return heapBytes;
+    }
+
     public boolean contains(long key) {
         return valueOf(key) != SlotTable.ABSENT;
     }

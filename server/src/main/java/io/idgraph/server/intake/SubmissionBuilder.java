@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.idgraph.graph.event.Event;
 import io.idgraph.graph.event.EventBatch;
+import io.idgraph.graph.event.EventWeight;
 import io.idgraph.graph.event.Flags;
 import io.idgraph.graph.event.IdentifierSet;
 import io.idgraph.graph.event.Op;
@@ -38,6 +39,7 @@ final class SubmissionBuilder {
     private int eventCount;
     private int batchCount;
     private long inheritedBytes;
+    private long weight;
     private boolean hasUnlinks;
 
     private final IdentifierSet identifiers = new IdentifierSet();
@@ -153,11 +155,13 @@ final class SubmissionBuilder {
                 doubts.add(new Submission.Doubt(batchCount, remark(RefusalReason.STALE_WITHOUT_TS)));
             }
             batchCount++;
+            int bytesBefore = batch.byteSize();
             boolean received = ts == Timestamps.ABSENT;
             int flags = received ? Flags.RECEIVED : confirmed && op == Op.LINK ? Flags.CONFIRMED : Flags.NONE;
             batch.add(op, flags, id.array(), 0, id.size(), received ? nowMillis : ts, identifiers);
             hasUnlinks |= op == Op.UNLINK;
             checkSize(batch.byteSize());
+            weigh(batch.byteSize() - bytesBefore);
         }
         end(refusal);
     }
@@ -233,6 +237,14 @@ final class SubmissionBuilder {
     private Remark remark(@Nullable RefusalReason refusal) {
         String eventId = id.size() == 0 ? null : new String(id.array(), 0, id.size(), UTF_8);
         return new Remark(eventCount, eventId, refusal, List.copyOf(ignored));
+    }
+
+    private void weigh(int eventBytes) {
+        weight += EventWeight.of(identifiers.size(), eventBytes);
+        if (weight > EventWeight.REQUEST_MAX) {
+            throw new RequestTooLargeException("the pairs of these events could take more than "
+                    + EventWeight.REQUEST_MAX + " bytes; send fewer at a time");
+        }
     }
 
     private static void checkSize(long bytes) {

@@ -13,6 +13,7 @@ import java.net.URLEncoder;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
@@ -30,6 +31,17 @@ class GraphCallsTest {
         this.cluster = cluster;
         this.admin = cluster.admin();
         this.tenant = cluster.newTenant("{auto_repair:false, phone_region:'US'}");
+    }
+
+    @Test
+    void aRequestIsTooLargeByWhatItsPairsCouldTake() {
+        String events = IntStream.range(0, 940)
+                .mapToObj(event -> IntStream.range(0, 16)
+                        .mapToObj(i -> "'login:" + event + "!" + i + "~".repeat(500) + "'")
+                        .collect(Collectors.joining(",", "{ts:1, identifiers:[", "]}")))
+                .collect(Collectors.joining(",", "[", "]"));
+
+        admin.post(tenant + "/events", events).fails(413, "too_large");
     }
 
     @Test

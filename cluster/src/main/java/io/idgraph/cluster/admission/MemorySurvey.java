@@ -1,0 +1,102 @@
+package io.idgraph.cluster.admission;
+
+import io.idgraph.cluster.shard.Shard;
+import io.idgraph.cluster.shard.Shards;
+import io.idgraph.cluster.shard.TenantReplica;
+import io.idgraph.graph.table.Memory;
+import io.idgraph.wire.ByteReader;
+import io.idgraph.wire.ByteWriter;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectAVLTreeMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+
+/**
+ * The room that one node has left, for each tenant. A tenant must leave an eighth of its own size free, both of the
+ * node's memory and of its heap. So the largest is refused first, and its neighbours can still grow.
+ *
+ * @param ofSmall the room of a tenant too small to be listed
+ */
+record MemorySurvey(Room ofSmall, Int2ObjectMap<Room> ofLarge) {
+    static final MemorySurvey AMPLE = new MemorySurvey(Room.AMPLE, new Int2ObjectAVLTreeMap<>());
+
+    private static final int LEAVE_ONE_IN = 8;
+    private static final int LARGE_ABOVE_ONE_IN = 128;
+    private static final int RESERVE_ONE_IN = 32;
+    private static final long RESERVE_BYTES_MIN = 16 << 20;
+
+    /** What tenants hold. The collector needs as much again as the heap holds. */
+    record Use(long allBytes, long heapBytes) {
+        long cost() {
+            return allBytes + heapBytes;
+        }
+    }
+
+    static MemorySurvey take(Shards shards, Use used, long bytesMax, long heapBytesMax) {
+        var bytes = new Int2LongOpenHashMap();
+        for (Shard shard : shards.all()) {
+            shard.tenants().forEach(tenant -> bytes.addTo(tenant.ref().id(), tenant.bytes()));
+        }
+        long reserve = Math.max(RESERVE_BYTES_MIN, Math.min(bytesMax, heapBytesMax) / RESERVE_ONE_IN);
+        long free = bytesMax - used.cost();
+        long heapFree = heapBytesMax - used.heapBytes;
+        var large = new Int2ObjectAVLTreeMap<Room>();
+        for (var tenant : bytes.int2LongEntrySet()) {
+            if (tenant.getLongValue() > Math.min(bytesMax, heapBytesMax) / LARGE_ABOVE_ONE_IN) {
+                var own = new Use(tenant.getLongValue(), heapBytesOf(tenant.getIntKey(), shards));
+                long room = Math.min(free - own.cost() / LEAVE_ONE_IN, heapFree - own.heapBytes / LEAVE_ONE_IN);
+                large.put(tenant.getIntKey(), withReserve(room, reserve));
+            }
+        }
+        return new MemorySurvey(withReserve(Math.min(free, heapFree), reserve), large);
+    }
+
+    /** The tables count their own large records. What else tenants hold is on the heap too. */
+    static Use measure(Shards shards, Memory memory) {
+        long graphBytes = 0;
+        for (Shard shard : shards.all()) {
+            for (TenantReplica tenant : shard.tenants()) {
+                graphBytes += tenant.bytes();
+            }
+        }
+        long outsideTables = Math.max(0, graphBytes - memory.usedBytes());
+        return new Use(memory.usedBytes() + outsideTables, memory.heapBytes() + outsideTables);
+    }
+
+    static MemorySurvey read(ByteReader in) {
+        var survey = new MemorySurvey(Room.read(in), new Int2ObjectAVLTreeMap<>());
+        for (int left = in.count(); left > 0; left--) {
+            survey.ofLarge.put(in.smallVarint(), Room.read(in));
+        }
+        return survey;
+    }
+
+    ByteWriter writeTo(ByteWriter out) {
+        return ofSmall.writeTo(out)
+                .list(
+                        ofLarge.int2ObjectEntrySet(),
+                        (tenant, _) -> tenant.getValue().writeTo(out.varint(tenant.getIntKey())));
+    }
+
+    Room roomOf(int tenant) {
+        return ofLarge.getOrDefault(tenant, ofSmall);
+    }
+
+    long leastForLinks() {
+        return ofLarge.values().stream().reduce(ofSmall, Room::least).forLinks();
+    }
+
+    private static Room withReserve(long room, long reserve) {
+        return new Room(room, Math.min(room, Long.MAX_VALUE - reserve) + reserve);
+    }
+
+    private static long heapBytesOf(int tenantId, Shards shards) {
+        long bytes = 0;
+        for (Shard shard : shards.all()) {
+            TenantReplica tenant = shard.tenant(tenantId);
+            bytes += tenant == null
+                    ? 0
+                    : tenant.slice().records().heapBytes() + tenant.ownership().bytes();
+        }
+        return bytes;
+    }
+}

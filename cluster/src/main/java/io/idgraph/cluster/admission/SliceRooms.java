@@ -1,0 +1,59 @@
+package io.idgraph.cluster.admission;
+
+import io.idgraph.cluster.state.HomeReplica;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+
+/** What a spread tenant's home knows of its room on the shards that have said that it is low. */
+public final class SliceRooms {
+    private final Capacity capacity;
+    private final int tenant;
+    private final Map<Integer, Room> low = new TreeMap<>();
+    private final Set<Integer> asked = new HashSet<>();
+
+    public SliceRooms(Capacity capacity, int tenant) {
+        this.capacity = capacity;
+        this.tenant = tenant;
+    }
+
+    public void noteLow(List<Integer> shards) {
+        for (int shard : shards) {
+            low.putIfAbsent(shard, Room.AMPLE);
+            ask(shard);
+        }
+    }
+
+    /** Nothing is delivered to a full shard, so it has to be asked whether it still is. */
+    public void recheck() {
+        List.copyOf(low.keySet()).forEach(this::ask);
+    }
+
+    public boolean isFull(int shard) {
+        return low.getOrDefault(shard, Room.AMPLE).forLinks() <= 0;
+    }
+
+    /** The least room on any of the tenant's shards. */
+    public long least(HomeReplica home, boolean forLinks) {
+        long least = Long.MAX_VALUE;
+        if (!low.isEmpty()) {
+            for (int shard : home.view().placement().shards()) {
+                least = Math.min(least, low.getOrDefault(shard, Room.AMPLE).of(forLinks));
+            }
+        }
+        return least;
+    }
+
+    private void ask(int shard) {
+        if (asked.add(shard)) {
+            capacity.ask(shard, tenant).whenComplete((room, unanswered) -> {
+                asked.remove(shard);
+                if (unanswered == null) {
+                    low.compute(shard, (_, _) -> room.equals(Room.AMPLE) ? null : room);
+                }
+            });
+        }
+    }
+}

@@ -1,0 +1,103 @@
+package io.idgraph.cluster;
+
+import static io.idgraph.cluster.TestCluster.link;
+import static io.idgraph.cluster.TestCluster.operator;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.idgraph.control.api.TenantEntry;
+import io.idgraph.graph.event.Event;
+import io.idgraph.graph.event.EventBatch;
+import io.idgraph.graph.event.Op;
+import io.idgraph.graph.policy.PolicyChange;
+import io.idgraph.graph.result.Status;
+import io.idgraph.rpc.Failure;
+import io.idgraph.rpc.Futures;
+import io.idgraph.rpc.ServiceException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Whatever a tenant sends, it is refused while its neighbour still has room, and the tables keep to their limit. */
+class MemorySharesTest {
+    private static final long MEMORY_BYTES = 100 << 20;
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 4})
+    void heldPairsOfLongLogins(int partitions) {
+        fill(partitions, 40, number -> link(1, wide("login", number, 500)));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 4})
+    void unlinksOfUnseenIdentifiers(int partitions) {
+        fill(partitions, 40, number -> operator(Op.UNLINK, "u" + number, 1, wide("cookie", number, 500)));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 4})
+    void largeProfilesCountTwiceBecauseTheyAreOnTheHeap(int partitions) {
+        var cluster = new TestCluster(NodeSettings.defaults(), 20 << 20);
+        TenantEntry greedy = cluster.put("greedy", partitions);
+        var noCap = new PolicyChange(PolicyChange.PROFILE_SIZE_MAX, null, null, null, null, null);
+        cluster.call("n0", service -> service.putTenant("greedy", noCap));
+        sendUntilRefused(cluster, greedy, 200, number -> link(1, cookie(number), cookie(number + 1)));
+
+        assertThat(graphBytes(cluster)).isBetween(4L << 20, 9L << 20);
+    }
+
+    private static void fill(int partitions, int eventsPerBatch, IntFunction<Event> events) {
+        var cluster = new TestCluster(NodeSettings.defaults(), MEMORY_BYTES);
+        TenantEntry greedy = cluster.put("greedy", partitions);
+        TenantEntry modest = cluster.put("modest", 1);
+        sendUntilRefused(cluster, greedy, eventsPerBatch, events);
+
+        assertThat(graphBytes(cluster)).isBetween(MEMORY_BYTES / 4, MEMORY_BYTES / 5 * 4);
+        assertThat(cluster.write("n1", modest, link(1, "cookie:a", "cookie:b")).status(0))
+                .isEqualTo(Status.APPLIED);
+        assertThat(cluster.write("n1", modest, operator(Op.UNLINK, "u", 2, "cookie:a", "cookie:b"))
+                        .status(0))
+                .isEqualTo(Status.APPLIED);
+    }
+
+    /** Sends several batches at once, faster than any survey could notice. */
+    private static void sendUntilRefused(
+            TestCluster cluster, TenantEntry tenant, int eventsPerBatch, IntFunction<Event> events) {
+        int atOnce = 4;
+        for (int round = 0; round < 100; round++) {
+            List<CompletableFuture<Boolean>> saved = IntStream.range(round * atOnce, (round + 1) * atOnce)
+                    .mapToObj(
+                            batch -> EventBatch.of(IntStream.range(batch * eventsPerBatch, (batch + 1) * eventsPerBatch)
+                                    .mapToObj(events)
+                                    .toList()))
+                    .map(batch -> cluster.service("n0").write(tenant, "", batch).handle((_, thrown) -> {
+                        assertThat(thrown == null || ServiceException.of(thrown).failure() == Failure.OVERLOADED)
+                                .isTrue();
+                        return thrown == null;
+                    }))
+                    .toList();
+            cluster.world.await(Futures.all(saved), TestCluster.CALL_MILLIS);
+            cluster.world.runFor(300);
+            if (saved.stream().noneMatch(CompletableFuture::join)) {
+                return;
+            }
+        }
+        throw new AssertionError("the tenant was never refused");
+    }
+
+    private static long graphBytes(TestCluster cluster) {
+        return cluster.graphBytes("n0");
+    }
+
+    private static String[] wide(String type, int number, int bytes) {
+        return IntStream.range(0, Event.IDENTIFIERS_MAX)
+                .mapToObj(i -> type + ":" + number + "!" + i + "~".repeat(bytes))
+                .toArray(String[]::new);
+    }
+
+    private static String cookie(int number) {
+        return "cookie:" + number + "~".repeat(200);
+    }
+}
