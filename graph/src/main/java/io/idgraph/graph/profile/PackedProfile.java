@@ -1,7 +1,6 @@
 package io.idgraph.graph.profile;
 
 import io.idgraph.graph.identifier.PackedIdentifier;
-import io.idgraph.graph.table.InPlace;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import io.idgraph.wire.LittleEndian;
@@ -87,19 +86,6 @@ public final class PackedProfile {
             risen |= rise;
         }
         return risen != 0;
-    }
-
-    /** The same in a table. Returns false, and does nothing, unless the record {@link #isPacked}. */
-    public static boolean raiseMarksIfPacked(InPlace record, long members, long ts) {
-        if (record.getUnsignedByte(0) == ProfileRecord.LONG_FORM) {
-            return false;
-        }
-        int end = EDGES_START + Long.BYTES * record.getUnsignedByte(1);
-        for (int at = EDGES_START; at < end; at += Long.BYTES) {
-            long edge = record.getLong(at);
-            record.putLong(at, edge + rise(edge, members, ts));
-        }
-        return true;
     }
 
     private static long rise(long edge, long members, long ts) {

@@ -48,7 +48,6 @@ public final class Repeats {
                 slice.beforeMarksChange(handle);
                 Marks.raise(live, members, link.identifierCount(), link.ts());
             }
-            slice.marksRaised(handle, link.ts(), members, link.identifierCount());
         }
         return true;
     }

@@ -111,9 +111,6 @@ public class Slice implements AutoCloseable {
     /** Must come before any change to a live profile. */
     public void beforeChange(long handle) {
         store.beforeWrite(Table.PROFILES, keys.profile(handle));
-        if (store.recording != null) {
-            store.recording.missChange();
-        }
     }
 
     /** Takes the place of {@link #beforeChange} when only marks will change. */
@@ -126,13 +123,6 @@ public class Slice implements AutoCloseable {
         long key = keys.profile(handle);
         store.beforeMarksChange(key);
         profiles.patch(key, at, source, offset, length);
-    }
-
-    /** Must follow each raising of marks, whether in a live profile or by {@link #patchProfile}. */
-    public void marksRaised(long handle, long ts, int[] members, int count) {
-        if (store.recording != null) {
-            store.recording.raiseMarks(keys.profile(handle), ts, members, count);
-        }
     }
 
     public void deleteProfile(long handle) {

@@ -26,10 +26,6 @@ final class Store {
     final SlotTable index;
     final List<WriteWatcher> watchers = new ArrayList<>(0);
 
-    /** Hears of each write, while it is set. */
-    @Nullable
-    Recording recording;
-
     private final Keys keys;
     private final long[] keysToTouch = new long[Prefetch.KEYS_MAX];
     private final RecordTable[] records = new RecordTable[Table.values().length - 1];
@@ -98,17 +94,11 @@ final class Store {
     void addToIndex(long key, long handle) {
         beforeWrite(Table.INDEX, key);
         index.add(key, handle);
-        if (recording != null) {
-            Mutations.addToIndex(recording.of(Table.INDEX, key), key, handle);
-        }
     }
 
     void removeFromIndex(long key, long handle) {
         beforeWrite(Table.INDEX, key);
         index.remove(key, handle);
-        if (recording != null) {
-            Mutations.removeFromIndex(recording.of(Table.INDEX, key), key, handle);
-        }
     }
 
     void moveInIndex(long key, long fromHandle, long toHandle) {
@@ -116,25 +106,16 @@ final class Store {
         if (!index.replace(key, fromHandle, toHandle)) {
             index.add(key, toHandle);
         }
-        if (recording != null) {
-            Mutations.moveInIndex(recording.of(Table.INDEX, key), key, fromHandle, toHandle);
-        }
     }
 
     void put(Table table, long key, byte[] source, int offset, int length) {
         beforeWrite(table, key);
         records(table).put(key, source, offset, length);
-        if (recording != null) {
-            Mutations.put(recording.of(table, key), table, key, source, offset, length);
-        }
     }
 
     void delete(Table table, long key) {
         beforeWrite(table, key);
         records(table).delete(key);
-        if (recording != null) {
-            Mutations.delete(recording.of(table, key), table, key);
-        }
     }
 
     void setEntry(Table table, long key, byte[] name, byte @Nullable [] value) {

@@ -18,7 +18,6 @@ public final class Blocklist {
     private final BitSet blocked = new BitSet(0);
     private final BitSet everUnblocked = new BitSet(0);
     private final BitSet suspected = new BitSet(0);
-    private long edits;
 
     Blocklist(Keys keys) {
         identifiers = new IdentifierList(keys, 0, 0);
@@ -83,10 +82,6 @@ public final class Blocklist {
         return identifiers.size();
     }
 
-    long edits() {
-        return edits;
-    }
-
     long bytes() {
         return identifiers.heapBytes();
     }
@@ -110,7 +105,6 @@ public final class Blocklist {
     }
 
     private int numberToEdit(Identifier identifier) {
-        edits++;
         int number = identifiers.indexOf(identifier);
         return number != IdentifierList.ABSENT
                 ? number

@@ -12,14 +12,8 @@ public final class EarlyRetractions {
     private static final int BITS = 1 << 16;
 
     private BitSet keys = new BitSet(0);
-    private long edits;
-
-    long edits() {
-        return edits;
-    }
 
     public void add(long pairKey) {
-        edits++;
         keys.set((int) (pairKey % BITS));
     }
 

@@ -228,11 +228,6 @@ public final class Home implements AutoCloseable {
         giants.close();
     }
 
-    /** Rises with each change that the rules make to a part of the home that shared effects do not describe. */
-    public long rareEdits() {
-        return blocklist.edits() + repairs.edits() + earlyRetractions.edits();
-    }
-
     public Limits limits() {
         return limits;
     }

@@ -57,7 +57,6 @@ public final class RepairQueue {
     private Sweep sweep = new Sweep(0, 0, 0, Keys.END);
     private long nextSweepFrom = NO_SWEEP;
     private long nextSweepTo;
-    private long edits;
 
     RepairQueue() {}
 
@@ -78,12 +77,7 @@ public final class RepairQueue {
         return pieces.isEmpty() && sweep.isOver();
     }
 
-    long edits() {
-        return edits;
-    }
-
     public void add(Piece piece) {
-        edits++;
         if (nameBytes < NAME_BYTES_MAX) {
             pieces.add(piece);
             nameBytes += piece.member.packed().length;

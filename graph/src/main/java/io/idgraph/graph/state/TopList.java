@@ -5,8 +5,6 @@ import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The few things with the highest counts. Listed counts are exact. But something pushed off the list comes back only
@@ -25,9 +23,6 @@ public final class TopList {
 
     private long floor = LOWEST_COUNT;
 
-    /** Each is a key, a count, and an identifier if it was put and not removed. Null while none are noted. */
-    private @Nullable ByteWriter edits;
-
     TopList() {}
 
     public List<Entry> highest() {
@@ -41,7 +36,6 @@ public final class TopList {
 
     /** A listed count may only rise; to lower one, remove it first. */
     public void put(Entry entry) {
-        note(entry.key, entry.count, entry.identifier);
         int place = placeOf(entry.key);
         if (place < 0) {
             place = entries.size();
@@ -62,37 +56,7 @@ public final class TopList {
         int place = count + 1 >= floor ? placeOf(key) : -1;
         if (place >= 0) {
             entries.remove(place);
-            note(key, count, null);
             updateFloor();
-        }
-    }
-
-    public void startNotingEdits() {
-        edits = new ByteWriter(0);
-    }
-
-    public byte[] takeEdits() {
-        byte[] taken = Objects.requireNonNull(edits).toBytes();
-        edits = null;
-        return taken;
-    }
-
-    /** Repeats what {@link #takeEdits} gave for an equal list. */
-    public void edit(ByteReader in) {
-        while (in.hasMore()) {
-            long key = in.varint();
-            long count = in.varint();
-            if (in.bool()) {
-                put(new Entry(key, count, Identifier.read(in)));
-            } else {
-                remove(key, count);
-            }
-        }
-    }
-
-    private void note(long key, long count, @Nullable Identifier identifier) {
-        if (edits != null) {
-            edits.varint(key).varint(count).optional(identifier, Identifier::writeTo);
         }
     }
 

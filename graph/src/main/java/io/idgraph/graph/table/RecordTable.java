@@ -166,33 +166,6 @@ public final class RecordTable {
         memory.prefetch.loadRecords(found);
     }
 
-    /**
-     * Gives each key's record to an editor that mostly uses its first bytes. Returns a bit for each key whose record is
-     * absent or on the heap, or was declined.
-     */
-    public long editStarts(long[] keys, int count, InPlace.Editor editor) {
-        long[] cells = memory.prefetch.addresses;
-        slots.get(keys, count, cells);
-        long left = 0;
-        int found = 0;
-        for (int i = 0; i < count; i++) {
-            if (cells[i] > ON_HEAP) {
-                cells[found++] = cells[i] << ALIGNMENT_BITS;
-            } else {
-                left |= 1L << i;
-            }
-        }
-        memory.prefetch.loadTwoLines(found);
-        InPlace record = new InPlace();
-        for (int i = 0, next = 0; i < count; i++) {
-            if ((left & 1L << i) == 0) {
-                long cell = cells[next++];
-                left |= editor.edit(record.pointAt(cell + HEADER_BYTES, lengthAt(cell)), i) ? 0 : 1L << i;
-            }
-        }
-        return left;
-    }
-
     public void clear() {
         slots.clear();
         forgetAll(1);

@@ -40,8 +40,7 @@ import java.util.TreeSet;
 
 /**
  * Gives the same log to the rules and to the naive model, and fails at the first difference. A replica that gets each
- * batch in one piece, and is never restored from a checkpoint, must produce the same bytes. A follower that
- * copies the effects, and runs the rules only where there are none, must reach the same state.
+ * batch in one piece, and is never restored from a checkpoint, must produce the same bytes.
  */
 final class ModelComparison {
     final Model model = new Model();
@@ -51,8 +50,6 @@ final class ModelComparison {
     LocalTenant tenant;
 
     private final LocalTenant unbroken;
-    private final LocalTenant follower;
-    private final Effects.Recorder recorder = new Effects.Recorder();
     private final Random random;
     private final Map<Long, String> idsByModelId = new HashMap<>();
     private final Set<String> idsGiven = new TreeSet<>();
@@ -61,7 +58,6 @@ final class ModelComparison {
         this.random = random;
         tenant = new LocalTenant(keys, memory);
         unbroken = new LocalTenant(keys, memory);
-        follower = new LocalTenant(keys, memory);
     }
 
     void setPolicy(io.idgraph.testkit.model.Policy policy) {
@@ -72,7 +68,6 @@ final class ModelComparison {
         var change = new PolicyChange(policy.maxProfileSize(), limits, weakTypes, policy.autoRepair(), null, null);
         tenant.home.changePolicy(change);
         unbroken.home.changePolicy(change);
-        follower.home.changePolicy(change);
         model.apply(tenant.home.position(), policy);
     }
 
@@ -80,9 +75,7 @@ final class ModelComparison {
         EventBatch batch = pack(events);
         ByteWriter changes = new ByteWriter();
         for (int done = 0; done < events.size(); ) {
-            var recorded = recorder.decide(tenant.home, tenant.slice, batch, done, 1L << random.nextInt(10));
-            follow(recorded, batch, done);
-            Decided step = recorded.decided();
+            Decided step = Rules.decide(tenant.home, tenant.slice, batch, done, null, 1L << random.nextInt(10));
             changes.raw(step.changes());
             List<Change> decoded = Changes.decode(tenant.keys, step.changes());
             for (int i = 0; i < step.eventCount(); i++) {
@@ -96,8 +89,7 @@ final class ModelComparison {
     }
 
     void moveGiantLine(int size) {
-        List.of(tenant, unbroken, follower)
-                .forEach(each -> each.home.giantLine().moveTo(size));
+        List.of(tenant, unbroken).forEach(each -> each.home.giantLine().moveTo(size));
     }
 
     /** Whether two profiles share a record. */
@@ -113,7 +105,7 @@ final class ModelComparison {
     }
 
     void compareState() {
-        assertThat(tenant.state()).isEqualTo(follower.state()).isEqualTo(unbroken.state());
+        assertThat(tenant.state()).isEqualTo(unbroken.state());
         assertThat(tenant.home.counts())
                 .isEqualTo(new Counts(
                         model.identifierCount(),
@@ -159,19 +151,6 @@ final class ModelComparison {
     void close() {
         tenant.close();
         unbroken.close();
-        follower.close();
-    }
-
-    private void follow(Effects.Recorded recorded, EventBatch batch, int firstEvent) {
-        Effects effects = recorded.effects();
-        if (effects.follow(follower.home)) {
-            assertThat(effects.copyTo(follower.home, follower.slice).changes())
-                    .isEqualTo(recorded.decided().changes());
-            seen.merge("COPIED", 1, Integer::sum);
-        } else if (effects.firstPosition() > follower.home.position()) {
-            Rules.decide(follower.home, follower.slice, batch, firstEvent, null, Long.MAX_VALUE);
-            seen.merge("NOT_COPIED", 1, Integer::sum);
-        }
     }
 
     private void compareEvent(Event event, Outcomes outcomes, int i, List<Change> changesOfStep) {

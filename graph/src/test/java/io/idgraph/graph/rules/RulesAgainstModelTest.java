@@ -58,7 +58,7 @@ class RulesAgainstModelTest {
                 .contains("APPLIED", "HELD", "STALE", "DUPLICATE")
                 .contains("BLOCKED", "PROFILE_SIZE", "TYPE_LIMIT", "SHARED")
                 .contains("CREATED", "GROWN", "MERGED", "SPLIT")
-                .contains("COPIED", "NOT_COPIED", "TWINS");
+                .contains("TWINS");
     }
 
     @Test
