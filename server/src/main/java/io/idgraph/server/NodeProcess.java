@@ -130,6 +130,8 @@ public final class NodeProcess implements AutoCloseable {
         Metrics metrics = new Metrics();
         Node node = join(starting);
         NodeGauges.register(metrics, node, listener);
+        metrics.counter("idgraph.peer.messages", "Messages from other nodes", network::messagesReceived);
+        metrics.counter("idgraph.disk.syncs", "Syncs of the log and other files", platformDisk::syncs);
         var heapWatch = new HeapWatch(
                 options.memoryBytes(),
                 () -> NodeGauges.graphBytes(node),

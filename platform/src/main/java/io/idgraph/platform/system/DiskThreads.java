@@ -17,12 +17,15 @@ final class DiskThreads implements AutoCloseable {
     private final ExecutorService threads = Executors.newCachedThreadPool(
             Thread.ofPlatform().name("disk-", 0).daemon().factory());
 
+    private long runs;
+
     DiskThreads(Loop loop) {
         this.loop = loop;
     }
 
     /** The future completes on the loop. */
     CompletableFuture<Void> run(Work work) {
+        runs++;
         CompletableFuture<Void> done = new CompletableFuture<>();
         threads.execute(() -> {
             try {
@@ -33,6 +36,10 @@ final class DiskThreads implements AutoCloseable {
             }
         });
         return done;
+    }
+
+    long runs() {
+        return runs;
     }
 
     void closeLater(Closeable file) {

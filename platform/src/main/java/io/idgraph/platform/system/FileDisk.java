@@ -117,6 +117,11 @@ public final class FileDisk implements Disk, AutoCloseable {
         return note.read();
     }
 
+    /** How many syncs have been started. Call on the loop. */
+    public long syncs() {
+        return threads.runs();
+    }
+
     /** Waits for syncs under way, then frees the directory for another process. */
     @Override
     public void close() throws IOException {

@@ -4,6 +4,7 @@ import io.idgraph.graph.result.Outcomes;
 import io.idgraph.graph.result.Status;
 import io.idgraph.server.intake.Remark;
 import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.Timer;
 import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
@@ -50,9 +51,20 @@ public final class Metrics {
 
     /** The value is read on the loop. */
     public void gauge(String name, String description, LongSupplier value) {
+        Gauge.builder(name, readOnLoop(value)::get).description(description).register(registry);
+    }
+
+    /** A total that only rises. It is read on the loop. */
+    public void counter(String name, String description, LongSupplier total) {
+        FunctionCounter.builder(name, readOnLoop(total), AtomicLong::get)
+                .description(description)
+                .register(registry);
+    }
+
+    private AtomicLong readOnLoop(LongSupplier value) {
         AtomicLong reading = new AtomicLong();
         gaugeReaders.add(() -> reading.set(value.getAsLong()));
-        Gauge.builder(name, reading::get).description(description).register(registry);
+        return reading;
     }
 
     /** To be called on the loop, before a scrape. */

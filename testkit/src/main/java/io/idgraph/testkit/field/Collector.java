@@ -98,7 +98,7 @@ final class Collector {
         events.forEach(event -> body.put(event.line()));
         String tenant = events.getFirst().tenant();
         boolean mixed = shape == Shape.MIXED;
-        URI node = mixed || attempt > 0 ? run.router().anyNode() : run.router().forWrite(tenant);
+        URI node = mixed || attempt > 0 ? run.router().anyNode() : run.router().forWrites(tenant);
         api.send(
                 node,
                 mixed ? Request.eventsOfManyTenants(body.array()) : Request.events(tenant, body.array()),

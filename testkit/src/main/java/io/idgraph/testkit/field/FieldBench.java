@@ -8,7 +8,6 @@ import io.idgraph.testkit.http.Api;
 import io.idgraph.testkit.http.AsyncApi;
 import io.idgraph.testkit.http.ClusterView;
 import io.idgraph.testkit.http.Request;
-import io.idgraph.testkit.http.Response;
 import io.idgraph.testkit.load.Driver;
 import io.idgraph.testkit.load.Load;
 import io.idgraph.testkit.load.Measurement;
@@ -50,7 +49,7 @@ public final class FieldBench {
     public void backfill(int spread) throws IOException {
         List<Tenant> tenants = population.tenants();
         double peoplePerNode = tenants.stream().mapToDouble(Tenant::people).sum()
-                / view().nodes().size();
+                / ClusterView.of(api.require(Request.cluster())).nodes().size();
         progress.accept("making %,d tenants".formatted(tenants.size()));
         Workers.forEach(IntStream.range(0, tenants.size()).boxed().toList(), CALLS_AT_ONCE, rank -> {
             Tenant tenant = tenants.get(rank);
@@ -68,16 +67,12 @@ public final class FieldBench {
         FieldLoad.Schedule schedule = load.schedule();
         var traffic = new FieldTraffic(population, round, schedule.driver());
         var positions = new ConcurrentHashMap<String, Run.Positions>();
-        var places = new ConcurrentHashMap<String, Router.Place>();
+        var router = new Router(api);
         Workers.forEach(population.tenants(), CALLS_AT_ONCE, tenant -> {
             JsonNode info = api.require(Request.tenant(tenant.name())).json();
             positions.put(tenant.name(), new Run.Positions(info.path("position").asLong()));
-            places.put(
-                    tenant.name(),
-                    new Router.Place(
-                            info.path("home").asText(), info.path("shards").size() > 1));
+            router.learn(tenant.name(), info);
         });
-        var router = new Router(places, view());
         var tally = new Tally();
         try (AsyncApi forWrites = api.async(CONNECTIONS_PER_NODE);
                 AsyncApi forLookups = api.async(CONNECTIONS_PER_NODE)) {
@@ -112,18 +107,11 @@ public final class FieldBench {
             Window.sleepUntil(next);
             progress.accept("%,d events and %,d lookups so far"
                     .formatted(run.tally().get(Count.EVENTS), run.tally().get(Count.LOOKUPS)));
-            Response latest = api.send(api.anyNode(), Request.cluster(), PROGRESS_PERIOD.dividedBy(4));
-            if (latest.isOk()) {
-                run.router().renew(ClusterView.of(latest));
-            }
+            run.router().renew();
         }
         Window.sleepUntil(window.endNanos());
         run.tally().add(Count.DRIVER_CPU_NANOS, ownCpuNanos() - ownCpuBefore);
         NodeMeters.read(api, metered).addUseSince(before, metered, run.tally());
-    }
-
-    private ClusterView view() throws IOException {
-        return ClusterView.of(api.require(Request.cluster()));
     }
 
     private static long ownCpuNanos() {

@@ -84,13 +84,10 @@ public final class FieldFigures {
         figures.put("cpu_us_per_" + unit, round(cpuNanos / 1e3 / units));
         figures.put(unit + "s_per_cpu_s", Math.round(units * 1e9 / cpuNanos));
         figures.put("busiest_node_cores", round(tally.get(Count.BUSIEST_NODE_CPU_NANOS) / 1e9 / seconds));
-        Map.of(Count.MESSAGES, "messages", Count.SOCKET_WRITES, "socket_writes", Count.SYNCS, "syncs")
-                .entrySet()
-                .stream()
-                .filter(cost -> tally.get(cost.getKey()) > 0)
-                .sorted(Map.Entry.comparingByKey())
-                .forEach(cost -> figures.put(
-                        cost.getValue() + "_per_1000_" + unit + "s", round(1000 * tally.get(cost.getKey()) / units)));
+        if (tally.get(Count.SYNCS) > 0) {
+            figures.put("messages_per_1000_" + unit + "s", round(1000 * tally.get(Count.MESSAGES) / units));
+            figures.put("syncs_per_1000_" + unit + "s", round(1000 * tally.get(Count.SYNCS) / units));
+        }
         if (tally.get(Count.EVENTS) > 0) {
             figures.put("event_bytes", Math.round(tally.get(Count.EVENT_BYTES) / units));
         }

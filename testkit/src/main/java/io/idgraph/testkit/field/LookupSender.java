@@ -70,7 +70,7 @@ final class LookupSender {
     private void send(Lookup lookup, boolean routed) {
         String cookie = lookup.visit().visitor().cookie();
         URI node = routed
-                ? run.router().forLookup(lookup.tenant(), cookie, lookup.atLeast())
+                ? run.router().forLookup(lookup.tenant(), cookie)
                 : run.router().anyNode();
         api.send(
                 node,

@@ -18,7 +18,6 @@ record NodeMeters(Map<URI, String> pages) {
     private static final Map<Count, String> COUNTERS = Map.of(
             Count.NODE_CPU_NANOS, "process_cpu_time_ns_total",
             Count.MESSAGES, "idgraph_peer_messages_total",
-            Count.SOCKET_WRITES, "idgraph_peer_writes_total",
             Count.SYNCS, "idgraph_disk_syncs_total");
     private static final int NODES_AT_ONCE = 64;
 

@@ -1,29 +1,49 @@
 package io.idgraph.testkit.field;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import io.idgraph.client.Routes;
+import io.idgraph.testkit.http.Api;
 import io.idgraph.testkit.http.ClusterView;
+import io.idgraph.testkit.http.Request;
+import io.idgraph.testkit.http.Response;
+import java.io.IOException;
 import java.net.URI;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 
-/** Chooses the node for each request, from a picture of the cluster that another thread renews. */
+/** Chooses the node for each request, from routes that another thread renews. */
 final class Router {
-    /** Where a tenant lives. */
-    record Place(String home, boolean spread) {}
+    private static final Duration RENEWAL_TIME = Duration.ofSeconds(2);
 
-    private final Map<String, Place> places;
-    private volatile ClusterView view;
-    private volatile List<URI> nodes;
+    private final Api api;
+    private final ClusterView view;
+    private final List<URI> nodes;
+    /** For a release that publishes no routes: the home's leader, if the tenant has one shard. */
+    private final Map<String, URI> leaders = new ConcurrentHashMap<>();
 
-    Router(Map<String, Place> places, ClusterView view) {
-        this.places = places;
-        this.view = view;
-        this.nodes = urls(view);
+    private volatile Routes routes = Routes.NONE;
+
+    Router(Api api) throws IOException {
+        this.api = api;
+        this.view = ClusterView.of(api.require(Request.cluster()));
+        this.nodes = view.nodes().values().stream().map(ClusterView.Node::url).toList();
+        take(api.insist(Request.routes()));
     }
 
-    void renew(ClusterView latest) {
-        view = latest;
-        nodes = urls(latest);
+    void learn(String tenant, JsonNode info) {
+        if (info.path("shards").size() == 1) {
+            view.leaderOf(info.path("home").asText())
+                    .map(view.nodes()::get)
+                    .ifPresent(leader -> leaders.put(tenant, leader.url()));
+        }
+    }
+
+    void renew() {
+        take(api.send(anyNode(), Request.routes(), RENEWAL_TIME));
     }
 
     List<URI> nodes() {
@@ -31,29 +51,25 @@ final class Router {
     }
 
     URI anyNode() {
-        return anyOf(nodes);
+        return nodes.get(ThreadLocalRandom.current().nextInt(nodes.size()));
     }
 
-    /** A spread tenant's home is what limits it, so it should not parse as well. */
-    URI forWrite(String tenant) {
-        return forLookup(tenant, "", false);
+    /** A spread tenant's go to any node, since its home is what limits it and should not parse as well. */
+    URI forWrites(String tenant) {
+        return leaders.containsKey(tenant) ? firstOf(routes.forWrites(tenant), tenant) : anyNode();
     }
 
-    URI forLookup(String tenant, String identifier, boolean anyReplica) {
-        ClusterView now = view;
-        Place place = places.get(tenant);
-        ClusterView.Shard shard =
-                place == null || place.spread() ? null : now.shards().get(place.home());
-        ClusterView.Node node =
-                shard == null ? null : now.nodes().get(anyReplica ? anyOf(shard.replicas()) : shard.leader());
-        return node == null || !node.up() ? anyNode() : node.url();
+    URI forLookup(String tenant, String identifier) {
+        return firstOf(routes.forLookup(tenant, identifier), tenant);
     }
 
-    private static List<URI> urls(ClusterView view) {
-        return view.nodes().values().stream().map(ClusterView.Node::url).toList();
+    private URI firstOf(List<URI> routed, String tenant) {
+        return routed.isEmpty() ? Objects.requireNonNullElseGet(leaders.get(tenant), this::anyNode) : routed.getFirst();
     }
 
-    private static <T> T anyOf(List<T> choices) {
-        return choices.get(ThreadLocalRandom.current().nextInt(choices.size()));
+    private void take(Response answer) {
+        if (answer.isOk()) {
+            routes = Routes.parse(answer.body());
+        }
     }
 }

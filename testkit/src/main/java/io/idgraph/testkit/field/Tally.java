@@ -36,7 +36,6 @@ public final class Tally {
         NODE_CPU_NANOS,
         BUSIEST_NODE_CPU_NANOS,
         MESSAGES,
-        SOCKET_WRITES,
         SYNCS
     }
 

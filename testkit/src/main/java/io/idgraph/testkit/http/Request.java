@@ -18,6 +18,10 @@ public record Request(String method, String target, byte[] body) {
         return get("/v1/cluster");
     }
 
+    public static Request routes() {
+        return get("/v1/routes");
+    }
+
     public static Request putTenant(String tenant, Policy policy, int partitions) {
         return new Request("PUT", path(tenant), Json.policy(policy, partitions));
     }

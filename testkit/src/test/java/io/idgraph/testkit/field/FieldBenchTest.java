@@ -1,0 +1,132 @@
+package io.idgraph.testkit.field;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.idgraph.testkit.field.FieldLoad.Shape;
+import io.idgraph.testkit.field.Tally.Count;
+import io.idgraph.testkit.field.Tally.Wait;
+import io.idgraph.testkit.history.Promise;
+import io.idgraph.testkit.history.Violations;
+import io.idgraph.testkit.http.Api;
+import io.idgraph.testkit.model.Event;
+import io.idgraph.testkit.traffic.Population;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** The driver of field traffic, against a cluster that is right and against ones that are not. */
+class FieldBenchTest {
+    private static final int WINDOWS = 5;
+    private static final int EVENTS = 100;
+    private static final int LOOKUPS = 25;
+    private static final Duration TIMED = Duration.ofMillis(50 * WINDOWS);
+
+    private final Violations violations = new Violations();
+    private ModelCluster cluster;
+    private Api api;
+    private FieldBench bench;
+    private long backfilled;
+
+    @BeforeEach
+    void backfill() throws IOException {
+        cluster = new ModelCluster();
+        api = new Api(List.of(cluster.url()), "key", null);
+        bench = new FieldBench(api, new Population(1, "t", 2, 20), _ -> {});
+        bench.backfill(0);
+        backfilled = cluster.saved();
+    }
+
+    @AfterEach
+    void stop() {
+        api.close();
+        cluster.close();
+    }
+
+    private Tally run(Shape shape, int driver, int drivers) throws IOException {
+        double perSecond = 1000.0 / TIMED.toMillis();
+        var load = new FieldLoad(
+                new FieldLoad.Writes(EVENTS * perSecond, shape),
+                new FieldLoad.Lookups(LOOKUPS * perSecond, true, true),
+                new FieldLoad.Schedule(driver, drivers, null, Duration.ZERO, TIMED));
+        return bench.run(load, 0, violations);
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aCorrectClusterPassesWithEveryRequestTimed(Shape shape) throws IOException {
+        Tally tally = run(shape, 0, 1);
+        assertThat(violations.broken()).as(violations.toString()).isEmpty();
+        assertThat(cluster.saved() - backfilled).isEqualTo(EVENTS);
+        assertThat(tally.of(Wait.ACK).getTotalCount()).isEqualTo(EVENTS);
+        assertThat(tally.of(Wait.LOOKUP).getTotalCount()).isEqualTo(LOOKUPS);
+        assertThat(tally.get(Count.NODE_CPU_NANOS)).isEqualTo(1_000_000_000);
+    }
+
+    @Test
+    void eventsMarkedRetryAreSentAgainAndCounted() throws IOException {
+        cluster.asksForEachEventTwice = true;
+        Tally tally = run(Shape.MIXED, 0, 1);
+        assertThat(cluster.saved() - backfilled).isEqualTo(EVENTS);
+        assertThat(tally.troubles()).containsEntry("event: overloaded", (long) EVENTS);
+    }
+
+    @Test
+    void aStalledTenantDoesNotHoldBackAnother() throws IOException {
+        var windowsOfOther = new AtomicInteger();
+        var otherIsDone = new CompletableFuture<Boolean>().completeOnTimeout(false, 8, TimeUnit.SECONDS);
+        cluster.beforeCall = path -> {
+            if (path.endsWith("/t0/events")) {
+                otherIsDone.join();
+            } else if (path.endsWith("/t1/events") && windowsOfOther.incrementAndGet() == WINDOWS) {
+                otherIsDone.complete(true);
+            }
+        };
+        run(Shape.TENANT, 0, 1);
+        assertThat(otherIsDone).isCompletedWithValue(true);
+    }
+
+    @Test
+    void lostLinksAreNoticed() throws IOException {
+        cluster.tampering = event -> Event.link(event.ts(), event.identifiers().getFirst());
+        Tally tally = run(Shape.MIXED, 0, 1);
+        assertThat(violations.broken()).contains(Promise.SAVED);
+        assertThat(new FieldFigures(tally).isCorrect()).isFalse();
+    }
+
+    @Test
+    void answersOlderThanAskedForAreNoticed() throws IOException {
+        cluster.readsBehindBy = 2 * EVENTS;
+        run(Shape.MIXED, 0, 1);
+        assertThat(violations.broken()).contains(Promise.FRESH);
+    }
+
+    @Test
+    void theDriversOfARunAddUpOnlyWhenAllAreThere() throws IOException {
+        var whole = new Tally();
+        whole.add(run(Shape.MIXED, 0, 2).toJson());
+        assertThatThrownBy(() -> FieldFigures.ofWholeRun(whole)).hasMessageContaining("each driver");
+        whole.add(run(Shape.MIXED, 1, 2).toJson());
+        assertThat(FieldFigures.ofWholeRun(whole).asMap()).containsEntry("seconds", 0.25);
+        assertThat(whole.of(Wait.ACK).getTotalCount()).isEqualTo(EVENTS);
+        assertThat(whole.get(Count.NODE_CPU_NANOS)).as("read by one driver").isEqualTo(1_000_000_000);
+    }
+
+    @Test
+    void aDriverThatIsLateSaysSo() {
+        var tally = new Tally();
+        tally.add(Count.DRIVERS, 1);
+        tally.of(Wait.LOOKUP_LATENESS).recordValue(Duration.ofMillis(1).toNanos());
+        assertThat(new FieldFigures(tally).warning()).isEmpty();
+        tally.of(Wait.LOOKUP_LATENESS).recordValue(Duration.ofMillis(5).toNanos());
+        assertThat(new FieldFigures(tally).warning()).isPresent();
+    }
+}

@@ -1,0 +1,110 @@
+package io.idgraph.testkit.field;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import io.idgraph.testkit.http.Answers;
+import io.idgraph.testkit.http.Json;
+import io.idgraph.testkit.model.Event;
+import io.idgraph.testkit.model.Model;
+import io.idgraph.testkit.model.Profile;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+
+/** A model for each tenant behind just enough HTTP for field traffic, with places to plant faults. */
+final class ModelCluster implements AutoCloseable {
+    volatile UnaryOperator<Event> tampering = event -> event;
+    volatile Consumer<String> beforeCall = _ -> {};
+    volatile boolean asksForEachEventTwice;
+    volatile long readsBehindBy;
+
+    private final HttpServer http = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 1000);
+    private final ExecutorService threads = Executors.newCachedThreadPool();
+    private final Map<String, Model> models = new HashMap<>();
+    private final Set<String> eventIds = new HashSet<>();
+    private long position;
+    private long readings;
+
+    ModelCluster() throws IOException {
+        http.createContext("/", this::serve);
+        http.setExecutor(threads);
+        http.start();
+    }
+
+    URI url() {
+        return URI.create("http://127.0.0.1:" + http.getAddress().getPort());
+    }
+
+    synchronized long saved() {
+        return position;
+    }
+
+    @Override
+    public void close() {
+        http.stop(0);
+        threads.shutdownNow();
+    }
+
+    private void serve(HttpExchange exchange) throws IOException {
+        String body = new String(exchange.getRequestBody().readAllBytes(), StandardCharsets.UTF_8);
+        String path = exchange.getRequestURI().getPath();
+        beforeCall.accept(path);
+        Object answer = answer(path, exchange.getRequestURI().getQuery(), body);
+        byte[] bytes = answer instanceof String text ? text.getBytes(StandardCharsets.UTF_8) : Json.bytes(answer);
+        exchange.sendResponseHeaders(
+                answer instanceof Map<?, ?> map && map.containsKey("error") ? 404 : 200, bytes.length);
+        try (var out = exchange.getResponseBody()) {
+            out.write(bytes);
+        }
+    }
+
+    private synchronized Object answer(String path, String query, String body) {
+        return switch (path.substring(path.lastIndexOf('/'))) {
+            case "/events" -> Map.of("results", body.lines().map(this::apply).toList());
+            case "/resolve" -> resolve(path.split("/", -1)[3], query.split("[=&]", -1)[1]);
+            case "/routes" -> Map.of("error", "not_found");
+            case "/metrics" -> "process_cpu_time_ns_total " + ++readings + ".0E9\n";
+            case "/cluster" ->
+                Map.of("nodes", List.of(Map.of("id", "a", "state", "up", "url", url())), "shards", List.of());
+            default -> Map.of("position", position, "home", 1, "shards", List.of(1));
+        };
+    }
+
+    private Object apply(String line) {
+        byte[] bytes = line.getBytes(StandardCharsets.UTF_8);
+        JsonNode json = Json.parse(bytes);
+        if (asksForEachEventTwice && eventIds.add(json.get("id").asText())) {
+            return Map.of("status", "retry", "reason", "overloaded");
+        }
+        Event event = tampering.apply(Answers.events(bytes).getFirst());
+        models.computeIfAbsent(json.get("tenant").asText(), _ -> new Model()).apply(++position, event);
+        return Map.of("status", "applied", "position", position);
+    }
+
+    private Object resolve(String tenant, String identifier) {
+        Profile profile = models.get(tenant).resolve(identifier);
+        long asOf = position - readsBehindBy;
+        return profile == null
+                ? Map.of("error", "unknown_identifier", "as_of", asOf)
+                : Map.of(
+                        "as_of",
+                        asOf,
+                        "size",
+                        profile.members().size(),
+                        "identifiers",
+                        new ArrayList<>(profile.members()));
+    }
+}
