@@ -11,7 +11,8 @@
  * @typedef {{id: string, url: string, state: string, zone: string, bytes: number}} ClusterNode
  * @typedef {{leader: string | null, replicas: string[]}} Group
  * @typedef {Group & {id: number, bytes: number}} Shard
- * @typedef {{nodes: ClusterNode[], shards: Shard[], control: Group}} Cluster
+ * @typedef {{node: string, kind: string, message: string}} Problem
+ * @typedef {{nodes: ClusterNode[], shards: Shard[], problems: Problem[], control: Group}} Cluster
  * @typedef {{position: number, identifiers: number, profiles: number, held: number, shards: number[],
  *   max_profile_size: number, limits: Record<string, number>, weak_types: string[], auto_repair: boolean,
  *   phone_region: string | null}} Tenant
@@ -37,7 +38,7 @@ export class Api {
     this.#key = key;
   }
 
-  /** @returns {Promise<{tenant: string | null, scope: string}>} */
+  /** @returns {Promise<{tenant: string | null, scope: string, cluster_admin: boolean}>} */
   ownKey() {
     return this.call("/v1/key");
   }

@@ -61,6 +61,7 @@ function judge(cluster) {
     cluster.control.leader === null && "The control group has no leader.",
     leaderless > 0 && `No leader for ${count(leaderless, "shard")}.`,
     unwell > 0 && `Not up: ${unwell} of ${count(cluster.nodes.length, "node")}.`,
+    ...cluster.problems.map(({ node, message }) => `On ${node}: ${message}.`),
   ];
   if (!problems.some(Boolean)) {
     return notice("good", "Healthy", "Every node is up, and every shard has a leader.");

@@ -60,10 +60,10 @@ async function open(key) {
     throw new Error("a key has only ASCII characters");
   }
   const api = new Api(key);
-  const { tenant, scope } = await api.ownKey();
-  if (scope === "write") {
-    throw new Error("a write key can only send links, so use a read or admin key");
+  const { tenant, scope, cluster_admin } = await api.ownKey();
+  if (scope !== "read" && scope !== "admin") {
+    throw new Error(`a ${scope} key ${scope === "write" ? "can only send links" : "sees too little"}, so use a read or admin key`);
   }
   const tenants = tenant === null ? (await api.tenants()).tenants : [tenant];
-  return { api, tenants, isClusterAdmin: tenant === null, mayChange: scope === "admin" };
+  return { api, tenants, isClusterAdmin: cluster_admin, mayChange: scope === "admin" };
 }

@@ -6,7 +6,10 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** A cluster's nodes and shards. */
-public record ClusterInfo(List<Node> nodes, List<Shard> shards) {
+public record ClusterInfo(List<Node> nodes, List<Shard> shards, List<Problem> problems) {
+    /** Something that an operator should know of, and the node that reports it. */
+    public record Problem(String node, String kind, String message) {}
+
     public record Node(String id, @Nullable URI url, String state) {
         public boolean isUp() {
             return state.equals("up");

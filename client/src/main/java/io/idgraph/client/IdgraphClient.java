@@ -36,6 +36,11 @@ public final class IdgraphClient {
         return tenants.computeIfAbsent(name, unused -> new Tenant(caller, name, consistency));
     }
 
+    /** The keys for every tenant. They are managed with the cluster's admin key. */
+    public Keys keys() {
+        return new Keys(request -> call(request.under(Request.get("v1"))));
+    }
+
     public ClusterInfo cluster() {
         return Json.read(caller.call(null, CLUSTER, Http.WHOLE), ClusterInfo.class);
     }

@@ -49,7 +49,8 @@ public record Request(String method, String target, byte[] body, Duration longPo
         return new Request(method, target, bytes, longPoll);
     }
 
-    Request under(Request parent) {
+    /** The same call, with its path after that of the parent. */
+    public Request under(Request parent) {
         return new Request(method, parent.target + target, body, longPoll);
     }
 

@@ -28,7 +28,7 @@ final class Router {
     private final AtomicInteger turn = new AtomicInteger();
     private volatile boolean direct;
     private volatile URI fallback;
-    private volatile ClusterInfo cluster = new ClusterInfo(List.of(), List.of());
+    private volatile ClusterInfo cluster = new ClusterInfo(List.of(), List.of(), List.of());
     private volatile long clusterReadAt = System.nanoTime() - REFRESH_NANOS;
 
     Router(Http http, List<URI> seeds, boolean direct) {

@@ -47,6 +47,10 @@ public final class Tenant {
         return call(Request.of("PUT").withJson(policy), TenantInfo.class);
     }
 
+    public Keys keys() {
+        return new Keys(this::call);
+    }
+
     public TenantInfo info() {
         return call(Request.get(), TenantInfo.class);
     }

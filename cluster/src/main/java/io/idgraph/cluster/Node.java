@@ -27,6 +27,7 @@ import io.idgraph.control.catalog.ShardEntry;
 import io.idgraph.graph.table.Memory;
 import io.idgraph.platform.Loop;
 import io.idgraph.platform.Platform;
+import io.idgraph.platform.Problem;
 import io.idgraph.replication.Replicas;
 import io.idgraph.replication.replica.ReplicaHost;
 import io.idgraph.rpc.Calls;
@@ -34,6 +35,7 @@ import io.idgraph.rpc.GroupCalls;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 
 /** One node's protocol code, put together and started. It runs until its loop stops. */
 public final class Node {
@@ -95,6 +97,15 @@ public final class Node {
     /** Whether clients should be sent here. Any thread. */
     public boolean isReady() {
         return control.isReady();
+    }
+
+    /** The source is asked on the loop at every heartbeat. */
+    public void reportProblems(Supplier<List<Problem>> source) {
+        control.reportProblems(source);
+    }
+
+    public List<Problem> problems() {
+        return control.problems();
     }
 
     public Replicas replicas() {

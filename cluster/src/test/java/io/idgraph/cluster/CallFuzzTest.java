@@ -221,7 +221,7 @@ class CallFuzzTest {
             service.noteRefusal(tenant, new Refusal(clock, "source", "e-1", "reason", "cookie:1"));
             await(() -> service.refusals(tenant));
             var administration = cluster.administration(node);
-            await(() -> administration.createKey(tenant.name(), KeyHash.of(n), KeyScope.READ));
+            await(() -> administration.createKey(tenant.name(), KeyHash.of(n), KeyScope.READ, ""));
             await(() -> administration.revokeKey(tenant.name(), KeyHash.of(n).id()));
             await(administration::cluster);
             await(administration::stalls);

@@ -12,14 +12,18 @@ import io.idgraph.control.leader.Coordinator;
 import io.idgraph.control.leader.LeaderRequests;
 import io.idgraph.control.message.Ask;
 import io.idgraph.control.node.CatalogCopy;
+import io.idgraph.control.node.CatalogFile;
 import io.idgraph.control.node.ControlLink;
 import io.idgraph.control.node.Heartbeats;
 import io.idgraph.control.node.LocalAdministration;
 import io.idgraph.control.node.LocalDirectory;
 import io.idgraph.control.node.LocalReplicas;
+import io.idgraph.control.node.Problems;
 import io.idgraph.control.node.StallSurvey;
+import io.idgraph.platform.Disk;
 import io.idgraph.platform.Loop;
 import io.idgraph.platform.Platform;
+import io.idgraph.platform.Problem;
 import io.idgraph.replication.Replicas;
 import io.idgraph.replication.StateMachine;
 import io.idgraph.rpc.Calls;
@@ -31,6 +35,7 @@ import io.idgraph.wire.ByteWriter;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -50,6 +55,7 @@ public final class Control {
     private final CatalogCopy copy;
     private final ControlLink link;
     private final LocalDirectory directory;
+    private final Problems problems = new Problems();
     private final Heartbeats heartbeats;
     private final Administration administration;
     private @Nullable Replicas replicas;
@@ -70,7 +76,7 @@ public final class Control {
         new TreeMap<>(seeds).forEach(platform.network()::learn);
         link = new ControlLink(loop, calls, copy, this.seeds);
         directory = new LocalDirectory(copy, link, this.seeds);
-        heartbeats = new Heartbeats(loop, settings, copy, link);
+        heartbeats = new Heartbeats(loop, settings, copy, link, problems);
         administration = new LocalAdministration(loop, copy, link, directory, heartbeats.firstContact());
         calls.serve(Method.CONTROL, this::answer);
     }
@@ -84,6 +90,24 @@ public final class Control {
         this.replicas = replicas;
         link.start(groupCalls);
         heartbeats.start(new LocalReplicas(self, seeds, replicas, loads));
+    }
+
+    /** The source is asked on the loop at every heartbeat, so it must be cheap. */
+    public void reportProblems(Supplier<List<Problem>> source) {
+        problems.addSource(source);
+    }
+
+    /** This node's own. */
+    public List<Problem> problems() {
+        return problems.all();
+    }
+
+    /**
+     * What tells the cluster of a directory from release 0.2.0 or earlier from any other: a hash of its first tenant's
+     * secret seed, or 0 if it has no tenant. Empty for any other directory.
+     */
+    public static OptionalLong upgradeMark(Disk disk) {
+        return CatalogFile.upgradeMark(disk);
     }
 
     public Directory directory() {
@@ -106,6 +130,9 @@ public final class Control {
             case FETCH -> CompletableFuture.completedFuture(Update.write(copy.catalog(), knownVersion));
             case CATCH_UP ->
                 link.catchUpWith(from, knownVersion).thenApply(_ -> Update.write(copy.catalog(), knownVersion));
+            case PROBLEMS ->
+                CompletableFuture.completedFuture(
+                        Update.write(copy.catalog(), knownVersion).list(problems.reported(), Problem::writeTo));
             case STALLS, ACCEPT_LOSS ->
                 CompletableFuture.completedFuture(StallSurvey.answer(
                         ask, in, Objects.requireNonNull(replicas), Update.write(copy.catalog(), knownVersion)));

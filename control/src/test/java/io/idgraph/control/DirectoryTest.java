@@ -31,7 +31,7 @@ class DirectoryTest {
         for (String node : NODES) {
             TenantEntry made = cluster.ensureTenant("n1", "for-" + node, 1);
             assertThat(tenantAt(node, made.name())).isEqualTo(made);
-            KeyEntry key = cluster.ask("n1", admin -> admin.createKey("shop", KeyHash.of(node), KeyScope.READ));
+            KeyEntry key = cluster.ask("n1", admin -> admin.createKey("shop", KeyHash.of(node), KeyScope.READ, ""));
             assertThat(keyAt(node, key.hash())).isEqualTo(key);
         }
         assertThat(cluster.ask("n4", Administration::tenants)).hasSize(6).last().isEqualTo(shop);
@@ -59,7 +59,7 @@ class DirectoryTest {
                 .isEqualTo(Failure.UNKNOWN_TENANT);
         assertThat(cluster.failureOf("n3", _ -> directory.ensureTenant("shop", 65, cluster.deadline("n3"))))
                 .isEqualTo(Failure.INVALID);
-        assertThat(cluster.failureOf("n3", admin -> admin.createKey("nobody", KEY, KeyScope.READ)))
+        assertThat(cluster.failureOf("n3", admin -> admin.createKey("nobody", KEY, KeyScope.READ, "")))
                 .isEqualTo(Failure.UNKNOWN_TENANT);
         assertThat(cluster.failureOf("n3", admin -> admin.key(KEY))).isEqualTo(Failure.NOT_FOUND);
         assertThat(cluster.failureOf("n3", admin -> admin.decommission("n9"))).isEqualTo(Failure.NOT_FOUND);
@@ -143,7 +143,7 @@ class DirectoryTest {
     }
 
     private void createKey() {
-        cluster.ask("n0", admin -> admin.createKey("shop", KEY, KeyScope.WRITE));
+        cluster.ask("n0", admin -> admin.createKey("shop", KEY, KeyScope.WRITE, ""));
         world.runFor(2_000);
     }
 

@@ -2,6 +2,8 @@ package io.idgraph.server;
 
 import io.idgraph.cluster.Node;
 import io.idgraph.control.api.ShardLoad;
+import io.idgraph.platform.Problem;
+import io.idgraph.platform.system.CertificateCheck;
 import io.idgraph.replication.Group;
 import io.idgraph.replication.Replicas;
 import io.idgraph.server.api.Metrics;
@@ -17,6 +19,10 @@ final class NodeGauges {
         metrics.gauge("idgraph.ready", "1 if the node has joined its cluster", () -> node.isReady() ? 1 : 0);
         metrics.gauge(
                 "idgraph.disk.writable", "0 while the disk is full or failing", () -> replicas.canWrite() ? 1 : 0);
+        metrics.countsByKind(
+                "idgraph.problems",
+                "What status lists for this node",
+                () -> node.problems().stream().map(Problem::kind).toList());
         metrics.gauge("idgraph.replicas", "Raft groups with a replica here", () -> count(replicas, _ -> true));
         metrics.gauge("idgraph.replicas.leading", "Raft groups led from here", () -> count(replicas, Group::isLeader));
         metrics.gauge(
@@ -26,6 +32,13 @@ final class NodeGauges {
         metrics.gauge("idgraph.graph.bytes", "Memory held by tenants' graphs", () -> graphBytes(node));
         metrics.gauge("idgraph.http.connections", "Open client connections", listener::connectionCount);
         metrics.gauge("idgraph.http.in.flight.bytes", "Memory held by requests and answers", listener::inFlightBytes);
+    }
+
+    static void register(Metrics metrics, CertificateCheck certificate) {
+        metrics.gauge(
+                "idgraph.certificate.expiry.timestamp.seconds",
+                "When this node's certificate ends, or its authority's if that is sooner",
+                () -> certificate.expiry().getEpochSecond());
     }
 
     static long graphBytes(Node node) {

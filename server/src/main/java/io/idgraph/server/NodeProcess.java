@@ -1,9 +1,11 @@
 package io.idgraph.server;
 
 import io.idgraph.cluster.Node;
+import io.idgraph.control.Control;
 import io.idgraph.control.api.NodeInfo;
 import io.idgraph.platform.Disk;
 import io.idgraph.platform.Platform;
+import io.idgraph.platform.system.CertificateCheck;
 import io.idgraph.platform.system.ClusterCredentials;
 import io.idgraph.platform.system.ClusterMembership;
 import io.idgraph.platform.system.FileDisk;
@@ -18,7 +20,7 @@ import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
-import java.util.OptionalLong;
+import java.time.Instant;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CountDownLatch;
@@ -122,7 +124,7 @@ public final class NodeProcess implements AutoCloseable {
         var platformDisk = new FileDisk(options.dataDirectory(), loop);
         disk = platformDisk;
         var membership = ClusterMembership.open(
-                options.dataDirectory(), options.id(), options.seeds().keySet(), OptionalLong.empty());
+                options.dataDirectory(), options.id(), options.seeds().keySet(), Control.upgradeMark(platformDisk));
         TcpNetwork network = TcpNetwork.start(loop, membership, options.peer(), options.advertisedPeer(), credentials);
         network.turnedAway().thenAccept(reason -> stopAsDuplicate(platformDisk, reason));
         Platform platform = new Platform(loop, network, disk);
@@ -132,6 +134,12 @@ public final class NodeProcess implements AutoCloseable {
         NodeGauges.register(metrics, node, listener);
         metrics.counter("idgraph.peer.messages", "Messages from other nodes", network::messagesReceived);
         metrics.counter("idgraph.disk.syncs", "Syncs of the log and other files", platformDisk::syncs);
+        loop.execute(() -> node.reportProblems(network::problems));
+        if (options.https() || !options.peer().getAddress().isLoopbackAddress()) {
+            CertificateCheck certificate = credentials.checkCertificate();
+            loop.execute(() -> node.reportProblems(() -> certificate.problems(Instant.now())));
+            NodeGauges.register(metrics, certificate);
+        }
         var heapWatch = new HeapWatch(
                 options.memoryBytes(),
                 () -> NodeGauges.graphBytes(node),

@@ -1,29 +1,78 @@
 package io.idgraph.cli.graph;
 
+import io.idgraph.cli.remote.Connection;
+import io.idgraph.cli.terminal.Exit;
+import io.idgraph.cli.terminal.Terminal;
+import io.idgraph.client.IdgraphClient;
 import io.idgraph.client.Request;
+import java.io.IOException;
 import java.util.Map;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(
         name = "keys",
-        description = "Create, list and revoke a tenant's keys.",
+        description = "Create, list and revoke a tenant's keys, or those for every tenant.",
         subcommands = {KeysCommand.Create.class, KeysCommand.ListAll.class, KeysCommand.Revoke.class})
 public final class KeysCommand {
-    @Command(name = "create", description = "Make a key. It is shown only now.")
-    static final class Create extends OneCall {
-        @Option(names = "--scope", required = true, paramLabel = "SCOPE", description = "write, read or admin.")
-        private String scope = "";
+    abstract static class OnKeys implements Callable<Integer> {
+        @Option(
+                names = {"-t", "--tenant"},
+                order = 0,
+                paramLabel = "NAME",
+                description = "Default: IDGRAPH_TENANT.")
+        private @Nullable String tenant;
+
+        @Option(names = "--all-tenants", order = 1, description = "Keys for every tenant, present and future.")
+        private boolean allTenants;
+
+        @Mixin
+        private Terminal terminal = new Terminal();
+
+        @Mixin
+        private Connection connection = new Connection();
+
+        abstract Request request();
 
         @Override
-        Request request() {
-            return Request.of("POST", "keys").withJson(Map.of("scope", scope));
+        public Integer call() throws IOException {
+            String owner = tenant != null || allTenants ? tenant : System.getenv("IDGRAPH_TENANT");
+            if (allTenants == (owner != null)) {
+                throw new IllegalArgumentException("give either --tenant or --all-tenants");
+            }
+            IdgraphClient client = connection.client();
+            terminal.show(
+                    owner == null
+                            ? client.call(request().under(Request.get("v1")))
+                            : client.tenant(owner).call(request()));
+            return Exit.OK;
         }
     }
 
-    @Command(name = "list", description = "List the IDs and scopes of the keys.")
-    static final class ListAll extends OneCall {
+    @Command(name = "create", description = "Make a key. It is shown only now.")
+    static final class Create extends OnKeys {
+        @Option(
+                names = "--scope",
+                required = true,
+                paramLabel = "SCOPE",
+                description = "write, read, resolve, admin or metrics.")
+        private String scope = "";
+
+        @Option(names = "--name", paramLabel = "TEXT", description = "A reminder of what it is for.")
+        private String name = "";
+
+        @Override
+        Request request() {
+            return Request.of("POST", "keys").withJson(Map.of("scope", scope, "name", name));
+        }
+    }
+
+    @Command(name = "list", description = "List the IDs, scopes and names of the keys.")
+    static final class ListAll extends OnKeys {
         @Override
         Request request() {
             return Request.get("keys");
@@ -31,7 +80,7 @@ public final class KeysCommand {
     }
 
     @Command(name = "revoke", description = "Make a key stop working.")
-    static final class Revoke extends OneCall {
+    static final class Revoke extends OnKeys {
         @Parameters(paramLabel = "KEY_ID", description = "As 'keys list' shows it.")
         private String keyId = "";
 

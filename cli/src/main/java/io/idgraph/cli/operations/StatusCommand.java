@@ -12,7 +12,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-@Command(name = "status", description = "Show the cluster's nodes and shards.")
+@Command(name = "status", description = "Show the cluster's nodes, shards and problems.")
 public final class StatusCommand implements Callable<Integer> {
     private static final String ROW = "%-16s %-10s %8s %6s  %s";
 
@@ -49,6 +49,9 @@ public final class StatusCommand implements Callable<Integer> {
                 .toList();
         terminal.say(shards.size() + " shards, "
                 + (leaderless.isEmpty() ? "each with a leader" : "with no leader for " + leaderless));
+        cluster.problems()
+                .forEach(problem -> terminal.say(
+                        "Problem on " + problem.node() + " (" + problem.kind() + "): " + problem.message()));
         return Exit.OK;
     }
 }

@@ -20,8 +20,11 @@ public interface Administration {
     /** Fails with {@code NOT_FOUND} once the control group has confirmed that there is no such key. */
     CompletableFuture<KeyEntry> key(KeyHash hash);
 
-    /** Fails with {@code UNKNOWN_TENANT}, or with {@code CONFLICT} if the tenant has too many keys. */
-    CompletableFuture<KeyEntry> createKey(String tenant, KeyHash hash, KeyScope scope);
+    /**
+     * Fails with {@code UNKNOWN_TENANT}, or with {@code CONFLICT} if the tenant has too many keys. Here and below, the
+     * tenant may be {@link KeyEntry#EVERY_TENANT}.
+     */
+    CompletableFuture<KeyEntry> createKey(String tenant, KeyHash hash, KeyScope scope, String name);
 
     /** Oldest first. */
     CompletableFuture<List<KeyEntry>> keys(String tenant);

@@ -1,5 +1,6 @@
 package io.idgraph.control.api;
 
+import io.idgraph.platform.Problem;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -9,7 +10,14 @@ import org.jspecify.annotations.Nullable;
  * @param controlLeader null if the control group did not answer, in which case this is the asked node's last knowledge
  */
 public record ClusterView(
-        List<Node> nodes, List<Shard> shards, @Nullable String controlLeader, List<String> controlReplicas) {
+        List<Node> nodes,
+        List<Shard> shards,
+        @Nullable String controlLeader,
+        List<String> controlReplicas,
+        List<NodeProblem> problems) {
+    /** A problem, and the node that reports it. */
+    public record NodeProblem(String node, Problem problem) {}
+
     /** One node. {@code bytes} is what its replicas hold. */
     public record Node(String id, String url, String zone, State state, long bytes) {}
 

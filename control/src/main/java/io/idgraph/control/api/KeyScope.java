@@ -1,8 +1,11 @@
 package io.idgraph.control.api;
 
-/** What a tenant's key may do. The ordinal is stored. */
+/** What a key may do. The ordinal is stored. */
 public enum KeyScope {
     WRITE,
     READ,
-    ADMIN
+    ADMIN,
+    /** Look up identifiers and profile IDs, without members. */
+    RESOLVE,
+    METRICS
 }

@@ -53,8 +53,8 @@ public final class ApiKeys {
         }
     }
 
-    void restore(ByteReader in) {
-        in.list(KeyEntry::read).forEach(this::add);
+    void restore(ByteReader in, int format) {
+        in.list(format > 1 ? KeyEntry::read : KeyEntry::readUnnamed).forEach(this::add);
         revoked.addAll(in.list(KeyHash::read));
     }
 

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Catalog {
     public static final int TENANTS_MAX = 50_000;
-    private static final int FORMAT = 1;
+    private static final int FORMAT = 2;
     private static final int CHANGES_KEPT = 4_096;
 
     /** The version's top bits count the {@linkplain #resumeAfterLoss losses}, and each has its own range of IDs. */
@@ -37,16 +37,17 @@ public final class Catalog {
     private final Map<String, TenantRecord> tenantsByName = new ConcurrentHashMap<>();
     private final ApiKeys keys = new ApiKeys();
     private final Deque<Change> recent = new ArrayDeque<>();
+    private int storedFormat = FORMAT;
     private long version;
 
     public static Catalog read(ByteReader in) {
-        in.requireVersion("the directory", FORMAT);
         var catalog = new Catalog();
+        catalog.storedFormat = in.requireVersion("the directory", FORMAT);
         catalog.version = in.varint();
         in.list(NodeEntry::read).forEach(node -> catalog.nodes.put(node.id(), node));
         in.list(ShardEntry::read).forEach(shard -> catalog.groups.put(shard.id(), shard));
         in.list(TenantRecord::read).forEach(catalog::put);
-        catalog.keys.restore(in);
+        catalog.keys.restore(in, catalog.storedFormat);
         return catalog;
     }
 
@@ -57,6 +58,11 @@ public final class Catalog {
         out.list(tenants.values(), TenantRecord::writeTo);
         keys.writeTo(out);
         return out;
+    }
+
+    /** The format that it was read from. */
+    public int storedFormat() {
+        return storedFormat;
     }
 
     /** Rises by one with each change. */

@@ -50,8 +50,9 @@ public sealed interface Change {
             case 6 -> new TenantAsked(in.string(), in.i64(), in.smallVarint(), in.smallVarint());
             case 7 -> new HomeSeen(in.smallVarint(), in.smallVarint(), in.smallVarint());
             case 8 -> new PlacementWanted(in.smallVarint(), in.smallVarint(), Lists.readShards(in));
-            case 9 -> new KeyCreated(KeyEntry.read(in));
+            case 9 -> new KeyCreated(KeyEntry.readUnnamed(in));
             case 10 -> new KeyRevoked(KeyHash.read(in));
+            case 11 -> new KeyCreated(KeyEntry.read(in));
             default -> throw new MalformedException("unknown catalog change " + tag);
         };
     }
@@ -75,7 +76,7 @@ public sealed interface Change {
                 out.u8(7).varint(tenant).varint(home).varint(moves);
             case PlacementWanted(int tenant, int home, var shards) ->
                 Lists.writeShards(shards, out.u8(8).varint(tenant).varint(home));
-            case KeyCreated(var key) -> key.writeTo(out.u8(9));
+            case KeyCreated(var key) -> key.writeTo(out.u8(11));
             case KeyRevoked(var hash) -> hash.writeTo(out.u8(10));
         }
     }

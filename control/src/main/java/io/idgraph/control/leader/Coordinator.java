@@ -100,7 +100,7 @@ public final class Coordinator {
     }
 
     ClusterView view() {
-        return reports.observe(loop.millis()).view(catalog, group.leader());
+        return reports.observe(loop.millis()).view(catalog, group.leader(), reports.problems(loop.millis()));
     }
 
     /** A shard for a new tenant. Some shard must be open. */

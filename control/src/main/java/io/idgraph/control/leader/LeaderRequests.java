@@ -86,7 +86,7 @@ public final class LeaderRequests {
 
     private CompletableFuture<Void> createKey(KeyEntry key) {
         require(
-                catalog.tenant(key.tenant()) != null,
+                key.tenant().equals(KeyEntry.EVERY_TENANT) || catalog.tenant(key.tenant()) != null,
                 Failure.UNKNOWN_TENANT,
                 "there is no tenant named " + key.tenant());
         return commit(new Change.KeyCreated(key))

@@ -1,5 +1,6 @@
 package io.idgraph.control.leader;
 
+import io.idgraph.control.api.ClusterView;
 import io.idgraph.control.api.ControlSettings;
 import io.idgraph.control.catalog.Catalog;
 import io.idgraph.control.catalog.Change;
@@ -10,6 +11,7 @@ import io.idgraph.control.placement.Health;
 import io.idgraph.control.placement.Observations;
 import io.idgraph.control.placement.Observations.Leadership;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -87,6 +89,15 @@ final class Reports {
                             lead.group(), new Leadership(report.info().id(), lead.settled())));
         }
         return new Observations(health, leaders, loads.shardBytes(), loads.tenants());
+    }
+
+    List<ClusterView.NodeProblem> problems(long now) {
+        return recent(now).stream()
+                .sorted(Comparator.comparing(report -> report.info().id()))
+                .flatMap(report -> report.problems().stream()
+                        .map(problem ->
+                                new ClusterView.NodeProblem(report.info().id(), problem)))
+                .toList();
     }
 
     private Health healthOf(String node, long now) {

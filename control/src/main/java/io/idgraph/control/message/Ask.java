@@ -11,6 +11,8 @@ public enum Ask {
     FETCH,
     /** To any node: it answers once its copy is as new as the caller's, and saved. */
     CATCH_UP,
+    /** To any node: its problems, for when there is no control leader to gather them. */
+    PROBLEMS,
     /** To any node: the stalled groups whose best log it has. */
     STALLS,
     /** The same, after it has reopened those that it can. */

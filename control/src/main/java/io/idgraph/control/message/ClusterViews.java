@@ -2,9 +2,11 @@ package io.idgraph.control.message;
 
 import io.idgraph.control.api.ClusterView;
 import io.idgraph.control.api.ClusterView.Node;
+import io.idgraph.control.api.ClusterView.NodeProblem;
 import io.idgraph.control.api.ClusterView.Shard;
 import io.idgraph.control.api.ClusterView.State;
 import io.idgraph.control.catalog.Lists;
+import io.idgraph.platform.Problem;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 
@@ -22,7 +24,8 @@ public final class ClusterViews {
                         Lists.readNodes(shard),
                         shard.varint())),
                 in.optional(ByteReader::string),
-                Lists.readNodes(in));
+                Lists.readNodes(in),
+                in.list(item -> new NodeProblem(item.string(), Problem.read(item))));
     }
 
     public static ByteWriter write(ClusterView view, ByteWriter out) {
@@ -37,6 +40,8 @@ public final class ClusterViews {
             item.varint(shard.id()).optionalString(shard.leader());
             item.strings(shard.replicas()).varint(shard.bytes());
         });
-        return out.optionalString(view.controlLeader()).strings(view.controlReplicas());
+        return out.optionalString(view.controlLeader())
+                .strings(view.controlReplicas())
+                .list(view.problems(), (found, item) -> found.problem().writeTo(item.string(found.node())));
     }
 }

@@ -4,6 +4,7 @@ import io.idgraph.control.api.NodeInfo;
 import io.idgraph.control.api.ShardLoad;
 import io.idgraph.control.api.ShardLoad.TenantLoad;
 import io.idgraph.control.catalog.Lists;
+import io.idgraph.platform.Problem;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import java.util.List;
@@ -17,7 +18,12 @@ import java.util.OptionalLong;
  * @param loads those of the shards it leads; sent only now and then
  */
 public record Report(
-        NodeInfo info, OptionalLong incarnation, boolean healthy, List<Lead> leads, List<ShardLoad> loads) {
+        NodeInfo info,
+        OptionalLong incarnation,
+        boolean healthy,
+        List<Lead> leads,
+        List<Problem> problems,
+        List<ShardLoad> loads) {
     /** A group that the node leads. */
     public record Lead(int group, List<String> voters, boolean settled) {}
 
@@ -27,6 +33,7 @@ public record Report(
                 in.bool() ? OptionalLong.of(in.i64()) : OptionalLong.empty(),
                 in.bool(),
                 in.list(lead -> new Lead(lead.smallVarint(), Lists.readNodes(lead), lead.bool())),
+                in.list(Problem::read),
                 in.list(load -> new ShardLoad(load.smallVarint(), load.varint(), load.list(Report::readTenant))));
     }
 
@@ -39,6 +46,7 @@ public record Report(
             Lists.writeNodes(lead.voters(), item.varint(lead.group()));
             item.bool(lead.settled());
         });
+        out.list(problems, Problem::writeTo);
         out.list(
                 loads,
                 (load, item) ->
@@ -46,7 +54,7 @@ public record Report(
     }
 
     public Report withLoads(List<ShardLoad> measured) {
-        return new Report(info, incarnation, healthy, leads, measured);
+        return new Report(info, incarnation, healthy, leads, problems, measured);
     }
 
     private static TenantLoad readTenant(ByteReader in) {

@@ -1,6 +1,8 @@
 package io.idgraph.control.node;
 
+import io.idgraph.control.api.KeyHash;
 import io.idgraph.control.catalog.Catalog;
+import io.idgraph.control.catalog.TenantRecord;
 import io.idgraph.platform.Disk;
 import io.idgraph.platform.DiskFile;
 import io.idgraph.wire.ByteReader;
@@ -9,12 +11,13 @@ import io.idgraph.wire.Checksum;
 import io.idgraph.wire.MalformedException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** A node's saved copy of the catalog: a CRC-32C, then the catalog, which starts with its format version. */
-final class CatalogFile {
+public final class CatalogFile {
     private static final Logger LOG = LoggerFactory.getLogger(CatalogFile.class);
     private static final String NAME = "directory";
     private static final String DRAFT = "directory.new";
@@ -23,6 +26,18 @@ final class CatalogFile {
 
     CatalogFile(Disk disk) {
         this.disk = disk;
+    }
+
+    /** See {@code Control.upgradeMark}. */
+    public static OptionalLong upgradeMark(Disk disk) {
+        Catalog catalog = new CatalogFile(disk).load();
+        TenantRecord first = catalog.tenant(1);
+        return catalog.storedFormat() > 1
+                ? OptionalLong.empty()
+                : OptionalLong.of(
+                        first == null
+                                ? 0
+                                : KeyHash.of("cluster " + first.entry().seed()).first());
     }
 
     /** A missing or damaged file gives an empty catalog, since any other node can supply a copy. */

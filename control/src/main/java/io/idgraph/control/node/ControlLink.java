@@ -97,8 +97,12 @@ public final class ControlLink {
         }
     }
 
+    /** This one too, even if it has yet to join. */
     List<String> knownNodes() {
-        return Stream.concat(seeds.stream(), memberIds()).distinct().toList();
+        return Stream.of(seeds.stream(), memberIds(), Stream.of(calls.localNode()))
+                .flatMap(ids -> ids)
+                .distinct()
+                .toList();
     }
 
     /** Gives the part of the reply that follows the update. */

@@ -25,6 +25,7 @@ public final class Heartbeats {
     private final ControlSettings settings;
     private final CatalogCopy copy;
     private final ControlLink link;
+    private final Problems problems;
     private final CompletableFuture<Void> firstContact = new CompletableFuture<>();
     private volatile boolean ready;
     private @Nullable Report lastHeard;
@@ -32,11 +33,12 @@ public final class Heartbeats {
     private long nextBeat;
     private long nextLoads;
 
-    public Heartbeats(Loop loop, ControlSettings settings, CatalogCopy copy, ControlLink link) {
+    public Heartbeats(Loop loop, ControlSettings settings, CatalogCopy copy, ControlLink link, Problems problems) {
         this.loop = loop;
         this.settings = settings;
         this.copy = copy;
         this.link = link;
+        this.problems = problems;
         nextBeat = loop.millis();
         nextLoads = nextBeat;
     }
@@ -63,7 +65,8 @@ public final class Heartbeats {
         ready = ready || (firstContact.isDone() && catalog.openShards().size() >= Sizing.SHARDS_MIN);
         int pace = ready ? 1 : STARTING_PACE;
         replicas.foundGroups(catalog);
-        Report report = replicas.report(catalog);
+        problems.poll();
+        Report report = replicas.report(catalog, problems.reported());
         // Looking costs nothing, and lets the end of a recovery be told at once.
         loop.schedule(settings.heartbeatMillis() / (report.healthy() ? pace : STARTING_PACE), () -> tick(replicas));
         if (!calling && (loop.millis() >= nextBeat || !report.equals(lastHeard))) {

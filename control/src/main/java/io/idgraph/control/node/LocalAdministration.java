@@ -2,6 +2,7 @@ package io.idgraph.control.node;
 
 import io.idgraph.control.api.Administration;
 import io.idgraph.control.api.ClusterView;
+import io.idgraph.control.api.ClusterView.NodeProblem;
 import io.idgraph.control.api.KeyEntry;
 import io.idgraph.control.api.KeyHash;
 import io.idgraph.control.api.KeyScope;
@@ -13,8 +14,11 @@ import io.idgraph.control.message.Ask;
 import io.idgraph.control.message.ClusterViews;
 import io.idgraph.control.placement.Observations;
 import io.idgraph.platform.Loop;
+import io.idgraph.platform.Problem;
 import io.idgraph.rpc.Failure;
+import io.idgraph.rpc.Futures;
 import io.idgraph.rpc.ServiceException;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -68,16 +72,20 @@ public final class LocalAdministration implements Administration {
     }
 
     @Override
-    public CompletableFuture<KeyEntry> createKey(String tenant, KeyHash hash, KeyScope scope) {
-        var key = new KeyEntry(hash, tenant, scope, loop.wallMillis());
+    public CompletableFuture<KeyEntry> createKey(String tenant, KeyHash hash, KeyScope scope, String name) {
+        var key = new KeyEntry(hash, tenant, scope, loop.wallMillis(), name);
         return link.askLeader(Ask.CREATE_KEY, key::writeTo, deadline()).thenApply(_ -> key);
     }
 
     @Override
     public CompletableFuture<List<KeyEntry>> keys(String tenant) {
         return link.refresh(deadline())
-                .thenApply(
-                        _ -> copy.catalog().keys().of(directory.require(tenant).name()));
+                .thenApply(_ -> copy.catalog()
+                        .keys()
+                        .of(
+                                tenant.equals(KeyEntry.EVERY_TENANT)
+                                        ? tenant
+                                        : directory.require(tenant).name()));
     }
 
     @Override
@@ -105,7 +113,8 @@ public final class LocalAdministration implements Administration {
     public CompletableFuture<ClusterView> cluster() {
         return link.askLeader(Ask.VIEW, _ -> {}, loop.millis() + VIEW_MILLIS)
                 .thenApply(ClusterViews::read)
-                .exceptionally(_ -> Observations.NONE.view(copy.catalog(), null));
+                .exceptionallyCompose(_ ->
+                        surveyProblems().thenApply(problems -> Observations.NONE.view(copy.catalog(), null, problems)));
     }
 
     /** A request that would be refused is not sent, since a late repeat of it might succeed after the refusal. */
@@ -130,6 +139,19 @@ public final class LocalAdministration implements Administration {
     @Override
     public CompletableFuture<StallReport> acceptLoss(List<String> gone) {
         return StallSurvey.run(link, Ask.ACCEPT_LOSS, gone);
+    }
+
+    private CompletableFuture<List<NodeProblem>> surveyProblems() {
+        List<NodeProblem> found = new ArrayList<>();
+        List<CompletableFuture<Boolean>> answers = link.knownNodes().stream()
+                .map(node -> link.askPeer(node, Ask.PROBLEMS, _ -> {})
+                        .thenApply(reply -> found.addAll(reply.list(in -> new NodeProblem(node, Problem.read(in)))))
+                        .exceptionally(_ -> false))
+                .toList();
+        return Futures.all(answers)
+                .thenApply(_ -> found.stream()
+                        .sorted(Comparator.comparing(NodeProblem::node))
+                        .toList());
     }
 
     private void requireCanLeave(String node) {

@@ -6,6 +6,7 @@ import io.idgraph.control.catalog.Catalog;
 import io.idgraph.control.catalog.ShardEntry;
 import io.idgraph.control.message.LeaderTransfer;
 import io.idgraph.control.message.Report;
+import io.idgraph.platform.Problem;
 import io.idgraph.replication.Group;
 import io.idgraph.replication.Member;
 import io.idgraph.replication.Replicas;
@@ -62,7 +63,7 @@ public final class LocalReplicas {
                 .toList());
     }
 
-    Report report(Catalog catalog) {
+    Report report(Catalog catalog, List<Problem> problems) {
         Member member = replicas.self();
         boolean complete = assigned(catalog).stream()
                 .allMatch(shard -> !shard.open() || !shard.staysOn(self.id()) || replicas.group(shard.id()) != null);
@@ -73,6 +74,7 @@ public final class LocalReplicas {
                 led().stream()
                         .map(group -> new Report.Lead(group.id(), sortedVoters(group), group.isSettled()))
                         .toList(),
+                problems,
                 List.of());
     }
 

@@ -25,7 +25,7 @@ public record Observations(
     /** A tenant's total size, its rate, and the shards that hold its data now. */
     public record Usage(long bytes, double eventsPerSecond, List<Integer> slices) {}
 
-    public ClusterView view(Catalog catalog, @Nullable String controlLeader) {
+    public ClusterView view(Catalog catalog, @Nullable String controlLeader, List<ClusterView.NodeProblem> problems) {
         Map<String, Long> nodeBytes = new HashMap<>();
         List<ClusterView.Shard> shards = new ArrayList<>();
         for (ShardEntry shard : catalog.openShards()) {
@@ -45,7 +45,8 @@ public record Observations(
                         nodeBytes.getOrDefault(node.id(), 0L)))
                 .toList();
         ShardEntry control = catalog.group(ShardEntry.CONTROL_GROUP);
-        return new ClusterView(nodes, shards, controlLeader, control == null ? List.of() : control.replicas());
+        return new ClusterView(
+                nodes, shards, controlLeader, control == null ? List.of() : control.replicas(), problems);
     }
 
     Health healthOf(String node) {

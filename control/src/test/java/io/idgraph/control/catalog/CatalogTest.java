@@ -109,6 +109,6 @@ class CatalogTest {
     }
 
     private static Change created(String key) {
-        return new Change.KeyCreated(new KeyEntry(KeyHash.of(key), "shop", KeyScope.ADMIN, 5));
+        return new Change.KeyCreated(new KeyEntry(KeyHash.of(key), "shop", KeyScope.ADMIN, 5, "backend"));
     }
 }

@@ -10,16 +10,22 @@ enum Access {
     /** A tenant's key, which the SDKs send as Basic credentials or in the body. */
     SEGMENT,
     WRITE,
+    /** Lookups of identifiers and profile IDs. */
+    RESOLVE,
     READ,
+    READ_EVERY_TENANT,
     TENANT_ADMIN,
+    METRICS,
     CLUSTER_ADMIN;
 
     boolean allows(KeyScope scope) {
         return switch (this) {
             case OPEN, ANY_KEY -> true;
-            case SEGMENT, WRITE -> scope != KeyScope.READ;
-            case READ -> scope != KeyScope.WRITE;
+            case SEGMENT, WRITE -> scope == KeyScope.WRITE || scope == KeyScope.ADMIN;
+            case RESOLVE -> scope == KeyScope.RESOLVE || READ.allows(scope);
+            case READ, READ_EVERY_TENANT -> scope == KeyScope.READ || scope == KeyScope.ADMIN;
             case TENANT_ADMIN -> scope == KeyScope.ADMIN;
+            case METRICS -> scope == KeyScope.METRICS;
             case CLUSTER_ADMIN -> false;
         };
     }

@@ -54,7 +54,8 @@ public final class Api implements Application {
                         new IntakeCalls(tenants, authenticator, metrics).routes(),
                         new ProfileCalls(tenants).routes(),
                         new FeedCalls(tenants).routes(),
-                        new TenantCalls(tenants, authenticator).routes(),
+                        new TenantCalls(tenants).routes(),
+                        new KeyCalls(backend.administration(), authenticator).routes(),
                         new OperatorCalls(backend, metrics).routes(),
                         StaticFiles.routes())
                 .flatMap(List::stream)

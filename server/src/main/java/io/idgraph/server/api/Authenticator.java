@@ -75,14 +75,14 @@ final class Authenticator {
         }
         KeyEntry cached = administration.cachedKey(hash);
         if (cached != null) {
-            return CompletableFuture.completedFuture(callerOf(cached));
+            return CompletableFuture.completedFuture(Caller.of(cached));
         }
         if (!key.startsWith(KEY_PREFIX) || key.length() != KEY_PREFIX.length() + 2 * KEY_BYTES) {
             throw unknownKey();
         }
         return request.onLoop(() -> administration.key(hash)).handle((entry, thrown) -> {
             if (thrown == null) {
-                return callerOf(entry);
+                return Caller.of(entry);
             }
             ServiceException error = ServiceException.of(thrown);
             throw error.failure() == Failure.NOT_FOUND ? unknownKey() : error;
@@ -100,10 +100,6 @@ final class Authenticator {
             last.set(hashed);
         }
         return hashed.hash();
-    }
-
-    private static Caller callerOf(KeyEntry key) {
-        return new Caller(key.tenant(), key.scope());
     }
 
     private static HttpError unknownKey() {

@@ -27,6 +27,11 @@ record Call(
         return Objects.requireNonNull(knownTenant);
     }
 
+    /** Gives back what was asked, if the caller's key allows that. */
+    boolean members(boolean asked) {
+        return Objects.requireNonNull(caller).allowMembers(asked);
+    }
+
     <T> CompletableFuture<T> onLoop(Supplier<CompletableFuture<T>> work) {
         return request.onLoop(work);
     }

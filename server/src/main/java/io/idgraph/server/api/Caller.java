@@ -1,5 +1,6 @@
 package io.idgraph.server.api;
 
+import io.idgraph.control.api.KeyEntry;
 import io.idgraph.control.api.KeyScope;
 import io.idgraph.server.http.HttpError;
 import java.util.Locale;
@@ -8,29 +9,45 @@ import org.jspecify.annotations.Nullable;
 /**
  * Whoever holds the key that came with a request.
  *
- * @param tenant null for the cluster's admin key
+ * @param tenant null for a key for every tenant, which the cluster's admin key is too
  */
-record Caller(@Nullable String tenant, KeyScope scope) {
-    static final Caller CLUSTER_ADMIN = new Caller(null, KeyScope.ADMIN);
+record Caller(@Nullable String tenant, KeyScope scope, boolean isClusterAdmin) {
+    static final Caller CLUSTER_ADMIN = new Caller(null, KeyScope.ADMIN, true);
+
+    static Caller of(KeyEntry key) {
+        return new Caller(key.tenant().equals(KeyEntry.EVERY_TENANT) ? null : key.tenant(), key.scope(), false);
+    }
+
+    boolean mayUse(String wantedTenant) {
+        return tenant == null || tenant.equals(wantedTenant);
+    }
 
     /** Looks at nothing but the key, so the answer cannot tell whether another tenant exists. */
     void require(Access access, @Nullable String wantedTenant) {
-        if (tenant == null) {
-            if (access == Access.SEGMENT) {
-                throw forbidden("this call names no tenant, so it needs one of the tenant's own keys");
-            }
-        } else if (wantedTenant != null && !wantedTenant.equals(tenant)) {
+        if (tenant == null && access == Access.SEGMENT) {
+            throw forbidden("this call names no tenant, so it needs one of the tenant's own keys");
+        } else if (wantedTenant != null && !mayUse(wantedTenant)) {
             throw forbidden("this key belongs to another tenant");
-        } else if (!access.allows(scope)) {
-            throw forbidden("a tenant's " + textOf(scope) + " key may not make this call");
+        } else if (tenant != null && access == Access.READ_EVERY_TENANT) {
+            throw forbidden("this call needs a key for every tenant");
+        } else if (!isClusterAdmin && !access.allows(scope)) {
+            throw forbidden("a key with the scope " + textOf(scope) + " may not make this call");
         }
+    }
+
+    /** Gives back what was asked, if that is allowed. */
+    boolean allowMembers(boolean asked) {
+        if (asked && !Access.READ.allows(scope)) {
+            throw forbidden("a key with the scope " + textOf(scope) + " may not see members");
+        }
+        return asked;
     }
 
     static String textOf(KeyScope scope) {
         return scope.name().toLowerCase(Locale.ROOT);
     }
 
-    private static HttpError forbidden(String message) {
+    static HttpError forbidden(String message) {
         return new HttpError(403, "forbidden", message);
     }
 }

@@ -15,6 +15,7 @@ import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -22,6 +23,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
 
 /** A node's Prometheus metrics. No label names a tenant, so their number is bounded and they give no tenant away. */
@@ -65,6 +67,25 @@ public final class Metrics {
         AtomicLong reading = new AtomicLong();
         gaugeReaders.add(() -> reading.set(value.getAsLong()));
         return reading;
+    }
+
+    /** A gauge for each kind that has ever been among those supplied, of how often it is there now. */
+    public void countsByKind(String name, String description, Supplier<List<String>> kinds) {
+        Map<String, AtomicLong> counts = new HashMap<>();
+        gaugeReaders.add(() -> {
+            counts.values().forEach(count -> count.set(0));
+            for (String kind : kinds.get()) {
+                counts.computeIfAbsent(kind, _ -> {
+                            AtomicLong count = new AtomicLong();
+                            Gauge.builder(name, count::get)
+                                    .description(description)
+                                    .tag("kind", kind)
+                                    .register(registry);
+                            return count;
+                        })
+                        .incrementAndGet();
+            }
+        });
     }
 
     /** To be called on the loop, before a scrape. */

@@ -22,9 +22,9 @@ record OperatorCalls(Api.Backend backend, Metrics metrics) {
                 Route.get("/v1/cluster", Access.CLUSTER_ADMIN, this::cluster),
                 Route.get("/v1/cluster/stalls", Access.CLUSTER_ADMIN, this::stalls),
                 Route.post("/v1/cluster/accept-loss", Access.CLUSTER_ADMIN, this::acceptLoss),
-                Route.get("/v1/tenants", Access.CLUSTER_ADMIN, this::tenants),
+                Route.get("/v1/tenants", Access.READ_EVERY_TENANT, this::tenants),
                 Route.post("/v1/nodes/{id}/decommission", Access.CLUSTER_ADMIN, this::decommission),
-                Route.get("/metrics", backend.openMetrics() ? Access.OPEN : Access.CLUSTER_ADMIN, this::scrape)
+                Route.get("/metrics", backend.openMetrics() ? Access.OPEN : Access.METRICS, this::scrape)
                         .as(Route.Kind.PROBE),
                 Route.get("/healthz", Access.OPEN, OperatorCalls::health).as(Route.Kind.PROBE),
                 Route.get("/readyz", Access.OPEN, _ -> readiness()).as(Route.Kind.PROBE));
@@ -45,6 +45,11 @@ record OperatorCalls(Api.Backend backend, Metrics metrics) {
                         json.writeStringField("leader", shard.leader());
                         JsonParts.texts(json, "replicas", shard.replicas());
                         json.writeNumberField("bytes", shard.bytes());
+                    });
+                    JsonParts.objects(json, "problems", view.problems(), found -> {
+                        json.writeStringField("node", found.node());
+                        json.writeStringField("kind", found.problem().kind());
+                        json.writeStringField("message", found.problem().message());
                     });
                     json.writeObjectFieldStart("control");
                     json.writeStringField("leader", view.controlLeader());

@@ -25,12 +25,12 @@ record ProfileCalls(Tenants tenants) {
 
     List<Route> routes() {
         return List.of(
-                Route.get(Route.TENANT + "/resolve", Access.READ, withRegion(this::resolveOne))
+                Route.get(Route.TENANT + "/resolve", Access.RESOLVE, withRegion(this::resolveOne))
                         .asQuick(),
-                Route.post(Route.TENANT + "/resolve", Access.READ, withRegion(this::resolveMany))
+                Route.post(Route.TENANT + "/resolve", Access.RESOLVE, withRegion(this::resolveMany))
                         .asQuick()
                         .withBodyUpTo(LOOKUP_BODY_BYTES_MAX),
-                Route.get(Route.TENANT + "/profiles/{id}", Access.READ, this::profile)
+                Route.get(Route.TENANT + "/profiles/{id}", Access.RESOLVE, this::profile)
                         .asQuick(),
                 Route.get(Route.TENANT + "/explain", Access.READ, withRegion(this::explain)),
                 Route.get(Route.TENANT + "/links", Access.READ, withRegion(this::links)),
@@ -50,13 +50,14 @@ record ProfileCalls(Tenants tenants) {
             // A placeholder is well formed, and unknown at every position.
             wanted = List.of();
         }
-        return read(call, Query.resolve(wanted, call.flag("members"))).thenApply(found -> {
-            ProfileView profile =
-                    found.profiles().isEmpty() ? null : found.profiles().getFirst();
-            return profile == null
-                    ? unknownIdentifier(found.asOf())
-                    : Response.json(json -> JsonParts.profile(json, profile, found.asOf()));
-        });
+        return read(call, Query.resolve(wanted, call.members(call.flag("members"))))
+                .thenApply(found -> {
+                    ProfileView profile =
+                            found.profiles().isEmpty() ? null : found.profiles().getFirst();
+                    return profile == null
+                            ? unknownIdentifier(found.asOf())
+                            : Response.json(json -> JsonParts.profile(json, profile, found.asOf()));
+                });
     }
 
     private CompletableFuture<Response> resolveMany(Call call, Tenant tenant) {
@@ -68,14 +69,14 @@ record ProfileCalls(Tenants tenants) {
                 valid.add(identifier);
             }
         }
-        Query<Resolution> query = Query.resolve(valid, asked.members());
+        Query<Resolution> query = Query.resolve(valid, call.members(asked.members()));
         long atLeast = asked.atLeast().orElse(IdentityService.LATEST);
         return call.onLoop(() -> tenants.service().read(tenant.entry(), query, atLeast))
                 .thenApply(found -> LookupResults.of(asked.identifiers(), found));
     }
 
     private CompletableFuture<Response> profile(Call call) {
-        return read(call, Query.profile(call.parameters().getLast(), call.flag("members")))
+        return read(call, Query.profile(call.parameters().getLast(), call.members(call.flag("members"))))
                 .thenApply(found -> {
                     ProfileView profile = found.profile();
                     if (profile == null) {

@@ -1,38 +1,28 @@
 package io.idgraph.server.api;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
-
-import com.fasterxml.jackson.core.JsonGenerator;
 import io.idgraph.cluster.api.TenantInfo;
-import io.idgraph.control.api.KeyEntry;
-import io.idgraph.control.api.KeyHash;
-import io.idgraph.control.api.KeyScope;
 import io.idgraph.graph.policy.PolicyChange;
-import io.idgraph.server.http.HttpError;
 import io.idgraph.server.http.Response;
 import io.netty.handler.codec.http.HttpMethod;
-import java.io.IOException;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
-/** A tenant's policy, keys and recent refusals. */
-record TenantCalls(Tenants tenants, Authenticator authenticator) {
+/** A tenant's policy and recent refusals. */
+record TenantCalls(Tenants tenants) {
     List<Route> routes() {
         return List.of(
                 Route.of(HttpMethod.PUT, Route.TENANT, Access.TENANT_ADMIN, this::put),
                 Route.get(Route.TENANT, Access.READ, this::describe),
-                Route.get(Route.TENANT + "/refusals", Access.READ, this::refusals),
-                Route.post(Route.TENANT + "/keys", Access.TENANT_ADMIN, this::createKey),
-                Route.get(Route.TENANT + "/keys", Access.TENANT_ADMIN, this::listKeys),
-                Route.of(HttpMethod.DELETE, Route.TENANT + "/keys/{key_id}", Access.TENANT_ADMIN, this::revokeKey),
-                Route.get("/v1/key", Access.ANY_KEY, TenantCalls::ownKey));
+                Route.get(Route.TENANT + "/refusals", Access.READ, this::refusals));
     }
 
     private CompletableFuture<Response> put(Call call) {
         PolicyChange change = PolicyJson.read(JsonBody.read(call, PolicyJson.FIELDS));
-        return call.onLoop(() -> tenants.service().putTenant(call.tenant(), change))
+        boolean mayCreate = Objects.requireNonNull(call.caller()).isClusterAdmin();
+        Supplier<CompletableFuture<TenantInfo>> put = () -> tenants.service().putTenant(call.tenant(), change);
+        return (mayCreate ? call.onLoop(put) : tenants.onLoop(call, _ -> put.get()))
                 .thenApply(info -> tenant(call, info));
     }
 
@@ -53,41 +43,6 @@ record TenantCalls(Tenants tenants, Authenticator authenticator) {
                 })));
     }
 
-    private CompletableFuture<Response> createKey(Call call) {
-        String name = JsonBody.read(call, List.of("scope")).path("scope").asText();
-        KeyScope scope = Arrays.stream(KeyScope.values())
-                .filter(candidate -> Caller.textOf(candidate).equals(name))
-                .findAny()
-                .orElseThrow(() -> HttpError.malformed("scope must be write, read or admin"));
-        String key = authenticator.newKey();
-        return call.onLoop(() -> tenants.administration().createKey(call.tenant(), KeyHash.of(key), scope))
-                .thenApply(entry -> Response.json(json -> {
-                            json.writeStringField("key", key);
-                            write(json, entry);
-                        })
-                        .withHeader("cache-control", "no-store"));
-    }
-
-    private CompletableFuture<Response> listKeys(Call call) {
-        return call.onLoop(() -> tenants.administration().keys(call.tenant()))
-                .thenApply(keys ->
-                        Response.json(json -> JsonParts.objects(json, "keys", keys, key -> write(json, key))));
-    }
-
-    private CompletableFuture<Response> revokeKey(Call call) {
-        String id = call.parameters().getLast();
-        return call.onLoop(() -> tenants.administration().revokeKey(call.tenant(), id))
-                .thenApply(_ -> Response.json(json -> json.writeStringField("revoked", id)));
-    }
-
-    private static CompletableFuture<Response> ownKey(Call call) {
-        Caller caller = Objects.requireNonNull(call.caller());
-        return completedFuture(Response.json(json -> {
-            json.writeStringField("tenant", caller.tenant());
-            json.writeStringField("scope", Caller.textOf(caller.scope()));
-        }));
-    }
-
     private static Response tenant(Call call, TenantInfo info) {
         return Response.json(json -> {
             json.writeStringField("tenant", call.tenant());
@@ -103,11 +58,5 @@ record TenantCalls(Tenants tenants, Authenticator authenticator) {
                     0,
                     info.shards().size());
         });
-    }
-
-    private static void write(JsonGenerator json, KeyEntry key) throws IOException {
-        json.writeStringField("key_id", key.id());
-        json.writeStringField("scope", Caller.textOf(key.scope()));
-        json.writeNumberField("created_at", key.createdMillis());
     }
 }

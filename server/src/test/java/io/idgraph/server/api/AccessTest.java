@@ -25,7 +25,7 @@ class AccessTest {
     private final String otherTenant;
     private final Map<String, String> keys;
 
-    /** One call, with the keys that may make it: "none", "write", "read", "admin" and "cluster". */
+    /** One call, with the keys that may make it. */
     record Operation(String method, String path, List<String> keys) {}
 
     AccessTest(TestCluster cluster) {
@@ -36,6 +36,12 @@ class AccessTest {
                 "write", cluster.newKey(tenant, "write"),
                 "read", cluster.newKey(tenant, "read"),
                 "admin", cluster.newKey(tenant, "admin"),
+                "resolve", cluster.newKey(tenant, "resolve"),
+                "metrics", keyForEveryTenant("metrics"),
+                "every-write", keyForEveryTenant("write"),
+                "every-resolve", keyForEveryTenant("resolve"),
+                "every-read", keyForEveryTenant("read"),
+                "every-admin", keyForEveryTenant("admin"),
                 "cluster", cluster.admin().key());
     }
 
@@ -67,14 +73,16 @@ class AccessTest {
         call(null, operation, tenant).fails(401, "unauthorized");
         call("idg_" + "f".repeat(48), operation, tenant).fails(401, "unauthorized");
         keys.forEach((scope, key) -> {
-            if (operation.keys().contains(scope)) {
+            boolean isSdkCall = operation.keys().equals(List.of("write", "admin"));
+            if (operation.keys().contains(scope)
+                    || (!isSdkCall && operation.keys().contains(scope.replace("every-", "")))) {
                 assertThat(call(key, operation, tenant).status()).as(scope).isIn(200, 400, 404);
             } else {
                 call(key, operation, tenant).fails(403, "forbidden");
             }
         });
         if (operation.path().startsWith(Route.TENANT)) {
-            for (String scope : List.of("write", "read", "admin")) {
+            for (String scope : List.of("write", "resolve", "read", "admin")) {
                 assertThat(call(keys.get(scope), operation, otherTenant).fails(403, "forbidden"))
                         .isEqualTo(call(keys.get(scope), operation, "/v1/tenants/never-made")
                                 .fails(403, "forbidden"));
@@ -116,6 +124,54 @@ class AccessTest {
         cluster.admin().send("DELETE", otherTenant + "/keys/" + id, "").ok();
 
         holders.forEach(holder -> holder.get(otherTenant).fails(401, "unauthorized"));
+    }
+
+    @Test
+    void aResolveKeySeesNoMembers() {
+        cluster.admin()
+                .post(otherTenant + "/events", "[{ts:1, identifiers:['login:mia','cookie:mias']}]")
+                .ok();
+        TestClient holder = cluster.client(keys.get("every-resolve"));
+
+        String id = holder.get(otherTenant + "/resolve?identifier=login:mia")
+                .ok()
+                .get("profile_id")
+                .textValue();
+
+        holder.get(otherTenant + "/profiles/" + id).ok();
+        holder.get(otherTenant + "/profiles/" + id + "?members=true").fails(403, "forbidden");
+        holder.get(otherTenant + "/resolve?identifier=login:mia&members=true").fails(403, "forbidden");
+        holder.post(otherTenant + "/resolve", "{identifiers:['login:mia'], members:true}")
+                .fails(403, "forbidden");
+    }
+
+    @Test
+    void noOtherAdminKeyGainsThePowersOfTheClusters() {
+        TestClient holder = cluster.client(keys.get("every-admin"));
+
+        holder.send("PUT", "/v1/tenants/not-made-so", "{}").fails(404, "unknown_tenant");
+        holder.post(tenant + "/keys", "{scope:'metrics'}").fails(403, "forbidden");
+    }
+
+    @Test
+    void aKeyForEveryTenantIsListedByNameAndRevokedOnlyAtTheTop() {
+        JsonNode made = cluster.admin()
+                .post("/v1/keys", "{scope:'read', name:'the mirror'}")
+                .ok();
+        TestClient holder = cluster.client(made.get("key").textValue());
+        String path = "/keys/" + made.get("key_id").textValue();
+        holder.get(cluster.newTenant("{}")).ok();
+        assertThat(cluster.admin().get("/v1/keys").ok().findValuesAsText("name"))
+                .contains("the mirror");
+
+        cluster.admin().send("DELETE", tenant + path, "").fails(404, "not_found");
+        cluster.admin().send("DELETE", "/v1" + path, "").ok();
+
+        holder.get(tenant).fails(401, "unauthorized");
+    }
+
+    private String keyForEveryTenant(String scope) {
+        return cluster.newKey("/v1", scope);
     }
 
     private TestClient.Reply call(String key, Operation operation, String tenantPath) {

@@ -120,7 +120,7 @@ class StrainedClusterTest {
     @Test
     void findingTheKeyCountsTowardsTheTimeLimit() {
         String key = "idg_" + "0".repeat(48);
-        var entry = new KeyEntry(KeyHash.of(key), "t", KeyScope.ADMIN, 0);
+        var entry = new KeyEntry(KeyHash.of(key), "t", KeyScope.ADMIN, 0, "");
         returns.put("key", CompletableFuture.supplyAsync(() -> entry, delayedExecutor(4, SECONDS, loop)));
         var refused = new CompletableFuture<Outcomes>();
         delayedExecutor(10, SECONDS, loop)

@@ -1,0 +1,50 @@
+package io.idgraph.client;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** The keys of one tenant, or those for every tenant. Every method may throw {@link IdgraphException}. */
+public final class Keys {
+    private final Function<Request, JsonNode> call;
+
+    /** Only {@link #create} gives the secret, {@code key}. */
+    public record Key(
+            String keyId,
+            String scope,
+            @Nullable String name,
+            long createdAt,
+            @Nullable String key) {}
+
+    private record Listed(List<Key> keys) {}
+
+    Keys(Function<Request, JsonNode> call) {
+        this.call = call;
+    }
+
+    /**
+     * Makes a key.
+     *
+     * @param scope {@code write}, {@code read}, {@code resolve}, {@code admin} or {@code metrics}
+     * @param name a reminder of what the key is for; may be empty
+     */
+    public Key create(String scope, String name) {
+        return call(Request.of("POST", "keys").withJson(Map.of("scope", scope, "name", name)), Key.class);
+    }
+
+    /** Oldest first. */
+    public List<Key> list() {
+        return call(Request.get("keys"), Listed.class).keys();
+    }
+
+    /** Returns once every node that can be reached has dropped the key. */
+    public void revoke(String keyId) {
+        call(Request.of("DELETE", "keys", keyId), JsonNode.class);
+    }
+
+    private <T> T call(Request request, Class<T> type) {
+        return Json.read(Json.write(call.apply(request)), type);
+    }
+}

@@ -1,0 +1,91 @@
+package io.idgraph.server.api;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.databind.JsonNode;
+import io.idgraph.control.api.Administration;
+import io.idgraph.control.api.KeyEntry;
+import io.idgraph.control.api.KeyHash;
+import io.idgraph.control.api.KeyScope;
+import io.idgraph.server.http.HttpError;
+import io.idgraph.server.http.Response;
+import io.netty.handler.codec.http.HttpMethod;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+
+/** Makes, lists and revokes keys: a tenant's own under its path, and those for every tenant under {@code /v1}. */
+record KeyCalls(Administration administration, Authenticator authenticator) {
+    private static final int NAME_CHARACTERS_MAX = 100;
+
+    List<Route> routes() {
+        List<Route> routes = new ArrayList<>(routesAt(Route.TENANT + "/keys", Access.TENANT_ADMIN));
+        routes.addAll(routesAt("/v1/keys", Access.CLUSTER_ADMIN));
+        routes.add(Route.get("/v1/key", Access.ANY_KEY, KeyCalls::own));
+        return routes;
+    }
+
+    private List<Route> routesAt(String path, Access access) {
+        return List.of(
+                Route.post(path, access, this::create),
+                Route.get(path, access, this::list),
+                Route.of(HttpMethod.DELETE, path + "/{key_id}", access, this::revoke));
+    }
+
+    private CompletableFuture<Response> create(Call call) {
+        JsonNode body = JsonBody.read(call, List.of("scope", "name"));
+        KeyScope scope = Arrays.stream(KeyScope.values())
+                .filter(candidate ->
+                        Caller.textOf(candidate).equals(body.path("scope").asText()))
+                .findAny()
+                .orElseThrow(() -> HttpError.malformed("scope must be write, read, resolve, admin or metrics"));
+        if (scope == KeyScope.METRICS && !Objects.requireNonNull(call.caller()).isClusterAdmin()) {
+            throw Caller.forbidden("metrics are the whole cluster's, so only its admin key may make a key for them");
+        }
+        String name = body.path("name").asText("");
+        JsonBody.require(
+                (!body.hasNonNull("name") || body.get("name").isTextual()) && name.length() <= NAME_CHARACTERS_MAX,
+                "name must be text of at most " + NAME_CHARACTERS_MAX + " characters");
+        String key = authenticator.newKey();
+        return call.onLoop(() -> administration.createKey(ownerIn(call), KeyHash.of(key), scope, name))
+                .thenApply(entry -> Response.json(json -> {
+                            json.writeStringField("key", key);
+                            write(json, entry);
+                        })
+                        .withHeader("cache-control", "no-store"));
+    }
+
+    private CompletableFuture<Response> list(Call call) {
+        return call.onLoop(() -> administration.keys(ownerIn(call)))
+                .thenApply(keys ->
+                        Response.json(json -> JsonParts.objects(json, "keys", keys, key -> write(json, key))));
+    }
+
+    private CompletableFuture<Response> revoke(Call call) {
+        String id = call.parameters().getLast();
+        return call.onLoop(() -> administration.revokeKey(ownerIn(call), id))
+                .thenApply(_ -> Response.json(json -> json.writeStringField("revoked", id)));
+    }
+
+    private static CompletableFuture<Response> own(Call call) {
+        Caller caller = Objects.requireNonNull(call.caller());
+        return CompletableFuture.completedFuture(Response.json(json -> {
+            json.writeStringField("tenant", caller.tenant());
+            json.writeStringField("scope", Caller.textOf(caller.scope()));
+            json.writeBooleanField("cluster_admin", caller.isClusterAdmin());
+        }));
+    }
+
+    private static String ownerIn(Call call) {
+        return Objects.requireNonNullElse(call.knownTenant(), KeyEntry.EVERY_TENANT);
+    }
+
+    private static void write(JsonGenerator json, KeyEntry key) throws IOException {
+        json.writeStringField("key_id", key.id());
+        json.writeStringField("scope", Caller.textOf(key.scope()));
+        json.writeStringField("name", key.name().isEmpty() ? null : key.name());
+        json.writeNumberField("created_at", key.createdMillis());
+    }
+}
