@@ -9,11 +9,12 @@ import io.idgraph.cluster.epoch.LeaderContext;
 import io.idgraph.cluster.gateway.Gateway;
 import io.idgraph.cluster.history.ScratchFile;
 import io.idgraph.cluster.home.HomeWrites;
+import io.idgraph.cluster.home.MixedWrites;
 import io.idgraph.cluster.home.Sequencers;
 import io.idgraph.cluster.read.ExportPins;
 import io.idgraph.cluster.read.HistoryReads;
 import io.idgraph.cluster.read.HomeReads;
-import io.idgraph.cluster.request.RecentOutcomes;
+import io.idgraph.cluster.request.RecentResults;
 import io.idgraph.cluster.shard.ShardContext;
 import io.idgraph.cluster.shard.Shards;
 import io.idgraph.cluster.shard.WorkScheduler;
@@ -47,7 +48,8 @@ public final class Node {
     /** Call it on the loop. The seeds map node IDs to peer addresses; a founder's are the three founders. */
     public Node(Platform platform, NodeInfo self, Map<String, String> seeds, NodeSettings settings) throws IOException {
         Loop loop = platform.loop();
-        var calls = new Calls(loop, platform.network());
+        platform.beat().start(settings.beat());
+        var calls = new Calls(platform);
         var scratch = new ScratchFile(
                 platform.disk(),
                 damage -> loop.execute(() -> {
@@ -55,7 +57,8 @@ public final class Node {
                 }));
         var scheduler = new WorkScheduler(loop, settings.shards().workPerTurn());
 
-        var context = new ShardContext(loop, settings.shards(), new Memory(), scratch, scheduler, new RecentOutcomes());
+        var context = new ShardContext(
+                loop, platform.beat(), settings.shards(), new Memory(), scratch, scheduler, new RecentResults());
         control = new Control(platform, calls, self, seeds, settings.control());
         shards = new Shards(context);
         replicas = new ReplicaHost(
@@ -75,11 +78,12 @@ public final class Node {
         new Delivery(homes).serve(calls);
         var sequencers = new Sequencers(homes);
         new HomeWrites(shards, sequencers).serve(calls);
+        new MixedWrites(homes, shards, sequencers).serve(calls);
         new SliceWrites(shards, capacity).serve(calls);
         new HomeReads(homes, shards, sequencers, new ExportPins(loop, calls, groups, questions)).serve(calls);
 
         new HistoryReads(shards).serve(calls);
-        gateway = new Gateway(loop, calls, groups, control.directory(), questions);
+        gateway = new Gateway(loop, platform.beat(), calls, groups, control.directory(), questions);
 
         shards.start(replicas, sequencers::leadershipChanged);
         control.start(replicas, groups, shards::loads);

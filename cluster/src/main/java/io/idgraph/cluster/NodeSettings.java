@@ -2,23 +2,33 @@ package io.idgraph.cluster;
 
 import io.idgraph.cluster.shard.ShardSettings;
 import io.idgraph.control.api.ControlSettings;
+import io.idgraph.platform.Beat;
 import io.idgraph.replication.ReplicationSettings;
 
 /** The sizes and times of each of a node's layers. */
-public record NodeSettings(ReplicationSettings replication, ControlSettings control, ShardSettings shards) {
+public record NodeSettings(
+        ReplicationSettings replication, ControlSettings control, ShardSettings shards, Beat.Settings beat) {
     public static NodeSettings defaults() {
-        return new NodeSettings(ReplicationSettings.defaults(), ControlSettings.defaults(), ShardSettings.defaults());
+        return new NodeSettings(
+                ReplicationSettings.defaults(),
+                ControlSettings.defaults(),
+                ShardSettings.defaults(),
+                Beat.Settings.DEFAULT);
     }
 
     public NodeSettings withSyncIntervalMillis(long millis) {
-        return new NodeSettings(replication.withSyncIntervalMillis(millis), control, shards);
+        return new NodeSettings(replication.withSyncIntervalMillis(millis), control, shards, beat);
+    }
+
+    public NodeSettings withLongestBeatMillis(long millis) {
+        return new NodeSettings(replication, control, shards, new Beat.Settings(millis, beat.calmWritesPerSecond()));
     }
 
     public NodeSettings withControl(ControlSettings changed) {
-        return new NodeSettings(replication, changed, shards);
+        return new NodeSettings(replication, changed, shards, beat);
     }
 
     public NodeSettings withEventsKept(long events) {
-        return new NodeSettings(replication, control, shards.withEventsKept(events));
+        return new NodeSettings(replication, control, shards.withEventsKept(events), beat);
     }
 }

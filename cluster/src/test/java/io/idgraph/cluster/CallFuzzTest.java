@@ -27,6 +27,7 @@ import io.idgraph.graph.event.Op;
 import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.placement.Placement;
 import io.idgraph.graph.policy.PolicyChange;
+import io.idgraph.platform.Beat;
 import io.idgraph.replication.ReplicationSettings;
 import io.idgraph.rpc.Method;
 import io.idgraph.simulated.Machine;
@@ -59,6 +60,7 @@ class CallFuzzTest {
     private static final long ALLOCATED_BYTES_MAX = 64 << 20;
     private static final Set<Method> ANSWERS_FOR_CLIENTS = Set.of(
             Method.WRITE_EVENTS,
+            Method.WRITE_MIXED,
             Method.DESCRIBE_TENANT,
             Method.READ,
             Method.VIEW,
@@ -74,7 +76,8 @@ class CallFuzzTest {
     private final TestCluster cluster = new TestCluster(new NodeSettings(
             ReplicationSettings.defaults(),
             ControlSettings.defaults(),
-            ShardSettings.defaults().withLocalQuestionBytes(0)));
+            ShardSettings.defaults().withLocalQuestionBytes(0),
+            Beat.Settings.DEFAULT));
 
     private final Map<Method, List<byte[]>> samples = new EnumMap<>(Method.class);
     private long clock;

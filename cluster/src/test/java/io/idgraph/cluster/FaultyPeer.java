@@ -31,7 +31,7 @@ final class FaultyPeer {
     FaultyPeer(World world) {
         this.world = world;
         Platform platform = world.addMachine("faulty").start();
-        calls = new Calls(platform.loop(), platform.network());
+        calls = new Calls(platform);
     }
 
     /** Sends the request to every node, since any of them may lead, and tells how they refused it. */

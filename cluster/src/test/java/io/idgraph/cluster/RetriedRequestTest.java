@@ -36,7 +36,7 @@ class RetriedRequestTest {
     void aWriteWhoseAnswerDiedWithTheLeaderGetsItsFirstResults(int partitions) {
         create(partitions);
         cluster.write(gateway, tenant, link(1, "login:a", "cookie:1", "cookie:2"));
-        loseFirstAnswerTo(Method.WRITE_EVENTS);
+        loseFirstAnswerTo(methodOfSmallWrites(partitions));
 
         var written = startWrite(link(2, "login:a", "cookie:1"), operator(Op.UNLINK, "u", 3, "login:a", "cookie:1"));
         cluster.world.runFor(200);
@@ -68,9 +68,21 @@ class RetriedRequestTest {
     @ValueSource(ints = {1, 4})
     void aLateCopyOfAWriteIsNotLogged(int partitions) {
         create(partitions);
-        List<ByteWriter> copies = tap(Method.WRITE_EVENTS, true);
+        List<ByteWriter> copies = tap(methodOfSmallWrites(partitions), true);
         cluster.write(gateway, tenant, link(1, "cookie:1"));
         cluster.write(gateway, tenant, link(1, "cookie:2"));
+
+        deliver(methodOfSmallWrites(partitions), copies);
+
+        assertThat(position(gateway)).isEqualTo(3);
+    }
+
+    @Test
+    void aLateCopyOfAWholeTenantsRetractionIsNotLogged() {
+        create(1);
+        List<ByteWriter> copies = tap(Method.WRITE_EVENTS, true);
+        cluster.write(gateway, tenant, operator(Op.UNLINK, "u1", 1, "login:a", "cookie:1"));
+        cluster.write(gateway, tenant, operator(Op.UNLINK, "u2", 1, "login:a", "cookie:2"));
 
         deliver(Method.WRITE_EVENTS, copies);
 
@@ -138,6 +150,10 @@ class RetriedRequestTest {
 
         cluster.world.runFor(10_000);
         assertThat(describe(leader).shards()).hasSize(4);
+    }
+
+    private static Method methodOfSmallWrites(int partitions) {
+        return partitions == 1 ? Method.WRITE_MIXED : Method.WRITE_EVENTS;
     }
 
     private void create(int partitions) {

@@ -20,6 +20,7 @@ import io.idgraph.graph.event.Op;
 import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.policy.PolicyChange;
 import io.idgraph.graph.result.Outcomes;
+import io.idgraph.platform.Beat;
 import io.idgraph.platform.Network;
 import io.idgraph.replication.ReplicationSettings;
 import io.idgraph.replication.model.Envelope;
@@ -41,8 +42,8 @@ import java.util.stream.Stream;
 
 /** Three whole nodes in a simulated world, with calls that wait for their answer. */
 public final class TestCluster {
-    static final NodeSettings TINY =
-            new NodeSettings(ReplicationSettings.tiny(), ControlSettings.defaults(), ShardSettings.tiny());
+    static final NodeSettings TINY = new NodeSettings(
+            ReplicationSettings.tiny(), ControlSettings.defaults(), ShardSettings.tiny(), Beat.Settings.DEFAULT);
     static final long CALL_MILLIS = 8_000;
 
     final World world = new World(1);

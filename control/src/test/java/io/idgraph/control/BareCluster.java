@@ -14,6 +14,7 @@ import io.idgraph.platform.Platform;
 import io.idgraph.replication.Group;
 import io.idgraph.replication.ReplicationSettings;
 import io.idgraph.replication.StateMachine;
+import io.idgraph.replication.StateMachine.Snapshot;
 import io.idgraph.replication.replica.ReplicaHost;
 import io.idgraph.rpc.Calls;
 import io.idgraph.rpc.Failure;
@@ -77,7 +78,7 @@ final class BareCluster {
         Map<String, String> seeds = new TreeMap<>();
         (founders.contains(machine) ? founders : founders.subList(1, 2))
                 .forEach(seed -> seeds.put(seed.name(), seed.address()));
-        var calls = new Calls(platform.loop(), platform.network());
+        var calls = new Calls(platform);
         var self = new NodeInfo(node, machine.address(), "http://" + node, "", 1, 4L << 30);
         var control = new Control(platform, calls, self, seeds, ControlSettings.defaults());
         var host = new ReplicaHost(

@@ -1,7 +1,9 @@
 package io.idgraph.rpc;
 
+import io.idgraph.platform.Beat;
 import io.idgraph.platform.Loop;
 import io.idgraph.platform.Network;
+import io.idgraph.platform.Platform;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
@@ -21,14 +23,16 @@ public final class Calls {
 
     private final Loop loop;
     private final Network network;
+    private final Beat beat;
     private final Map<Method, Handler> handlers = new EnumMap<>(Method.class);
     private final Map<Long, Pending> pending = new LinkedHashMap<>();
     private final LongLinkedOpenHashSet recentRequests = new LongLinkedOpenHashSet();
     private long nextCallId;
 
-    public Calls(Loop loop, Network network) {
-        this.loop = loop;
-        this.network = network;
+    public Calls(Platform platform) {
+        loop = platform.loop();
+        network = platform.network();
+        beat = platform.beat();
         // A random start keeps a late reply to this node's previous life from matching a new call.
         nextCallId = loop.random().nextLong();
         network.listen(Network.Lane.CALLS, this::receive);
@@ -57,7 +61,7 @@ public final class Calls {
                 }
             }));
         } else {
-            send(node, Kind.REQUEST, callId, method.ordinal(), request);
+            send(node, method, Kind.REQUEST, callId, method.ordinal(), request);
         }
         return reply;
     }
@@ -91,20 +95,7 @@ public final class Calls {
             return;
         }
         switch (kind) {
-            case REQUEST ->
-                run(in.constant(METHODS), from, in).whenComplete((body, thrown) -> {
-                    if (thrown == null) {
-                        send(from, Kind.REPLY, callId, 0, body);
-                    } else {
-                        var error = ServiceException.of(thrown);
-                        send(
-                                from,
-                                Kind.ERROR,
-                                callId,
-                                error.failure().ordinal(),
-                                new ByteWriter().string(error.getMessage()));
-                    }
-                });
+            case REQUEST -> answer(from, callId, in.constant(METHODS), in);
             case REPLY -> {
                 in.skip(1);
                 take(callId).complete(in);
@@ -114,6 +105,23 @@ public final class Calls {
                 take(callId).completeExceptionally(error);
             }
         }
+    }
+
+    private void answer(String caller, long callId, Method method, ByteReader request) {
+        run(method, caller, request).whenComplete((body, thrown) -> {
+            if (thrown == null) {
+                send(caller, method, Kind.REPLY, callId, 0, body);
+            } else {
+                var error = ServiceException.of(thrown);
+                send(
+                        caller,
+                        method,
+                        Kind.ERROR,
+                        callId,
+                        error.failure().ordinal(),
+                        new ByteWriter().string(error.getMessage()));
+            }
+        });
     }
 
     /** If the network repeated a write, one copy could be answered "nothing was saved" while the other is saved. */
@@ -136,10 +144,17 @@ public final class Calls {
         }
     }
 
-    private void send(String node, Kind kind, long callId, int code, ByteWriter body) {
-        var message =
-                new ByteWriter(HEADER_BYTES_MAX).constant(kind).i64(callId).u8(code);
-        network.send(node, Network.Lane.CALLS, message.followedBy(body.reader()));
+    private void send(String node, Method method, Kind kind, long callId, int code, ByteWriter body) {
+        byte[] message = new ByteWriter(HEADER_BYTES_MAX)
+                .constant(kind)
+                .i64(callId)
+                .u8(code)
+                .followedBy(body.reader());
+        if (method.keepsBeat()) {
+            beat.send(node, Network.Lane.CALLS, message);
+        } else {
+            network.send(node, Network.Lane.CALLS, message);
+        }
     }
 
     /** Answers one method. It may throw in place of returning a failed future. */

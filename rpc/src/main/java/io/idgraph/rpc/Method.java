@@ -28,5 +28,14 @@ public enum Method {
     RELAY,
     DRAFT_EPOCH,
     PASS_ON_WRITE_SETS,
-    VIEW
+    VIEW,
+    WRITE_MIXED;
+
+    /** Whether it is a step of a write, whose messages wait for the node's {@code Beat}. */
+    boolean keepsBeat() {
+        return switch (this) {
+            case WRITE_EVENTS, WRITE_MIXED, DRAFT_EPOCH, PLAN_EPOCH, PASS_ON_WRITE_SETS, DELIVER_WRITE_SET -> true;
+            default -> false;
+        };
+    }
 }

@@ -18,12 +18,12 @@ class RepeatedRequestTest {
         Platform a = world.addMachine("a").start();
         Platform b = world.addMachine("b").start();
         var runs = new AtomicInteger();
-        new Calls(b.loop(), b.network()).serve(Method.WRITE_EVENTS, (_, _) -> {
+        new Calls(b).serve(Method.WRITE_EVENTS, (_, _) -> {
             runs.incrementAndGet();
             return CompletableFuture.completedFuture(new ByteWriter());
         });
 
-        new Calls(a.loop(), a.network()).call("b", Method.WRITE_EVENTS, new ByteWriter(), 1_000);
+        new Calls(a).call("b", Method.WRITE_EVENTS, new ByteWriter(), 1_000);
         world.runFor(1_000);
 
         assertThat(runs).hasValue(1);

@@ -3,6 +3,7 @@ package io.idgraph.simulator;
 import io.idgraph.cluster.NodeSettings;
 import io.idgraph.cluster.shard.ShardSettings;
 import io.idgraph.control.api.ControlSettings;
+import io.idgraph.platform.Beat;
 import io.idgraph.replication.ReplicationSettings;
 import io.idgraph.simulated.NetworkConditions;
 import io.idgraph.simulated.World;
@@ -71,6 +72,7 @@ record Scenario(
                         world.pick(List.of(500, 2_000)),
                         usual.movesPerNode(),
                         world.chance(0.5) ? usual.eventsPerCore() : world.pick(List.of(5, 20, 60))),
-                world.chance(0.7) ? ShardSettings.tiny() : ShardSettings.defaults());
+                world.chance(0.7) ? ShardSettings.tiny() : ShardSettings.defaults(),
+                world.pick(List.of(Beat.Settings.DEFAULT, new Beat.Settings(10, 5))));
     }
 }

@@ -91,6 +91,13 @@ public final class NodeCommand implements Callable<Integer> {
                             + " ${DEFAULT-VALUE}")
     private long syncIntervalMillis = NodeSettings.defaults().replication().syncIntervalMillis();
 
+    @Option(
+            names = "--beat",
+            paramLabel = "MILLIS",
+            description =
+                    "How long a node that takes many small writes gathers them. More saves CPU and delays acknowledgments. Default: ${DEFAULT-VALUE}")
+    private long beatMillis = NodeSettings.defaults().beat().longestMillis();
+
     @Option(names = "--plain-http", description = "Serve clients without TLS, as behind a proxy that ends it.")
     private boolean plainHttp;
 
@@ -120,7 +127,7 @@ public final class NodeCommand implements Callable<Integer> {
     }
 
     private NodeSettings tuned(NodeSettings defaults) {
-        NodeSettings paced = defaults.withSyncIntervalMillis(syncIntervalMillis);
+        NodeSettings paced = defaults.withSyncIntervalMillis(syncIntervalMillis).withLongestBeatMillis(beatMillis);
         NodeSettings settings = eventsKept == null ? paced : paced.withEventsKept(eventsKept);
         return rebuildAfterSeconds == null
                 ? settings

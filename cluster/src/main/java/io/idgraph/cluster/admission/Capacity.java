@@ -7,8 +7,10 @@ import io.idgraph.graph.event.EventWeight;
 import io.idgraph.platform.Loop;
 import io.idgraph.replication.Replicas;
 import io.idgraph.rpc.Calls;
+import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.GroupCalls;
 import io.idgraph.rpc.Method;
+import io.idgraph.rpc.ServiceException;
 import io.idgraph.wire.ByteWriter;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
@@ -103,7 +105,18 @@ public final class Capacity {
         return heapShare;
     }
 
-    public boolean diskTakesWrites() {
+    /** A leader that cannot write sends the caller to a replica that can, or else refuses. */
+    public void requireDiskFor(int shard) {
+        if (!diskTakesWrites()) {
+            throw isShortOfDisk(shard) ? outOfRoom() : ServiceException.tryOtherNode();
+        }
+    }
+
+    public static ServiceException outOfRoom() {
+        return new ServiceException(Failure.OVERLOADED, "a shard of this tenant is out of memory or disk; add nodes");
+    }
+
+    private boolean diskTakesWrites() {
         return replicas.canWrite();
     }
 

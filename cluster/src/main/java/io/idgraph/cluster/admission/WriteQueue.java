@@ -46,8 +46,7 @@ public final class WriteQueue {
      */
     public void requireRoomFor(EventBatch batch, long weight, long room) {
         if (room <= 0) {
-            throw new ServiceException(
-                    Failure.OVERLOADED, "a shard of this tenant is out of memory or disk; add nodes");
+            throw Capacity.outOfRoom();
         }
         Lane lane = laneOf(batch);
         if (weight > 0 && room - budget.weight - weight < lane.weight + weight) {
@@ -142,13 +141,12 @@ public final class WriteQueue {
 
     private void charge(Write write) {
         int bytes = write.batch().byteSize();
-        budget.used += bytes;
+        budget.charge(bytes, write.weight());
         Lane lane = laneOf(write);
-        budget.weight += write.weight();
+
         lane.weight += write.weight();
         write.result().whenComplete((_, _) -> {
-            budget.used -= bytes;
-            budget.weight -= write.weight();
+            budget.charge(-bytes, -write.weight());
             lane.weight -= write.weight();
         });
     }
@@ -160,6 +158,24 @@ public final class WriteQueue {
 
         private long used;
         private long weight;
+
+        /** Throws unless writes of this size may go past the queues. */
+        public void requireRoomFor(int bytes) {
+            if (!hasRoom(bytes, true)) {
+                throw new ServiceException(Failure.OVERLOADED, "the node is being sent more than it can save just now");
+            }
+        }
+
+        /** The worst that all unfinished writes can add to the tables. */
+        public long weight() {
+            return weight;
+        }
+
+        /** Negative amounts give the room back. */
+        public void charge(int bytes, long addedWeight) {
+            used += bytes;
+            weight += addedWeight;
+        }
 
         private boolean hasRoom(int bytes, boolean firstInLine) {
             return used + bytes <= (firstInLine ? ALL_BYTES : SHARED_BYTES);

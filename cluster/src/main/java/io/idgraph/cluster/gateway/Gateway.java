@@ -13,12 +13,11 @@ import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.policy.PolicyChange;
 import io.idgraph.graph.result.Change;
 import io.idgraph.graph.result.Outcomes;
+import io.idgraph.platform.Beat;
 import io.idgraph.platform.Loop;
 import io.idgraph.rpc.Calls;
-import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.GroupCalls;
 import io.idgraph.rpc.Method;
-import io.idgraph.rpc.ServiceException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -37,20 +36,22 @@ public final class Gateway implements IdentityService {
     private final Directory directory;
     private final SliceQuestions questions;
     private final HomeRouter router;
-    private final RequestIds requestIds;
+    private final EventSender events;
     private final PolicyWriter policies;
     private final HistoryReader history;
     private final Refusals refusals;
     private final Map<Integer, TenantReader> readers = new HashMap<>();
     private final Map<Integer, String> fixedPhoneRegions = new ConcurrentHashMap<>();
 
-    public Gateway(Loop loop, Calls calls, GroupCalls groups, Directory directory, SliceQuestions questions) {
+    public Gateway(
+            Loop loop, Beat beat, Calls calls, GroupCalls groups, Directory directory, SliceQuestions questions) {
         this.loop = loop;
         this.calls = calls;
         this.directory = directory;
         this.questions = questions;
         router = new HomeRouter(loop, groups, directory);
-        requestIds = new RequestIds(loop, calls.localNode());
+        var requestIds = new RequestIds(loop, calls.localNode());
+        events = new EventSender(beat, router, groups, requestIds, new RequestIds(loop, calls.localNode()));
         policies = new PolicyWriter(
                 loop, directory, router, requestIds, (tenant, deadline) -> describe(tenant, LATEST, deadline));
         history = new HistoryReader(loop, router, groups);
@@ -96,20 +97,7 @@ public final class Gateway implements IdentityService {
 
     @Override
     public CompletableFuture<Outcomes> write(TenantEntry tenant, String phoneRegion, EventBatch batch) {
-        return requestIds
-                .open(
-                        tenant.id(),
-                        id -> router.toLeader(
-                                tenant,
-                                Method.WRITE_EVENTS,
-                                (out, _) -> batch.writeTo(id.writeTo(out).string(phoneRegion)),
-                                deadline()))
-                .handle((reply, thrown) -> {
-                    if (thrown != null) {
-                        throw writeFailure(ServiceException.of(thrown));
-                    }
-                    return Outcomes.read(reply);
-                });
+        return events.send(tenant, phoneRegion, batch, deadline());
     }
 
     @Override
@@ -141,13 +129,6 @@ public final class Gateway implements IdentityService {
     @Override
     public CompletableFuture<List<Refusal>> refusals(TenantEntry tenant) {
         return refusals.recent(tenant);
-    }
-
-    private static ServiceException writeFailure(ServiceException error) {
-        // Only a new request can help: its events are normalised with a new region, and get outcomes of their own.
-        return error.failure() == Failure.CONFLICT
-                ? new ServiceException(Failure.UNAVAILABLE, error.getMessage())
-                : error;
     }
 
     private CompletableFuture<TenantInfo> describe(TenantEntry tenant, long atLeast, long deadline) {

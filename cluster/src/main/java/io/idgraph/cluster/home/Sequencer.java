@@ -22,7 +22,6 @@ import io.idgraph.graph.query.ReadPlanner;
 import io.idgraph.graph.result.Outcomes;
 import io.idgraph.rpc.Futures;
 import io.idgraph.rpc.ServiceException;
-import io.idgraph.wire.ByteWriter;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -62,6 +61,9 @@ public final class Sequencer {
     private long movesRestUntil;
     private int bytesInFlight;
 
+    /** The tenant's phone region while it is whole and nothing waits, so that a batch may go straight to the log. */
+    private @Nullable String openForRegion;
+
     Sequencer(LeaderContext context, Shard shard, TenantReplica tenant, WriteQueue.NodeBudget budget) {
         this.context = context;
         this.shard = shard;
@@ -80,13 +82,28 @@ public final class Sequencer {
     }
 
     private void requireRoomFor(EventBatch batch, long weight) {
-        if (!context.capacity().diskTakesWrites() && !context.capacity().isShortOfDisk(shard.id())) {
-            throw ServiceException.tryOtherNode();
-        }
+        context.capacity().requireDiskFor(shard.id());
         long room = Math.min(
                 context.capacity().room(shard.id(), tenant.ref().id(), batch.hasLinks()),
                 sender.rooms().least(tenant.ownership().require(), batch.hasLinks()));
         queue.requireRoomFor(batch, weight, room);
+    }
+
+    /** If so, the caller must propose the batch at once, and call {@link #batchEnded}. */
+    boolean admitPastQueue(int bytes, String phoneRegion) {
+        if (!phoneRegion.equals(openForRegion) || bytesInFlight >= BYTES_IN_FLIGHT_MAX || tenant.isBehind()) {
+            return false;
+        }
+        bytesInFlight += bytes;
+        return true;
+    }
+
+    void batchEnded(int bytes, boolean succeeded) {
+        bytesInFlight -= bytes;
+        caughtUp &= succeeded;
+        if (openForRegion == null || !succeeded) {
+            advance();
+        }
     }
 
     CompletableFuture<Outcomes> write(EventBatch batch, RequestPart request, String phoneRegion) {
@@ -142,11 +159,13 @@ public final class Sequencer {
 
     void close() {
         closed = true;
+        openForRegion = null;
         epochs.dropDrafts();
         turnAway();
     }
 
     private void advance() {
+        openForRegion = null;
         if (closed) {
             // A step that was under way may have put writes back.
             turnAway();
@@ -167,6 +186,7 @@ public final class Sequencer {
             writesTurn = false;
             if (home.isWhole()) {
                 proposeBatches(home);
+                openForRegion = choresDue || !queue.isEmpty() ? null : home.phoneRegion();
             } else {
                 epochs.begin(home);
             }
@@ -193,19 +213,12 @@ public final class Sequencer {
         while (bytesInFlight < BYTES_IN_FLIGHT_MAX && !queue.isEmpty()) {
             for (Write.Part part : queue.take(Integer.MAX_VALUE, 1, Long.MAX_VALUE, home.phoneRegion())) {
                 int bytes = part.events().byteSize();
-                var body = new ByteWriter(bytes + 16);
-                part.events().writeTo(body);
+
                 bytesInFlight += bytes;
                 var decided = Futures.attempt(() -> shard.propose(
-                        Command.of(Command.Kind.EVENTS, tenant.ref(), body).carrying(List.of(part.request()))));
+                        Command.ofEvents(tenant.ref(), part.events()).carrying(List.of(part.request()))));
                 Write.answer(List.of(part), decided);
-                decided.whenCompleteAsync(
-                        (_, thrown) -> {
-                            bytesInFlight -= bytes;
-                            caughtUp &= thrown == null;
-                            advance();
-                        },
-                        context.loop());
+                decided.whenCompleteAsync((_, thrown) -> batchEnded(bytes, thrown == null), context.loop());
             }
         }
     }
@@ -275,6 +288,7 @@ public final class Sequencer {
 
     private void step(Supplier<CompletableFuture<?>> work) {
         inStep = true;
+        openForRegion = null;
         Futures.attempt(() -> work.get().thenAccept(_ -> {})).whenComplete((_, thrown) -> {
             Runnable next = () -> {
                 inStep = false;

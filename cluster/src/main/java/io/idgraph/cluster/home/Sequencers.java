@@ -7,9 +7,13 @@ import io.idgraph.cluster.shard.TenantReplica;
 import io.idgraph.cluster.state.HomeReplica;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.rpc.ServiceException;
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 
 /** A {@link Sequencer} for each tenant whose home this node leads. None outlives the term it began in. */
 public final class Sequencers {
@@ -25,7 +29,9 @@ public final class Sequencers {
     }
 
     public void leadershipChanged(Shard shard, boolean leading) {
-        Term ended = leading ? terms.put(shard.id(), new Term(shard, new TreeMap<>())) : terms.remove(shard.id());
+        Term ended = leading
+                ? terms.put(shard.id(), new Term(shard, new Int2ObjectLinkedOpenHashMap<>()))
+                : terms.remove(shard.id());
         if (ended != null) {
             ended.sequencers().values().forEach(Sequencer::close);
         }
@@ -41,11 +47,26 @@ public final class Sequencers {
     }
 
     public Sequencer of(Shard shard, TenantReplica tenant) {
+        return termOf(shard)
+                .sequencers()
+                .computeIfAbsent(tenant.ref().id(), _ -> new Sequencer(context, shard, tenant, budget));
+    }
+
+    /** By tenant. One that is new here may have none yet. */
+    IntFunction<@Nullable Sequencer> of(Shard shard) {
+        return termOf(shard).sequencers()::get;
+    }
+
+    WriteQueue.NodeBudget budget() {
+        return budget;
+    }
+
+    private Term termOf(Shard shard) {
         Term term = terms.get(shard.id());
         if (term == null || !term.shard().equals(shard)) {
             throw ServiceException.tryOtherNode();
         }
-        return term.sequencers().computeIfAbsent(tenant.ref().id(), _ -> new Sequencer(context, shard, tenant, budget));
+        return term;
     }
 
     private void tick(Term term) {
@@ -68,5 +89,5 @@ public final class Sequencers {
         }
     }
 
-    private record Term(Shard shard, SortedMap<Integer, Sequencer> sequencers) {}
+    private record Term(Shard shard, Int2ObjectMap<Sequencer> sequencers) {}
 }

@@ -4,6 +4,7 @@ import io.idgraph.cluster.request.RequestPart;
 import io.idgraph.cluster.state.EpochHeader;
 import io.idgraph.cluster.state.TenantRef;
 import io.idgraph.cluster.transfer.Chunk;
+import io.idgraph.graph.event.EventBatch;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import java.util.List;
@@ -15,7 +16,10 @@ import java.util.List;
  */
 public record Command(Kind kind, TenantRef tenant, byte[] requestBytes, byte[] array, int offset, int length) {
     /** Entries travel between nodes, so the version of the file that one lies in says nothing about it. */
-    static final int FORMAT_VERSION = 2;
+    static final int FORMAT_VERSION = 3;
+
+    /** In place of a command, says that a {@code MixedBatch} follows. Since version 3. */
+    static final int MIXED_BATCH = 0xFE;
 
     /** In place of a kind, says that requests come first. Version 1 has none. */
     private static final int REQUESTS = 0xFF;
@@ -30,6 +34,10 @@ public record Command(Kind kind, TenantRef tenant, byte[] requestBytes, byte[] a
 
     public static Command of(Kind kind, TenantRef tenant, ByteWriter body) {
         return new Command(kind, tenant, NO_REQUESTS, body.array(), 0, body.size());
+    }
+
+    public static Command ofEvents(TenantRef tenant, EventBatch events) {
+        return of(Kind.EVENTS, tenant, new ByteWriter(events.byteSize() + Long.BYTES).add(events::writeTo));
     }
 
     /** Takes a tenant and a chunk from another shard. Throws if they are malformed, here in place of on every replica. */

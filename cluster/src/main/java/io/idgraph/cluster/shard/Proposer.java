@@ -1,7 +1,6 @@
 package io.idgraph.cluster.shard;
 
-import io.idgraph.graph.result.Outcomes;
-import io.idgraph.platform.Loop;
+import io.idgraph.platform.Beat;
 import io.idgraph.replication.Group;
 import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.Futures;
@@ -13,6 +12,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 
 /** Packs the commands of all a shard's tenants into few entries, so that many small writes cost one round. */
 final class Proposer {
@@ -20,22 +20,23 @@ final class Proposer {
     private static final int ENTRY_BYTES_WANTED = 1 << 20;
     private static final int COMMAND_BYTES_MAX = Group.ENTRY_BYTES_MAX - ENTRY_BYTES_WANTED;
 
-    private final Loop loop;
+    private final Beat beat;
     private final Group group;
-    private final Deque<Proposal> waiting = new ArrayDeque<>();
+    private final Deque<Proposal<?>> waiting = new ArrayDeque<>();
     private int entriesInFlight;
     private boolean flushScheduled;
 
-    Proposer(Loop loop, Group group) {
-        this.loop = loop;
+    Proposer(Beat beat, Group group) {
+        this.beat = beat;
         this.group = group;
     }
 
-    CompletableFuture<List<Outcomes>> propose(Command command) {
-        if (command.byteSize() > COMMAND_BYTES_MAX) {
+    /** The result is what {@link Shard#apply} gives for the bytes written, which may be fewer than stated. */
+    <R> CompletableFuture<R> propose(int bytesMax, Consumer<ByteWriter> command) {
+        if (bytesMax > COMMAND_BYTES_MAX) {
             return ServiceException.failed(Failure.TOO_LARGE, "the write is too large for one entry of the log");
         }
-        var proposal = new Proposal(command, new CompletableFuture<>());
+        var proposal = new Proposal<R>(bytesMax, command, new CompletableFuture<>());
         waiting.add(proposal);
         scheduleFlush();
         return proposal.result();
@@ -44,42 +45,47 @@ final class Proposer {
     private void scheduleFlush() {
         if (!flushScheduled && !waiting.isEmpty() && entriesInFlight < ENTRIES_IN_FLIGHT_MAX) {
             flushScheduled = true;
-            loop.execute(this::flush);
+            beat.at(Beat.Step.PROPOSE, this::flush);
         }
     }
 
     private void flush() {
         flushScheduled = false;
-        List<Proposal> proposals = new ArrayList<>();
+        List<Proposal<?>> proposals = new ArrayList<>();
         int bytes = 0;
         while (bytes < ENTRY_BYTES_WANTED && !waiting.isEmpty()) {
             proposals.add(waiting.removeFirst());
-            bytes += proposals.getLast().command().byteSize();
+            bytes += proposals.getLast().bytesMax();
         }
         var entry = new ByteWriter(1 + bytes).u8(Command.FORMAT_VERSION);
-        proposals.forEach(proposal -> proposal.command().writeTo(entry));
+        proposals.forEach(proposal -> proposal.command().accept(entry));
         entriesInFlight++;
-        group.propose(entry.array()).whenComplete((applied, thrown) -> {
-            entriesInFlight--;
-            scheduleFlush();
-            for (int i = 0; i < proposals.size(); i++) {
-                CompletableFuture<List<Outcomes>> result = proposals.get(i).result();
-                if (thrown != null) {
-                    result.completeExceptionally(thrown);
-                } else {
-                    Futures.forward(
-                            ((Accepted) Objects.requireNonNull(applied))
-                                    .results()
-                                    .get(i),
-                            result);
-                }
-            }
-        });
+        group.propose(entry.size() == entry.array().length ? entry.array() : entry.toBytes())
+                .whenComplete((applied, thrown) -> {
+                    entriesInFlight--;
+                    scheduleFlush();
+                    for (int i = 0; i < proposals.size(); i++) {
+                        if (thrown != null) {
+                            proposals.get(i).result().completeExceptionally(thrown);
+                        } else {
+                            proposals
+                                    .get(i)
+                                    .follow(((Accepted) Objects.requireNonNull(applied))
+                                            .results()
+                                            .get(i));
+                        }
+                    }
+                });
         scheduleFlush();
     }
 
     /** What applying an entry gives: for each command, its result once it has run. */
-    record Accepted(List<CompletableFuture<List<Outcomes>>> results) {}
+    record Accepted(List<CompletableFuture<?>> results) {}
 
-    private record Proposal(Command command, CompletableFuture<List<Outcomes>> result) {}
+    private record Proposal<R>(int bytesMax, Consumer<ByteWriter> command, CompletableFuture<R> result) {
+        @SuppressWarnings("unchecked")
+        void follow(CompletableFuture<?> run) {
+            Futures.forward((CompletableFuture<R>) run, result);
+        }
+    }
 }

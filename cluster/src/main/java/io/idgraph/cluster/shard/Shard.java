@@ -1,5 +1,6 @@
 package io.idgraph.cluster.shard;
 
+import io.idgraph.cluster.request.MixedBatch;
 import io.idgraph.cluster.state.HomeOwnership;
 import io.idgraph.cluster.state.Leap;
 import io.idgraph.cluster.state.TenantRef;
@@ -13,12 +14,12 @@ import io.idgraph.rpc.GroupCalls;
 import io.idgraph.rpc.ServiceException;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -34,7 +35,8 @@ public final class Shard implements StateMachine {
     private final ShardContext context;
     private final Listener listener;
     private final Histories histories;
-    private final SortedMap<Integer, TenantReplica> tenants = new TreeMap<>();
+    private final Int2ObjectMap<TenantReplica> tenants = new Int2ObjectLinkedOpenHashMap<>();
+    private final MixedBatchRunner mixedBatches;
     private final Fragments.Joiner fragments = new Fragments.Joiner();
     private @Nullable Group group;
     private @Nullable Proposer proposer;
@@ -46,6 +48,7 @@ public final class Shard implements StateMachine {
         this.context = context;
         this.listener = listener;
         histories = new Histories(context);
+        mixedBatches = new MixedBatchRunner(context.recentResults(), tenants::get);
     }
 
     public int id() {
@@ -80,7 +83,14 @@ public final class Shard implements StateMachine {
     /** Completes once the command has run here, with the outcomes of any events in it. */
     public CompletableFuture<List<Outcomes>> propose(Command command) {
         GroupCalls.requireLeader(group);
-        return Objects.requireNonNull(proposer).propose(command);
+        return Objects.requireNonNull(proposer).propose(command.byteSize(), command::writeTo);
+    }
+
+    /** Completes once every part has run here, with a {@link MixedBatch.Fate} for each. */
+    public CompletableFuture<byte[]> propose(MixedBatch batch) {
+        GroupCalls.requireLeader(group);
+        return Objects.requireNonNull(proposer)
+                .propose(1 + batch.byteSize(), out -> batch.writeTo(out.u8(Command.MIXED_BATCH)));
     }
 
     /** Completes once this leader has run all that was committed for the tenant before the call. */
@@ -109,12 +119,19 @@ public final class Shard implements StateMachine {
     @Override
     public Object apply(byte[] entry) {
         long freshAt = logFreshAt();
-        List<CompletableFuture<List<Outcomes>>> results = new ArrayList<>();
+        List<CompletableFuture<?>> results = new ArrayList<>();
         var in = new ByteReader(entry);
         in.requireVersion("an entry of a shard's log", Command.FORMAT_VERSION);
         while (in.hasMore()) {
-            var command = Command.read(in);
-            results.add(tenantFor(command.tenant()).accept(command, freshAt));
+            if (in.skipIf(Command.MIXED_BATCH)) {
+                var batch = MixedBatch.read(in);
+                context.beat().countWrites(batch.parts().size());
+                results.add(mixedBatches.accept(batch, freshAt));
+            } else {
+                var command = Command.read(in);
+                context.beat().countWrites(1);
+                results.add(tenantFor(command.tenant()).accept(command, freshAt));
+            }
         }
         return new Proposer.Accepted(results);
     }
@@ -131,6 +148,7 @@ public final class Shard implements StateMachine {
         for (TenantReplica tenant : tenants.values()) {
             parts.add(Snapshots.labelled(tenant.ref().writeTo(Section.TENANT.label()), tenant.snapshot()));
         }
+        parts.add(Snapshots.of(Section.MIXED_RECEIPTS.label().add(mixedBatches::writeTo)));
         if (leap != null) {
             parts.add(Snapshots.of(Section.LEAP.label().add(leap::writeTo)));
         }
@@ -158,6 +176,7 @@ public final class Shard implements StateMachine {
             case TENANT -> tenantFor(TenantRef.read(in)).restore(in);
             case LOG -> histories.log().restore(in);
             case CHANGES -> histories.changes().restore(in);
+            case MIXED_RECEIPTS -> mixedBatches.restore(in);
             case LEAP -> leap = Leap.read(in);
             case FRAGMENT -> restoreFragment(in.bool(), in.raw(in.remaining()));
         }
@@ -173,7 +192,7 @@ public final class Shard implements StateMachine {
     @Override
     public void start(Group started) {
         group = started;
-        proposer = new Proposer(context.loop(), started);
+        proposer = new Proposer(context.beat(), started);
         tenants.values().stream().filter(TenantReplica::hasWork).forEach(context.scheduler()::wake);
         listener.started(this);
     }
@@ -218,7 +237,8 @@ public final class Shard implements StateMachine {
         CHANGES,
         /** Part of another chunk, such as a giant profile, that would not fit in a message. */
         FRAGMENT,
-        LEAP;
+        LEAP,
+        MIXED_RECEIPTS;
 
         ByteWriter label() {
             return new ByteWriter().u8(FORMAT_VERSION).constant(this);

@@ -43,6 +43,7 @@ public final class TenantReplica implements WorkScheduler.Worker {
     private final Waiters waiters;
     private final Deque<Job> jobs = new ArrayDeque<>();
     private long jobsDone;
+    private boolean isBehind;
     private long bytes = UNCOUNTED;
 
     TenantReplica(Shard shard, TenantRef ref, ShardContext context) {
@@ -52,7 +53,7 @@ public final class TenantReplica implements WorkScheduler.Worker {
         scheduler = context.scheduler();
         slice = new SliceReplica(new Slice(keys, context.memory()));
         ownership = new HomeOwnership(() -> new HomeReplica(
-                shard.id(), new Home(keys, context.memory()), new Receipts(context.recentOutcomes()), shard.leap()));
+                shard.id(), new Home(keys, context.memory()), new Receipts(context.recentResults()), shard.leap()));
 
         runner = new CommandRunner(ref.id(), slice, ownership, shard.histories(), context.memory());
         waiters = new Waiters(context.loop());
@@ -132,8 +133,14 @@ public final class TenantReplica implements WorkScheduler.Worker {
         while (done < budget && hasWork()) {
             done += step(budget - done);
         }
+        isBehind = hasWork();
         waiters.recheck();
         return Math.max(1, done);
+    }
+
+    /** Whether its last turn left work undone. */
+    public boolean isBehind() {
+        return isBehind;
     }
 
     void resumeAfterLoss(Leap leap) {

@@ -12,7 +12,7 @@ import org.junit.jupiter.api.Test;
 class ReceiptsTest {
     private static final RequestId FIRST = new RequestId(1, 1, 0, 0);
 
-    private final Receipts receipts = new Receipts(new RecentOutcomes());
+    private final Receipts receipts = new Receipts(new RecentResults());
     private long position = 1;
 
     @Test
@@ -29,7 +29,7 @@ class ReceiptsTest {
     void aRequestThatItsGatewayGaveUpIsClosed() {
         save(new RequestId(1, 1, 1, 1), 0, 1);
 
-        assertThat(receipts.savedEvents(FIRST)).isEqualTo(Receipts.CLOSED);
+        assertThat(receipts.savedEvents(FIRST)).isEqualTo(RequestLedger.CLOSED);
         assertVoid(new RequestPart(FIRST, 0, 1));
     }
 
@@ -39,7 +39,7 @@ class ReceiptsTest {
         save(new RequestId(2, 2, 0, 0), 0, 5);
         save(FIRST, 2, 1);
 
-        var moved = new Receipts(new RecentOutcomes());
+        var moved = new Receipts(new RecentResults());
         moved.restore(new ByteWriter().add(receipts::writeTo).reader());
 
         Outcomes outcomes = moved.outcomes(FIRST);
@@ -79,7 +79,7 @@ class ReceiptsTest {
         }
 
         assertVoid(new RequestPart(FIRST, 0, 1));
-        assertThat(receipts.savedEvents(new RequestId(1, 1, 1, 0))).isEqualTo(Receipts.CLOSED);
+        assertThat(receipts.savedEvents(new RequestId(1, 1, 1, 0))).isEqualTo(RequestLedger.CLOSED);
         assertThat(receipts.savedEvents(new RequestId(1, 1, 40_000, 0))).isOne();
     }
 

@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
 import io.idgraph.cluster.history.ScratchFile;
-import io.idgraph.cluster.request.RecentOutcomes;
+import io.idgraph.cluster.request.RecentResults;
 import io.idgraph.cluster.request.RequestId;
 import io.idgraph.cluster.request.RequestPart;
 import io.idgraph.cluster.slice.InquiryRunner;
@@ -249,11 +249,12 @@ class ReplicaFuzzTest {
         try {
             return new ShardContext(
                     loop,
+                    platform.beat(),
                     SETTINGS,
                     memory,
                     new ScratchFile(platform.disk(), Assertions::fail),
                     new WorkScheduler(loop, 1),
-                    new RecentOutcomes());
+                    new RecentResults());
         } catch (IOException e) {
             throw new AssertionError(e);
         }

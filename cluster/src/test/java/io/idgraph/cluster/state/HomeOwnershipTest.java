@@ -3,7 +3,7 @@ package io.idgraph.cluster.state;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.idgraph.cluster.request.Receipts;
-import io.idgraph.cluster.request.RecentOutcomes;
+import io.idgraph.cluster.request.RecentResults;
 import io.idgraph.cluster.transfer.Chunk;
 import io.idgraph.cluster.transfer.Chunk.Ends;
 import io.idgraph.cluster.transfer.Fragments;
@@ -49,7 +49,7 @@ class HomeOwnershipTest {
     }
 
     private HomeReplica emptyHome() {
-        return new HomeReplica(1, new Home(new Keys(1), memory), new Receipts(new RecentOutcomes()), null);
+        return new HomeReplica(1, new Home(new Keys(1), memory), new Receipts(new RecentResults()), null);
     }
 
     private HomeReplica homeWithLargeProfile() {

@@ -9,4 +9,9 @@ import java.util.List;
  * @param seed the secret that keys the tenant's hashes
  * @param home a shard that is, or once was, the home; a former home names its successor
  */
-public record TenantEntry(int id, String name, long seed, int home, int wantedHome, List<Integer> wantedShards) {}
+public record TenantEntry(int id, String name, long seed, int home, int wantedHome, List<Integer> wantedShards) {
+    /** Whether its only slice should be on its home. */
+    public boolean isMeantToBeWhole() {
+        return wantedShards.size() == 1 && wantedShards.getFirst() == home;
+    }
+}

@@ -1,6 +1,7 @@
 package io.idgraph.replication.log;
 
 import io.idgraph.platform.Appender;
+import io.idgraph.platform.Beat;
 import io.idgraph.platform.Disk;
 import io.idgraph.platform.Loop;
 import io.idgraph.platform.Platform;
@@ -38,6 +39,7 @@ public final class SharedLog {
 
     private final Loop loop;
     private final Disk disk;
+    private final Beat beat;
     private final ReplicationSettings settings;
     private final Consumer<ByteWriter> writeAllStates;
     private final EntryCache cache;
@@ -58,6 +60,7 @@ public final class SharedLog {
     SharedLog(Platform platform, ReplicationSettings settings, Consumer<ByteWriter> writeAllStates) {
         this.loop = platform.loop();
         this.disk = platform.disk();
+        this.beat = platform.beat();
         this.settings = settings;
         this.writeAllStates = writeAllStates;
         this.cache = new EntryCache(settings.cacheBytes());
@@ -117,10 +120,10 @@ public final class SharedLog {
     /** A sync costs as much CPU as a hundred events, so while writers have company it pays to wait for more. */
     private void flushSoon() {
         long waitMillis = crowded ? flushedAtMillis + settings.syncIntervalMillis() - loop.millis() : 0;
-        if (waitMillis > 0) {
+        if (waitMillis > beat.periodMillis()) {
             loop.schedule(waitMillis, this::flush);
         } else {
-            loop.execute(this::flush);
+            beat.at(Beat.Step.SYNC, this::flush);
         }
     }
 
@@ -238,5 +241,6 @@ public final class SharedLog {
             flushSoon();
         }
         batch.waiters.forEach(Runnable::run);
+        beat.synced();
     }
 }

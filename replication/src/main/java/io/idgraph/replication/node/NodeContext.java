@@ -38,6 +38,11 @@ public record NodeContext(
     }
 
     public void send(String node, int group, Message message) {
-        platform.network().send(node, Network.Lane.REPLICATION, new Envelope(group, message).encode());
+        byte[] bytes = new Envelope(group, message).encode();
+        if (message instanceof Message.Append || message instanceof Message.Appended) {
+            platform.beat().send(node, Network.Lane.REPLICATION, bytes);
+        } else {
+            platform.network().send(node, Network.Lane.REPLICATION, bytes);
+        }
     }
 }

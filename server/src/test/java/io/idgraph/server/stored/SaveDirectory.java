@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.idgraph.cluster.NodeSettings;
 import io.idgraph.cluster.shard.ShardSettings;
 import io.idgraph.control.api.ControlSettings;
+import io.idgraph.platform.Beat;
 import io.idgraph.replication.ReplicationSettings;
 import io.idgraph.server.TestClient;
 import io.idgraph.server.TestCluster;
@@ -108,7 +109,8 @@ class SaveDirectory {
                 usual.localQuestionBytes(),
                 /* busyEpochBytes= */ 0,
                 usual.lowGiantLine());
-        return new TestCluster(directory, new NodeSettings(replication, ControlSettings.defaults(), shards));
+        return new TestCluster(
+                directory, new NodeSettings(replication, ControlSettings.defaults(), shards, Beat.Settings.DEFAULT));
     }
 
     private void tell(TestCluster cluster, String era) throws InterruptedException {

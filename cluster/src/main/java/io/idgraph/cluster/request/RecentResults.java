@@ -1,18 +1,19 @@
 package io.idgraph.cluster.request;
 
-import io.idgraph.graph.result.Outcomes;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The newest outcomes of all tenants on a node, for answering a request that is sent again. They lie in small pages
+ * The newest results of all requests on a node, for answering a request that is sent again. They lie in small pages
  * that are used again, so an idle tenant pins no memory and the garbage collector has little to trace or copy.
  */
-public final class RecentOutcomes {
+public final class RecentResults {
     static final long NONE = -1;
 
     /** Most outcomes take one byte, so this outlasts an election at the highest rate that a node reaches. */
@@ -29,33 +30,32 @@ public final class RecentOutcomes {
     private ByteWriter newest = new ByteWriter();
     private long newestStart;
 
-    public RecentOutcomes() {
+    public RecentResults() {
         pages.put(newestStart, newest);
     }
 
     /** Returns the key to find them by. */
-    long keep(@Nullable Outcomes outcomes) {
-        if (outcomes == null) {
+    <R> long keep(@Nullable R result, BiConsumer<R, ByteWriter> write) {
+        if (result == null) {
             return NONE;
         }
         if (newest.size() >= PAGE_BYTES) {
             turnPage();
         }
         long key = newestStart + newest.size();
-        outcomes.writeTo(newest);
+        write.accept(result, newest);
         return key;
     }
 
     /** Null once newer ones have taken their room. */
-    @Nullable
-    Outcomes find(long key) {
+    <R> @Nullable R find(long key, Function<ByteReader, R> read) {
         Map.Entry<Long, ByteWriter> page = pages.floorEntry(key);
         if (page == null) {
             return null;
         }
         ByteReader in = page.getValue().reader();
         in.skip((int) (key - page.getKey()));
-        return Outcomes.read(in);
+        return read.apply(in);
     }
 
     private void turnPage() {

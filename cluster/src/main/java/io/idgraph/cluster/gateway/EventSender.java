@@ -1,0 +1,137 @@
+package io.idgraph.cluster.gateway;
+
+import io.idgraph.cluster.request.MixedBatch;
+import io.idgraph.cluster.request.RequestIds;
+import io.idgraph.control.api.TenantEntry;
+import io.idgraph.graph.event.EventBatch;
+import io.idgraph.graph.result.Outcomes;
+import io.idgraph.platform.Beat;
+import io.idgraph.rpc.Failure;
+import io.idgraph.rpc.GroupCalls;
+import io.idgraph.rpc.Method;
+import io.idgraph.rpc.ServiceException;
+import io.idgraph.wire.ByteReader;
+import io.idgraph.wire.ByteWriter;
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Gets batches to their tenants' homes. The small ones of one beat share a {@link MixedBatch} for each shard. */
+final class EventSender {
+    /** Above this a batch's own call costs little beside it, and its tenant's queue keeps it from delaying others. */
+    private static final int PART_BYTES_MAX = 16 << 10;
+
+    private static final int MIXED_BYTES_WANTED = 256 << 10;
+    private static final MixedBatch.Fate[] FATES = MixedBatch.Fate.values();
+
+    private final Beat beat;
+    private final HomeRouter router;
+    private final GroupCalls groups;
+    private final RequestIds idsByTenant;
+    private final RequestIds idsByShard;
+    private final Int2ObjectMap<Gathering> gathering = new Int2ObjectLinkedOpenHashMap<>();
+
+    EventSender(Beat beat, HomeRouter router, GroupCalls groups, RequestIds idsByTenant, RequestIds idsByShard) {
+        this.beat = beat;
+        this.router = router;
+        this.groups = groups;
+        this.idsByTenant = idsByTenant;
+        this.idsByShard = idsByShard;
+    }
+
+    CompletableFuture<Outcomes> send(TenantEntry tenant, String phoneRegion, EventBatch batch, long deadline) {
+        var write = new Outgoing(tenant, phoneRegion, batch, deadline, new CompletableFuture<>());
+        beat.countWrites(1);
+        // Retractions go alone, since their tenant's queue puts them first.
+        if (tenant.isMeantToBeWhole() && batch.hasLinks() && batch.byteSize() <= PART_BYTES_MAX) {
+            gather(write);
+        } else {
+            sendAlone(write);
+        }
+        return write.result;
+    }
+
+    private void gather(Outgoing write) {
+        if (gathering.isEmpty()) {
+            beat.at(Beat.Step.GATHER, this::sendGathered);
+        }
+        int shard = router.lastKnown(write.tenant).shard();
+        Gathering forShard = gathering.computeIfAbsent(shard, _ -> new Gathering());
+        forShard.writes.add(write);
+        forShard.bytes += write.batch.byteSize();
+        if (forShard.bytes >= MIXED_BYTES_WANTED) {
+            sendMixed(shard, gathering.remove(shard).writes);
+        }
+    }
+
+    private void sendGathered() {
+        var due = new Int2ObjectLinkedOpenHashMap<>(gathering);
+        gathering.clear();
+        due.int2ObjectEntrySet().forEach(each -> sendMixed(each.getIntKey(), each.getValue().writes));
+    }
+
+    private void sendMixed(int shard, List<Outgoing> writes) {
+        List<MixedBatch.Part> parts = new ArrayList<>(writes.size());
+        writes.forEach(write -> parts.add(new MixedBatch.Part(write.tenant.id(), write.batch)));
+        idsByShard
+                .open(shard, id -> {
+                    ByteWriter request = new MixedBatch(id, parts).writeTo(new ByteWriter().varint(shard));
+                    request.list(writes, (write, out) -> out.string(write.phoneRegion));
+                    return groups.toLeader(shard, Method.WRITE_MIXED, request, writes.getFirst().deadline);
+                })
+                .thenAccept(results -> writes.forEach(write -> settle(write, results)))
+                .exceptionally(thrown -> {
+                    ServiceException error = failure(thrown);
+                    writes.forEach(write -> write.result.completeExceptionally(error));
+                    return null;
+                });
+    }
+
+    private void settle(Outgoing write, ByteReader results) {
+        switch (results.constant(FATES)) {
+            case SAVED -> write.result.complete(Outcomes.read(results));
+            case DECLINED -> sendAlone(write);
+            case IN_DOUBT ->
+                write.result.completeExceptionally(
+                        new ServiceException(Failure.UNAVAILABLE, "the events may or may not be saved"));
+        }
+    }
+
+    private void sendAlone(Outgoing write) {
+        idsByTenant
+                .open(
+                        write.tenant.id(),
+                        id -> router.toLeader(
+                                write.tenant,
+                                Method.WRITE_EVENTS,
+                                (out, _) -> write.batch.writeTo(id.writeTo(out).string(write.phoneRegion)),
+                                write.deadline))
+                .thenAccept(reply -> write.result.complete(Outcomes.read(reply)))
+                .exceptionally(thrown -> {
+                    write.result.completeExceptionally(failure(thrown));
+                    return null;
+                });
+    }
+
+    private static ServiceException failure(Throwable thrown) {
+        var error = ServiceException.of(thrown);
+        // Only a new request can help: its events are normalised with a new region, and get outcomes of their own.
+        return error.failure() == Failure.CONFLICT
+                ? new ServiceException(Failure.UNAVAILABLE, error.getMessage())
+                : error;
+    }
+
+    private record Outgoing(
+            TenantEntry tenant,
+            String phoneRegion,
+            EventBatch batch,
+            long deadline,
+            CompletableFuture<Outcomes> result) {}
+
+    private static final class Gathering {
+        final List<Outgoing> writes = new ArrayList<>();
+        int bytes;
+    }
+}

@@ -1,0 +1,136 @@
+package io.idgraph.cluster.request;
+
+import io.idgraph.wire.ByteReader;
+import io.idgraph.wire.ByteWriter;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.SequencedMap;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How much of each open request is in a log. It is replicated state, so it outlasts leaders. Only the results may be
+ * missing on one replica and present on another.
+ */
+public final class RequestLedger<R> {
+    /** For a request that its gateway no longer waits for, whether or not it was saved. */
+    public static final int CLOSED = -1;
+
+    private static final int LIVES_PER_NODE = 4;
+    private static final int LIVES_MAX = 4_096;
+    private static final int RECEIPTS_PER_LIFE_MAX = 16_384;
+
+    private final RecentResults recent;
+    private final BiConsumer<R, ByteWriter> writeResult;
+    private final Function<ByteReader, R> readResult;
+
+    /** The one that wrote last comes last. */
+    private final SequencedMap<Long, Life> lives = new LinkedHashMap<>();
+
+    public RequestLedger(
+            RecentResults recent, BiConsumer<R, ByteWriter> writeResult, Function<ByteReader, R> readResult) {
+        this.recent = recent;
+        this.writeResult = writeResult;
+        this.readResult = readResult;
+    }
+
+    /** How many of the request's first items are in the log, or {@link #CLOSED}. */
+    public int saved(RequestId id) {
+        Life life = lives.get(id.life());
+        if (life != null && id.number() < life.oldestOpen) {
+            return CLOSED;
+        }
+        Receipt receipt = receiptOf(id);
+        return receipt == null ? 0 : receipt.saved;
+    }
+
+    /** The result of those items, if this replica still has it. */
+    public @Nullable R result(RequestId id) {
+        Receipt receipt = receiptOf(id);
+        return receipt == null ? null : recent.find(receipt.resultKey, readResult);
+    }
+
+    public void file(RequestId id, int saved, @Nullable R result) {
+        Life life = lives.get(id.life());
+        if (life == null) {
+            life = new Life(id.node());
+            makeRoomFor(id.node());
+        }
+        lives.putLast(id.life(), life);
+        life.add(id, new Receipt(saved, recent.keep(result, writeResult)));
+    }
+
+    /** Replicas do this at different points of their logs, so it changes nothing that they must agree on. */
+    public void addResult(RequestId id, R result) {
+        Life life = lives.get(id.life());
+        if (life != null) {
+            life.receipts.computeIfPresent(
+                    id.number(), (_, filed) -> new Receipt(filed.saved, recent.keep(result, writeResult)));
+        }
+    }
+
+    public void writeTo(ByteWriter out) {
+        out.varint(lives.size());
+        lives.forEach((id, life) -> {
+            out.i64(id).i32(life.node).varint(life.oldestOpen).varint(life.receipts.size());
+            life.receipts.forEach((number, receipt) -> out.varint(number)
+                    .varint(receipt.saved)
+                    .optional(recent.find(receipt.resultKey, readResult), writeResult));
+        });
+    }
+
+    public void restore(ByteReader in) {
+        for (int livesLeft = in.count(); livesLeft > 0; livesLeft--) {
+            long id = in.i64();
+            var life = new Life(in.i32());
+            lives.put(id, life);
+            life.oldestOpen = in.varint();
+            for (int left = in.count(); left > 0; left--) {
+                life.receipts.put(
+                        in.varint(), new Receipt(in.smallVarint(), recent.keep(in.optional(readResult), writeResult)));
+            }
+        }
+    }
+
+    /** A message from a node's last few lives may still be on its way, so a restart does not erase them at once. */
+    private void makeRoomFor(int node) {
+        List<Life> earlier =
+                lives.values().stream().filter(life -> life.node == node).toList();
+        if (earlier.size() >= LIVES_PER_NODE) {
+            lives.values().remove(earlier.getFirst());
+        } else if (lives.size() >= LIVES_MAX) {
+            lives.pollFirstEntry();
+        }
+    }
+
+    private @Nullable Receipt receiptOf(RequestId id) {
+        Life life = lives.get(id.life());
+        return life == null ? null : life.receipts.get(id.number());
+    }
+
+    private record Receipt(int saved, long resultKey) {}
+
+    /** The requests of one gateway between its start and its end. */
+    private static final class Life {
+        final int node;
+        final TreeMap<Long, Receipt> receipts = new TreeMap<>();
+        long oldestOpen;
+
+        Life(int node) {
+            this.node = node;
+        }
+
+        void add(RequestId id, Receipt receipt) {
+            receipts.put(id.number(), receipt);
+            oldestOpen = Math.max(oldestOpen, id.oldestOpen());
+            if (receipts.size() > RECEIPTS_PER_LIFE_MAX) {
+                oldestOpen = Math.max(oldestOpen, receipts.firstKey() + 1);
+            }
+            while (!receipts.isEmpty() && receipts.firstKey() < oldestOpen) {
+                receipts.pollFirstEntry();
+            }
+        }
+    }
+}
