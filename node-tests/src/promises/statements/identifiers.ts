@@ -21,10 +21,8 @@ const SPELLINGS = [
   ["phone:tel:+1-415-555-2672", "phone:+14155552672"],
   ["phone:011 44 20 7946 0959", "phone:+442079460959"],
   ...[31, 33, 63].map((digits) => unchanged(`login:${"A".repeat(digits)}`)),
-  ...["login:007", "login:7", "login:a:b:c", "login:a b", "login:\ufb01", "login:\u200bx", "login:\ufeffx"].map(
-    unchanged,
-  ),
-  ...["login:a\u0000b", "login:a\u0000", 'login:<"\\%+&#\n/>', "login:__proto__", "login:\u{1f600}"].map(unchanged),
+  ...["login:007", "login:7", "login:a:b:c", "login:a b", "login:\ufb01"].map(unchanged),
+  ...["login:a\u0000b", "login:a\u0000", 'login:<"\\%+&#\n/>7', "login:__proto__", "login:\u{1f600}"].map(unchanged),
   ...["phone:+1234567", "phone:+123456789012345", "phone:+0123456789", "email:a.b+c@example.com"].map(unchanged),
   ...[`${"t".repeat(32)}:v`, "a_1:v", `login:${"x".repeat(512)}`, `login:${"x".repeat(511)}`].map(unchanged),
 ];

@@ -8,9 +8,14 @@ public enum Flaw {
     EMPTY("the value is empty"),
     TOO_LONG("the value is longer than 512 bytes"),
     INVALID_UNICODE("the text is not valid Unicode"),
-    INVALID_EMAIL("an email needs a name, an @ and a domain with a dot"),
+    INVALID_EMAIL("an email is one bare address: a name, an @ and a domain with a dot"),
     INVALID_PHONE("a phone needs a + and a country code, or the tenant needs a phone_region in which it is a number"),
+    TRUNK_ZERO("the phone has a trunk 0 after its country code"),
     PLACEHOLDER("the value is a placeholder that names nobody"),
+    INCOMPLETE_PHONE("the phone lacks the area code or trunk prefix that its region needs"),
+    QUOTED("the value is in quotes"),
+    INVISIBLE_CHARACTER("the value has an invisible character, such as a byte-order mark"),
+    FLOATING_POINT("the value is an ID that has been through a floating-point number, as in 48211.0"),
     NOT_A_STRING("an identifier is a JSON string"),
     NOT_READ("the field may describe somebody other than the sender");
 

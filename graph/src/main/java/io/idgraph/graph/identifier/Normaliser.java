@@ -48,6 +48,15 @@ public final class Normaliser {
     private Kind kind = Kind.OTHER;
     private int typeLength;
 
+    private boolean isUsualUuid;
+
+    // The last value, trimmed, unless it was a usual UUID.
+    private byte[] value = new byte[0];
+    private int valueStart;
+    private int valueEnd;
+    private int mailboxEnd;
+    private byte[] convertedPhone = value;
+
     /** The region, such as {@code US}, is the tenant's: it serves numbers without a country code. */
     public Normaliser(@Nullable String phoneRegion) {
         this.phoneRegion = phoneRegion;
@@ -96,6 +105,21 @@ public final class Normaliser {
     }
 
     private @Nullable Flaw normaliseValue(byte[] text, int start, int end) {
+        isUsualUuid = end - start == UUID_LENGTH && packUsualUuid(text, start);
+        return isUsualUuid ? null : normaliseText(text, start, end);
+    }
+
+    /** Most values are lower-case UUIDs. Packing proves that, and then only all zeros and all ones need a closer look. */
+    private boolean packUsualUuid(byte[] text, int start) {
+        if (kind == Kind.EMAIL || kind == Kind.PHONE || text[start + 8] != '-') {
+            return false;
+        }
+        pack(text, start, UUID_LENGTH);
+        long first = LittleEndian.getLong(text, start);
+        return PackedIdentifier.isUuid(packed(), 0) && first != Long.rotateLeft(first, Byte.SIZE);
+    }
+
+    private @Nullable Flaw normaliseText(byte[] text, int start, int end) {
         int from = start;
         int to = end;
         while (from < to && Ascii.isSpace(text[from])) {
@@ -110,6 +134,29 @@ public final class Normaliser {
     /** The last good identifier, at offset 0, until the next call. */
     public byte[] packed() {
         return packed.array();
+    }
+
+    /**
+     * Why the last good identifier must be left out of a link, or null. An earlier release may have stored it, so it still
+     * serves for reads and for other events. Ask before the text that was normalised changes.
+     */
+    public @Nullable Flaw linkFlaw() {
+        if (isUsualUuid || (kind == Kind.EMAIL && hasUsualMailbox())) {
+            return null;
+        }
+        if (kind != Kind.PHONE) {
+            return LinkScreen.flawOf(kind, packed(), value, valueStart, valueEnd);
+        }
+        if (Phones.isE164(value, valueStart, valueEnd)) {
+            return PhoneScreen.flawOfNumber(value, valueStart, valueEnd);
+        }
+        return PhoneScreen.flawOfSpelling(value, valueStart, valueEnd, convertedPhone, phoneRegion);
+    }
+
+    /** An address in the lower-case alphabet has no odd character, which spares a pass over its domain. */
+    private boolean hasUsualMailbox() {
+        return PackedIdentifier.isKnownLowerCase(packed(), 0)
+                && LinkScreen.isUsualMailbox(value, valueStart, mailboxEnd, valueEnd);
     }
 
     private boolean readType(byte[] text, int start, int end) {
@@ -174,6 +221,9 @@ public final class Normaliser {
         if (Placeholders.matches(text, start, end)) {
             return Flaw.PLACEHOLDER;
         }
+        value = text;
+        valueStart = start;
+        valueEnd = end;
         if (kind == Kind.PHONE && !Phones.isE164(text, start, end)) {
             return convertPhone(new String(text, start, length, UTF_8));
         }
@@ -200,6 +250,7 @@ public final class Normaliser {
         if (hasOnlyZeros(spelling)) {
             return Flaw.PLACEHOLDER;
         }
+        convertedPhone = text;
         pack(text, 0, text.length);
         return null;
     }
@@ -218,10 +269,11 @@ public final class Normaliser {
         PackedIdentifier.write(kind, type, typeLength, text, start, length, packed);
     }
 
-    private static boolean isEmail(byte[] text, int start, int end) {
+    private boolean isEmail(byte[] text, int start, int end) {
         boolean dotted = false;
         for (int i = end - 1; i > start; i--) {
             if (text[i] == '@') {
+                mailboxEnd = i;
                 return dotted;
             }
             dotted |= text[i] == '.' && i < end - 1 && text[i - 1] != '@';

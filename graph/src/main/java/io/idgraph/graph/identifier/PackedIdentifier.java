@@ -43,6 +43,15 @@ public final class PackedIdentifier {
         return encoding(bytes, offset) != PackedText.PLAIN;
     }
 
+    static boolean isUuid(byte[] bytes, int offset) {
+        return encoding(bytes, offset) == PackedText.UUID;
+    }
+
+    /** {@link PackedText#hexDigitsAt} for the value of the identifier at offset 0. */
+    static int hexDigitsAt(byte[] bytes) {
+        return PackedText.hexDigitsAt(encoding(bytes, 0), bytes, valueOffset(bytes, 0));
+    }
+
     public static int length(byte[] bytes, int offset) {
         int value = valueOffset(bytes, offset);
         return value - offset + PackedText.length(encoding(bytes, offset), bytes, value);

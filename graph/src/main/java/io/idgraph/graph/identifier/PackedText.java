@@ -21,7 +21,7 @@ public final class PackedText {
 
     static final int PLAIN = 0;
     /** A lower-case UUID, as 16 bytes. */
-    private static final int UUID = 1;
+    static final int UUID = 1;
     /** Lower-case hex digits, two to a byte. */
     private static final int HEX = 2;
     /** A plus sign, which is left out, and then hex digits: in practice a phone number. */
@@ -65,6 +65,11 @@ public final class PackedText {
         }
         out.raw(text, start, length);
         return PLAIN;
+    }
+
+    /** Where the digits of a UUID or of hex text begin, two to a byte. 0 for any other text. */
+    static int hexDigitsAt(int encoding, byte[] bytes, int offset) {
+        return encoding == UUID ? offset : encoding == HEX ? offset + lengthBytes(textLength(bytes, offset)) : 0;
     }
 
     /** The number of bytes that the packed form takes. */

@@ -3,8 +3,12 @@ package io.idgraph.graph.identifier;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import java.util.Arrays;
+import java.util.List;
 
-/** Values that programs send when they have no value. One of them, taken as an identifier, would join strangers. */
+/**
+ * Values that programs send when they have no value, and that no release has stored. This list must not grow, or a stored
+ * identifier could no longer be read or unlinked: add to {@link Fillers} instead.
+ */
 final class Placeholders {
     private static final String WORDS_FOR_NOTHING =
             "null,nil,<nil>,none,undefined,nan,true,false,-1,[],{},[object object]";
@@ -23,19 +27,14 @@ final class Placeholders {
     private static final int LONGEST = 64;
     private static final byte[][][] BY_LENGTH = new byte[LONGEST + 1][][];
 
+    static final List<String> VALUES = List.of(String.join(
+                    ",", WORDS_FOR_NOTHING, WORDS_FOR_NOBODY, FIELD_NAMES, SHARED_ANDROID_IDS, FORM_FILLERS, DIGESTS)
+            .split(",", -1));
+
     static {
-        String[] values = String.join(
-                        ",",
-                        WORDS_FOR_NOTHING,
-                        WORDS_FOR_NOBODY,
-                        FIELD_NAMES,
-                        SHARED_ANDROID_IDS,
-                        FORM_FILLERS,
-                        DIGESTS)
-                .split(",", -1);
         Arrays.setAll(
                 BY_LENGTH,
-                length -> Arrays.stream(values)
+                length -> VALUES.stream()
                         .filter(value -> value.length() == length)
                         .map(value -> value.getBytes(US_ASCII))
                         .toArray(byte[][]::new));

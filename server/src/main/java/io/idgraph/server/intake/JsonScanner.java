@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.idgraph.wire.ByteWriter;
 import io.idgraph.wire.LittleEndian;
-import java.util.Arrays;
 
 /**
  * Pulls JSON out of a byte array without decoding or copying it. Intake uses this instead of Jackson because text that
@@ -209,8 +208,15 @@ final class JsonScanner {
     }
 
     boolean textIs(byte[] expected) {
-        return expected.length == textEnd - textStart
-                && Arrays.equals(text, textStart, textEnd, expected, 0, expected.length);
+        if (expected.length != textEnd - textStart) {
+            return false;
+        }
+        // Names are short, and for those Arrays.equals costs more than a loop.
+        int difference = 0;
+        for (int i = 0; i < expected.length; i++) {
+            difference |= text[textStart + i] ^ expected[i];
+        }
+        return difference == 0;
     }
 
     private char innermostCloser() {

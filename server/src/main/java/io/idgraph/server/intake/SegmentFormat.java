@@ -94,6 +94,7 @@ final class SegmentFormat implements EventFormat {
     private final class Reading {
         private final JsonScanner json;
         private final SubmissionBuilder events;
+        private int ownEmails;
 
         Reading(JsonScanner json, SubmissionBuilder events) {
             this.json = json;
@@ -119,6 +120,7 @@ final class SegmentFormat implements EventFormat {
             if (envelope != null) {
                 takeContext(envelope.fields(), Use.INHERIT);
             }
+            events.setConfirmed(call == SegmentCall.IDENTIFY && ownEmails == 1);
             long ts = ownTime();
             if (ts == Timestamps.ABSENT) {
                 events.acceptUntimedLink();
@@ -192,12 +194,16 @@ final class SegmentFormat implements EventFormat {
             if (use == Use.SKIP) {
                 return;
             }
+            int valuesBefore = events.valueCount();
             if (!isText) {
                 events.ignore(type.name, json, Flaw.NOT_A_STRING);
             } else if (use == Use.REPORT) {
                 events.ignoreUnlessAdded(type.name, json);
             } else {
                 events.addIdentifier(type.name, json);
+            }
+            if (type.kind == Kind.EMAIL && use != Use.INHERIT) {
+                ownEmails += events.valueCount() - valuesBefore;
             }
         }
 

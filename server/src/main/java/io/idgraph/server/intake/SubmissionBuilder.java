@@ -9,13 +9,16 @@ import io.idgraph.graph.event.Flags;
 import io.idgraph.graph.event.IdentifierSet;
 import io.idgraph.graph.event.Op;
 import io.idgraph.graph.identifier.Flaw;
+import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.identifier.Normaliser;
 import io.idgraph.graph.identifier.PackedText;
 import io.idgraph.graph.identifier.Utf8;
 import io.idgraph.wire.ByteWriter;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,6 +48,8 @@ final class SubmissionBuilder {
     private final IdentifierSet identifiers = new IdentifierSet();
     private final List<Remark.Ignored> ignored = new ArrayList<>();
     private final ByteWriter id = new ByteWriter();
+    private final Set<Identifier> unfitForLinks = new HashSet<>();
+    private boolean hasInvalid;
     private boolean idInvalid;
     private boolean confirmed;
 
@@ -96,9 +101,16 @@ final class SubmissionBuilder {
         }
     }
 
+    /** How many different values the event has so far, with those left out. */
+    int valueCount() {
+        return identifiers.size() + ignored.size();
+    }
+
     void clearIdentifiers() {
         identifiers.clear();
         ignored.clear();
+        unfitForLinks.clear();
+        hasInvalid = false;
     }
 
     /** Adds the scanner's text as {@code type:value}. */
@@ -108,12 +120,13 @@ final class SubmissionBuilder {
         }
     }
 
-    /** Adds the scanner's text as a value of this type. */
+    /** Adds the scanner's text to a link, as a value of this type. */
     void addIdentifier(byte[] type, JsonScanner json) {
         if (isOverfull()) {
             return;
         }
         Flaw flaw = normaliser.normalise(type, 0, type.length, json.text(), json.textStart(), json.textEnd());
+        flaw = flaw == null ? normaliser.linkFlaw() : flaw;
         if (flaw == null) {
             identifiers.add(normaliser.packed(), 0);
         } else {
@@ -131,6 +144,7 @@ final class SubmissionBuilder {
 
     /** Notes that the scanner's text is no identifier. */
     void ignore(JsonScanner json, Flaw flaw) {
+        hasInvalid = true;
         ignore("", json, flaw);
     }
 
@@ -149,6 +163,9 @@ final class SubmissionBuilder {
     }
 
     private void accept(Op op, long ts, boolean losesToAnyUnlink) {
+        if (op != Op.LINK) {
+            restoreUnfitForLinks();
+        }
         RefusalReason refusal = judge(op, ts);
         if (refusal == null) {
             if (losesToAnyUnlink) {
@@ -175,10 +192,24 @@ final class SubmissionBuilder {
     }
 
     private void note(@Nullable Flaw flaw, JsonScanner json) {
-        if (flaw == null) {
+        if (flaw != null) {
+            ignore(json, flaw);
+            return;
+        }
+        Flaw linkFlaw = normaliser.linkFlaw();
+        if (linkFlaw == null) {
             identifiers.add(normaliser.packed(), 0);
         } else {
-            ignore(json, flaw);
+            unfitForLinks.add(Identifier.at(normaliser.packed(), 0));
+            ignore("", json, linkFlaw);
+        }
+    }
+
+    /** An earlier release may have stored such a value, so it can be unlinked and blocked. */
+    private void restoreUnfitForLinks() {
+        if (!isOverfull() && !hasInvalid) {
+            unfitForLinks.forEach(identifier -> identifiers.add(identifier.packed(), 0));
+            ignored.clear();
         }
     }
 

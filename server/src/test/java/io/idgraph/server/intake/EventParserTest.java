@@ -132,6 +132,25 @@ class EventParserTest {
     }
 
     @Test
+    void aValueThatLinksLeaveOutCanStillBeUnlinkedAndBlocked() {
+        Submission parsed = parse("""
+                {"identifiers":["login:(not set)","cookie:c"],"ts":1}
+                {"identifiers":["login:(not set)","email:mia shop@example.com"],"op":"unlink","id":"u"}
+                {"identifiers":["phone:+19999999999"],"op":"block","id":"b"}
+                {"identifiers":["login:(not set)","login:null"],"op":"block","id":"b"}
+                """);
+        assertThat(parsed.batch().events())
+                .map(Event::identifiers)
+                .containsExactly(
+                        identifiers("cookie:c"),
+                        identifiers("login:(not set)", "email:mia shop@example.com"),
+                        identifiers("phone:+19999999999"));
+        assertThat(parsed.remarks())
+                .extracting(Remark::index, Remark::refusal)
+                .containsExactly(tuple(0, null), tuple(3, RefusalReason.INVALID_IDENTIFIER));
+    }
+
+    @Test
     void limitsDistinctIdentifiersOnly() {
         assertThat(parse(link(100, 16)).batch().count()).isOne();
         assertThat(parse(link(17, 17)).remarks().getFirst().refusal()).isEqualTo(RefusalReason.TOO_MANY_IDENTIFIERS);

@@ -1,0 +1,122 @@
+package io.idgraph.graph.identifier;
+
+import static java.util.stream.Collectors.toUnmodifiableSet;
+
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/**
+ * The kinds of value that programs and people give when they have none. Unlike {@link Placeholders} these may grow from
+ * one release to the next, since they are only left out of links.
+ */
+final class Fillers {
+    private static final String NOTHING =
+            "(not set),(none),(null),(blank),(empty),(unknown),<NA>,<null>,[REDACTED],not set,"
+                    + "not provided,not available,not applicable,not found,not defined,not specified,not given,no value,no data,"
+                    + "no id,no email,no phone,missing,unset,unavailable,unspecified,unassigned,undef,tbd,placeholder,Array";
+    private static final String NOBODY =
+            "anonymous user,guest user,unknown user,no user,not logged in,logged out," + "unauthenticated,unidentified";
+    private static final String NO_CONSENT =
+            "optout,opt out,opt-out,opt_out,opted out,opted_out,user opted out,no consent,"
+                    + "no_consent,not consented,consent denied,consent_denied,consent refused,consent declined,consent required,"
+                    + "consent revoked,consent withdrawn,denied,declined,refused,withheld,do not track,do not sell,"
+                    + "do not contact,no tracking,tracking disabled,limit ad tracking,NOTARGET,unsubscribed";
+    private static final String FIELD_NAMES = "user_id,userId,customer_id,anonymous_id,device_id,cookie_id,client_id,"
+            + "visitor_id,external_id,account_id,your_user_id,email_address,phone_number";
+
+    /** Matched whatever their letter case and punctuation. */
+    static final List<String> WORDS = Stream.concat(
+                    Stream.of(String.join(",", NOTHING, NOBODY, NO_CONSENT, FIELD_NAMES)
+                            .split(",", -1)),
+                    Placeholders.VALUES.stream().filter(value -> value.matches("[<\\[]?[a-z][a-z_/ ]*[>\\]]?")))
+            .toList();
+
+    /** Matched as they stand, since Nat is a name. */
+    static final List<String> SENTINELS = List.of("NaT", "\\N", "-99", "-999", "-9999", "-99999", "0.0", "-1.0");
+
+    /** Mailboxes that are nobody's at any domain. */
+    static final List<String> NO_MAILBOX =
+            List.of(("noemail,no-email,no_email,no.email,nomail,noemailaddress,noreply,no-reply,"
+                            + "donotreply,do-not-reply,none,null,undefined,unknown,notprovided,declined,refused,optout,redacted")
+                    .split(",", -1));
+
+    /** Words that could be somebody's mailbox or domain, but not both at once, nor a mailbox at a large provider. */
+    static final List<String> IDLE_WORDS = List.of(
+            "na,no,not,test,email,mail,fake,dummy,sample,guest,anonymous,nobody,invalid,asdf,xxx".split(",", -1));
+
+    static final List<String> PROVIDERS = List.of("gmail", "yahoo", "hotmail", "outlook", "aol", "icloud", "domain");
+
+    private static final Set<String> FOLDED_WORDS = folded(WORDS);
+    private static final Set<String> FOLDED_NO_MAILBOX = folded(NO_MAILBOX);
+
+    private static final Pattern SHAPES = Pattern.compile(String.join(
+            "|",
+            // Punctuation alone.
+            "[\\p{Punct}\\p{P}\\s]*",
+            // Words in brackets. Digits would make it an ID, such as a GUID in braces.
+            "[(<\\[{][^\\d@]*[)>\\]}]",
+            // A template that was never filled in.
+            ".*(?:\\{\\{.*}}|[$#]\\{.*}|<%.*%>|\\{%.*%}|\\*\\|.*\\|\\*|%%\\w+%%).*",
+            // A masked value.
+            ".*\\*\\*\\*.*|[xX][xX-]{2,}",
+            // A spreadsheet's error, in any language.
+            "#(?:NV|N/[A-Z]|DIV/0!|[\\p{Lu}\\u00A1\\u00BF/_]{3,}[!?])",
+            // The name of a .NET type.
+            "System\\.[A-Z][^@]*"));
+
+    /** For each first letter, a bit for each number of letters that a word may have. */
+    private static final int[] WORD_LENGTHS = new int[26];
+
+    static {
+        Stream.of(FOLDED_WORDS, FOLDED_NO_MAILBOX, IDLE_WORDS, List.of("nat"))
+                .flatMap(words -> words.stream())
+                .forEach(word -> WORD_LENGTHS[word.charAt(0) - 'a'] |= 1 << word.length());
+        WORD_LENGTHS['x' - 'a'] = -1;
+    }
+
+    private Fillers() {}
+
+    /** A quick test that most values fail. */
+    static boolean mayBeWord(byte first, int letters) {
+        int letter = Ascii.lower(first) - 'a';
+        return letter < 0 || letter >= WORD_LENGTHS.length || (WORD_LENGTHS[letter] >>> letters & 1) != 0;
+    }
+
+    static boolean matches(String value) {
+        return SENTINELS.contains(value)
+                || FOLDED_WORDS.contains(fold(value))
+                || SHAPES.matcher(value).matches()
+                || isFillerEmail(value.toLowerCase(Locale.ROOT));
+    }
+
+    private static boolean isFillerEmail(String value) {
+        int at = value.indexOf('@');
+        int dot = value.indexOf('.', at);
+        if (at < 0 || dot < 0) {
+            return false;
+        }
+        String mailbox = fold(value.substring(0, at));
+        String domain = value.substring(at + 1, dot);
+        if (FOLDED_NO_MAILBOX.contains(mailbox)) {
+            return !domain.equals("example");
+        }
+        return IDLE_WORDS.contains(mailbox)
+                && (IDLE_WORDS.contains(domain) || NO_MAILBOX.contains(domain) || PROVIDERS.contains(domain));
+    }
+
+    private static Set<String> folded(List<String> words) {
+        return words.stream().map(Fillers::fold).collect(toUnmodifiableSet());
+    }
+
+    private static String fold(String value) {
+        StringBuilder folded = new StringBuilder(value.length());
+        value.codePoints()
+                .filter(c -> c == '@' || Character.isLetterOrDigit(c))
+                .map(Character::toLowerCase)
+                .forEach(folded::appendCodePoint);
+        return folded.toString();
+    }
+}

@@ -1,0 +1,142 @@
+package io.idgraph.graph.identifier;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.idgraph.wire.LittleEndian;
+import java.net.URLDecoder;
+import java.util.Base64;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the well-formed values that a link must not use, since they would join strangers or split a person. It repairs
+ * none: a redelivery would then name a new identifier. One pass over its bytes clears a usual value.
+ */
+final class LinkScreen {
+    // A byte's class. The counters lie apart, so that one sum over a value gives them all.
+    private static final long LETTER = 1;
+    private static final long DIGIT = 1L << 12;
+    private static final long ODD = 1L << 24;
+    private static final long AT = 1L << 36;
+    /** Usual in tokens, but not in an email. */
+    private static final long SEPARATOR = 1L << 48;
+
+    private static final long COUNT = DIGIT - 1;
+    private static final long[] CLASSES = new long[256];
+
+    private static final Pattern EMAIL =
+            Pattern.compile("[^\\p{Z}\\p{Cc}<>()\\[\\],;:\"@\\\\]+@[\\p{L}\\p{M}\\p{N}_.+-]*[\\p{L}\\p{M}\\p{N}]");
+    private static final Pattern FLOATING_POINT =
+            Pattern.compile("\\d+\\.0{1,2}|\\d([.,]\\d+)?[Ee]\\+\\d{1,3}|\\d\\.\\d+E\\d\\d?");
+    private static final Pattern BASE64_DIGEST = Pattern.compile("[\\w+/-]{43}=?");
+    private static final Pattern WELL_ESCAPED = Pattern.compile("[^%]*+(?:%\\p{XDigit}{2}[^%]*+)++");
+
+    static {
+        for (int c = 0; c < CLASSES.length; c++) {
+            CLASSES[c] = classOf((char) c);
+        }
+    }
+
+    private LinkScreen() {}
+
+    /** Takes a value other than a phone, both as it was packed and as text. */
+    static @Nullable Flaw flawOf(Kind kind, byte[] packed, byte[] text, int start, int end) {
+        int length = end - start;
+        int digits = PackedIdentifier.hexDigitsAt(packed);
+        if (digits > 0) {
+            boolean isDigest = length == 32 || length == 40 || length == 64;
+            boolean isAllOnes = length >= 16
+                    && LittleEndian.getLong(packed, digits) == -1
+                    && new String(text, start, length, UTF_8).matches("[fF-]+");
+            return isAllOnes || (isDigest && FillerDigests.contains(packed, digits)) ? Flaw.PLACEHOLDER : null;
+        }
+        boolean isUsual = kind == Kind.EMAIL ? isUsualEmail(text, start, end) : isUsualValue(text, start, end);
+        return isUsual ? null : examine(kind, new String(text, start, length, UTF_8));
+    }
+
+    /** Judges an email by what comes before the @ at {@code at}, and by its last letter. */
+    static boolean isUsualMailbox(byte[] text, int start, int at, int end) {
+        long mailbox = sum(text, start, at);
+        return mailbox < ODD
+                && CLASSES[text[end - 1] & 0xFF] == LETTER
+                && (mailbox >= DIGIT || !Fillers.mayBeWord(text[start], (int) mailbox));
+    }
+
+    private static boolean isUsualEmail(byte[] text, int start, int end) {
+        int at = start;
+        while (text[at] != '@') {
+            at++;
+        }
+        return sum(text, at + 1, end) < ODD && isUsualMailbox(text, start, at, end);
+    }
+
+    private static boolean isUsualValue(byte[] text, int start, int end) {
+        long sum = sum(text, start, end);
+        int length = end - start;
+        int letters = (int) (sum & COUNT);
+        if ((sum & (COUNT * ODD)) != 0 || length == 43 || length == 44) {
+            return false;
+        }
+        if ((sum & (COUNT * AT)) != 0) {
+            return isUsualEmail(text, start, end);
+        }
+        if ((sum & (COUNT * DIGIT)) == 0) {
+            return !Fillers.mayBeWord(text[start], letters)
+                    && !(length > 7 && text[start] == 'S' && text[start + 6] == '.');
+        }
+        // What is left to rule out is a number with a sign, a zero fraction or an exponent.
+        return letters > 1 || (letters == 0 ? text[start] != '-' && text[end - 1] != '0' : text[start] > '9');
+    }
+
+    private static long sum(byte[] text, int start, int end) {
+        long sum = 0;
+        for (int i = start; i < end; i++) {
+            sum += CLASSES[text[i] & 0xFF];
+        }
+        return sum;
+    }
+
+    static @Nullable Flaw examine(Kind kind, String value) {
+        String visible = Wrappings.visible(value);
+        String unquoted = Wrappings.unquoted(visible);
+        if (isPlaceholder(unquoted)) {
+            return Flaw.PLACEHOLDER;
+        }
+        if (!visible.equals(value)) {
+            return Flaw.INVISIBLE_CHARACTER;
+        }
+        if (!unquoted.equals(value)) {
+            return Flaw.QUOTED;
+        }
+        if (kind == Kind.EMAIL) {
+            return EMAIL.matcher(value).matches() ? null : Flaw.INVALID_EMAIL;
+        }
+        return FLOATING_POINT.matcher(value).matches() ? Flaw.FLOATING_POINT : null;
+    }
+
+    private static boolean isPlaceholder(String value) {
+        byte[] bytes = value.getBytes(UTF_8);
+        if (Placeholders.matches(bytes, 0, bytes.length) || Fillers.matches(value)) {
+            return true;
+        }
+        if (BASE64_DIGEST.matcher(value).matches()) {
+            return FillerDigests.contains(
+                    Base64.getDecoder().decode(value.replace('-', '+').replace('_', '/')), 0);
+        }
+        return WELL_ESCAPED.matcher(value).matches()
+                && isPlaceholder(
+                        Wrappings.unquoted(URLDecoder.decode(value, UTF_8).strip()));
+    }
+
+    private static long classOf(char c) {
+        if (c < 0x80 && Character.isLetterOrDigit(c)) {
+            return Ascii.isDigit(c) ? DIGIT : LETTER;
+        }
+        return switch (c) {
+            case '.', '-', '_', '+' -> 0;
+            case ':', '|', '/', '=' -> SEPARATOR;
+            case '@' -> AT;
+            default -> ODD;
+        };
+    }
+}

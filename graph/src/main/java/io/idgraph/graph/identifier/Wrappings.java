@@ -1,0 +1,34 @@
+package io.idgraph.graph.identifier;
+
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** What cookies, logs, spreadsheets and copying by hand put around a value. */
+public final class Wrappings {
+    private static final Pattern QUOTED = Pattern.compile(
+            "(\\\\{0,7}[\"']|%(?:25)?2[27]|%5[Cc]%22|&quot;)(.*?)\\1|[\\u201C\\u2018](.*)[\\u201D\\u2019]");
+
+    /** A spreadsheet's mark for a number that is to stay text. */
+    private static final Pattern APOSTROPHE = Pattern.compile("'([+(]?\\d[^']*)");
+
+    /** Persian and emoji need the two joiners, but only between characters outside ASCII. */
+    private static final Pattern INVISIBLE = Pattern.compile(
+            "[\\p{Cf}&&[^\\u200C\\u200D]]|(?<!\\P{ASCII})[\\u200C\\u200D]|[\\u200C\\u200D](?!\\P{ASCII})");
+
+    private Wrappings() {}
+
+    /** Without quotes, however often they were added and escaped. */
+    public static String unquoted(String value) {
+        String text = value;
+        for (Matcher quoted = QUOTED.matcher(text); quoted.matches(); quoted = QUOTED.matcher(text)) {
+            text = quoted.group(quoted.group(2) != null ? 2 : 3).strip();
+        }
+        Matcher marked = APOSTROPHE.matcher(text);
+        return marked.matches() ? marked.group(1) : text;
+    }
+
+    /** Without byte-order marks, zero-width spaces, marks of direction and the like. */
+    public static String visible(String value) {
+        return INVISIBLE.matcher(value).replaceAll("");
+    }
+}

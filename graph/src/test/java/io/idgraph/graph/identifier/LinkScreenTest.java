@@ -1,0 +1,225 @@
+package io.idgraph.graph.identifier;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.Base64;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Locale;
+import java.util.Random;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Values that links leave out. Each must still normalise, so that one which is stored can be read and unlinked. */
+class LinkScreenTest {
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "(not set)",
+                "(null)",
+                "<NA>",
+                "[REDACTED]",
+                "(nicht festgelegt)",
+                "?",
+                ".",
+                "***",
+                "\u2014",
+                "{{user_id}}",
+                "u-{{id2}}",
+                "${user.id}",
+                "*|UNIQID|*",
+                "user_id",
+                "userId",
+                "$USER_ID",
+                "#NV",
+                "#WERT!",
+                "#DIV/0!",
+                "NaT",
+                "\\N",
+                "System.Object",
+                "System.Collections.Generic.List`1[System.String]",
+                "xxxx",
+                "-999",
+                "optout",
+                "OPT-OUT",
+                "Opted_Out",
+                "opt%20out",
+                "no consent",
+                "%22null%22",
+                "%2522null%2522",
+                "\\\"undefined\\\"",
+                "%5Bobject%20Object%5D",
+                "\"(not set)\"",
+                "null\u200b",
+                "ffffffff-ffff-ffff-ffff-ffffffffffff",
+                "noemail@gmail.com"
+            })
+    void leavesOutPlaceholdersOfAnyType(String value) {
+        for (String type : List.of("login:", "uid2:", "cookie:")) {
+            assertThat(linkFlaw(type + value, "US")).isEqualTo(Flaw.PLACEHOLDER);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            email:noemail@gmail.com              | PLACEHOLDER
+            email:No.Email@shop.co.uk            | PLACEHOLDER
+            email:na@na.com                      | PLACEHOLDER
+            email:j***@gmail.com                 | PLACEHOLDER
+            email:mia shop@example.com           | INVALID_EMAIL
+            email:mailto:rui@example.com         | INVALID_EMAIL
+            email:Rui Vale <rui@example.com>     | INVALID_EMAIL
+            email:a@example.com,b@example.org    | INVALID_EMAIL
+            email:a@example.com.b@example.org    | INVALID_EMAIL
+            email:rui@example.com;               | INVALID_EMAIL
+            email:rui@example.com.               | INVALID_EMAIL
+            email:\ufeffnia@example.com          | INVISIBLE_CHARACTER
+            email:nia@example.com\u200b          | INVISIBLE_CHARACTER
+            login:\u202a17\u202c                 | INVISIBLE_CHARACTER
+            email:"rui@example.com"              | QUOTED
+            cookie:"7c1e5b0a"                    | QUOTED
+            cookie:%227c1e5b0a%22                | QUOTED
+            login:'6400100200301                 | QUOTED
+            login:48211.0                        | FLOATING_POINT
+            login:6.4001E+12                     | FLOATING_POINT
+            login:1.2345678E7                    | FLOATING_POINT
+            """)
+    void namesTheFlaw(String text, Flaw expected) {
+        assertThat(linkFlaw(text, "US")).isEqualTo(expected);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "login:Nat",
+                "login:test",
+                "login:x",
+                "login:xavier",
+                "login:user_id7",
+                "login:#1001",
+                "login:#ada",
+                "login:auth0|5f7c",
+                "login:11111111",
+                "login:a b",
+                "login:o'brien",
+                "login:100%",
+                "login:System",
+                "login:\u674e",
+                "login:1e5",
+                "login:-42",
+                "login:\u0645\u06cc\u200c\u062e",
+                "login:\ud83d\ude00",
+                "device:{6BA7B810-9DAD-11D1-80B4-00C04FD430C8}",
+                "cookie:GA1.2.1234567890.1700000000",
+                "cookie:1234567890.1700000000",
+                "cookie:s%3Aabc",
+                "email:null@example.com",
+                "email:na@university.edu",
+                "email:o'brien+a=b@example.com",
+                "email:zo\u00eb@b\u00fccher.example"
+            })
+    void passesValuesThatMayBeSomebodys(String text) {
+        assertThat(linkFlaw(text, "US")).isNull();
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            US | 999-999-9999     | PLACEHOLDER
+            US | +11234567890     | PLACEHOLDER
+            GB | 07777 777777     | PLACEHOLDER
+            US | 212-555-0101     |
+            GB | +4401614960123   | TRUNK_ZERO
+            GB | +44 0161 496 0123 |
+            GB | +390236618300    |
+            GB | +442079460958    |
+            DE | 15123456789.0    | FLOATING_POINT
+            AU | 9876 5432        | INCOMPLETE_PHONE
+            AU | (02) 9876 5432   |
+            GB | 496 0123         | INCOMPLETE_PHONE
+            GB | 0161 496 0123    |
+            GB | 44 161 496 0123  |
+            JP | 3234-5678        | INCOMPLETE_PHONE
+            JP | 03-3234-5678     |
+            IN | 2345 6789        | INCOMPLETE_PHONE
+            IN | 98765 43210      |
+            BR | 98765-4321       | INCOMPLETE_PHONE
+            BR | (11) 98765-4321  |
+            NZ | 234 5678         | INCOMPLETE_PHONE
+            NZ | 09 234 5678      |
+            DE | 8912 3456        | INCOMPLETE_PHONE
+            DE | 089 123456       |
+            IT | 3661 8300        | INCOMPLETE_PHONE
+            IT | 02 3661 8300     |
+            IT | 312 345 6780     |
+            SG | 9234 5678        |
+            RU | 912 345-67-80    |
+            """)
+    void leavesOutPhonesThatAreNobodysOrMayBeAnothers(String region, String spelling, Flaw expected) {
+        assertThat(linkFlaw("phone:" + spelling, region)).isEqualTo(expected);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "None",
+                "n/a",
+                "(not set)",
+                "optout",
+                "test@test.com",
+                "noemail@gmail.com",
+                "+19999999999",
+                "0000000000"
+            })
+    void theHashOfAPlaceholderIsAPlaceholder(String value) throws NoSuchAlgorithmException {
+        byte[] sha256 = digest("SHA-256", value);
+        assertThat(Stream.of(
+                        HexFormat.of().formatHex(digest("MD5", value)),
+                        HexFormat.of().formatHex(digest("SHA-1", value)),
+                        HexFormat.of().formatHex(sha256).toUpperCase(Locale.ROOT),
+                        Base64.getEncoder().encodeToString(sha256),
+                        Base64.getUrlEncoder().withoutPadding().encodeToString(sha256)))
+                .allMatch(hash -> linkFlaw("email_sha256:" + hash, null) == Flaw.PLACEHOLDER);
+        assertThat(linkFlaw("email_sha256:" + HexFormat.of().formatHex(digest("SHA-256", "ada" + value)), null))
+                .isNull();
+    }
+
+    @Test
+    void theQuickPassClearsNothingThatACloserLookWouldNot() {
+        String[] types = {"email:", "login:"};
+        String[] pieces = {
+            "no", "ne", "Opt", "out", "na", "T", "x", "@", "@na.com", "@b.c", ".", "0", "1", "99", "-", "_", "+", "E",
+            "/", ":", "System", "\"", "%22", "%", " "
+        };
+        Random random = new Random(1);
+        Normaliser normaliser = new Normaliser(null);
+        int flawed = 0;
+        for (int i = 0; i < 100_000; i++) {
+            StringBuilder text = new StringBuilder(types[i % 2]);
+            random.ints(1 + random.nextInt(5), 0, pieces.length).forEach(piece -> text.append(pieces[piece]));
+            byte[] bytes = text.toString().getBytes(UTF_8);
+            if (normaliser.normalise(bytes, 0, bytes.length) == null) {
+                Flaw expected = LinkScreen.examine(
+                        i % 2 == 0 ? Kind.EMAIL : Kind.LOGIN, text.substring(6).strip());
+                assertThat(normaliser.linkFlaw()).as("%s", text).isEqualTo(expected);
+                flawed += expected == null ? 0 : 1;
+            }
+        }
+        assertThat(flawed).isGreaterThan(5_000);
+    }
+
+    private static byte[] digest(String algorithm, String value) throws NoSuchAlgorithmException {
+        return MessageDigest.getInstance(algorithm).digest(value.getBytes(UTF_8));
+    }
+
+    private static Flaw linkFlaw(String text, String region) {
+        Normaliser normaliser = new Normaliser(region);
+        normaliser.parse(text);
+        return normaliser.linkFlaw();
+    }
+}
