@@ -14,6 +14,7 @@ import io.idgraph.cluster.home.Sequencers;
 import io.idgraph.cluster.read.ExportPins;
 import io.idgraph.cluster.read.HistoryReads;
 import io.idgraph.cluster.read.HomeReads;
+import io.idgraph.cluster.read.Publisher;
 import io.idgraph.cluster.request.RecentResults;
 import io.idgraph.cluster.shard.ShardContext;
 import io.idgraph.cluster.shard.Shards;
@@ -83,7 +84,8 @@ public final class Node {
         new HomeReads(homes, shards, sequencers, new ExportPins(loop, calls, groups, questions)).serve(calls);
 
         new HistoryReads(shards).serve(calls);
-        gateway = new Gateway(loop, platform.beat(), calls, groups, control.directory(), questions);
+        new Publisher(loop, shards).serve(calls);
+        gateway = new Gateway(loop, platform.beat(), calls, groups, control.directory(), questions, shards);
 
         shards.start(replicas, sequencers::leadershipChanged);
         control.start(replicas, groups, shards::loads);

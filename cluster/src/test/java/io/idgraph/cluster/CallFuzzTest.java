@@ -64,6 +64,7 @@ class CallFuzzTest {
             Method.DESCRIBE_TENANT,
             Method.READ,
             Method.VIEW,
+            Method.PUBLISH,
             Method.READ_HISTORY,
             Method.ASK_HOME,
             Method.OPEN_EXPORT,
@@ -158,8 +159,11 @@ class CallFuzzTest {
         add(
                 Method.READ_FORMER_HISTORY,
                 new HistoryRequest(false, 0, 10).writeTo(home.request()).varint(5));
-        add(Method.ASK_HOME, home.request().varint(1).blob(new byte[] {3, 0, 1, 2}));
-        add(Method.ASK_SLICE, home.request().varint(0).varint(99).blob(new byte[] {0, 1, 0, 1, 'A'}));
+        add(Method.ASK_HOME, home.request().varint(1).bool(true).blob(new byte[] {3, 0, 1, 2}));
+        add(
+                Method.ASK_SLICE,
+                home.request().varint(0).varint(99).varint(0).bool(true).blob(new byte[] {0, 1, 0, 1, 'A'}));
+        add(Method.PUBLISH, home.writeTo(new ByteWriter().varint(1)).zigzag(-1));
         add(Method.CLOSE_EXPORT, new ByteWriter().i64(1));
         add(
                 Method.REPORT_SHORTAGE,
@@ -215,7 +219,9 @@ class CallFuzzTest {
                     Query.blocked(null, 10),
                     Query.hotspots())) {
                 await(() -> service.read(tenant, query, LATEST));
+                await(() -> service.read(tenant, query, 0));
             }
+            await(() -> service.resolve(tenant, List.of(cookie), false, 0, Long.MAX_VALUE));
             await(() -> service.log(tenant, 0, 10));
             await(() -> service.changes(tenant, 0, 10, 0));
             await(() -> service.export(tenant)

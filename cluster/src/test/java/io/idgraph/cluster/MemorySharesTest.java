@@ -45,7 +45,8 @@ class MemorySharesTest {
         cluster.call("n0", service -> service.putTenant("greedy", noCap));
         sendUntilRefused(cluster, greedy, 200, number -> link(1, cookie(number), cookie(number + 1)));
 
-        assertThat(graphBytes(cluster)).isBetween(4L << 20, 9L << 20);
+        // A spread tenant also has lookup entries, which are not on the heap. Counted once, all would reach 15 MiB.
+        assertThat(graphBytes(cluster)).isBetween(4L << 20, partitions == 1 ? 9L << 20 : 10L << 20);
     }
 
     private static void fill(int partitions, int eventsPerBatch, IntFunction<Event> events) {

@@ -9,6 +9,7 @@ public enum Method {
     CHANGE_POLICY,
     DESCRIBE_TENANT,
     READ,
+    PUBLISH,
     READ_HISTORY,
     ASK_HOME,
     ASK_SLICE,

@@ -2,7 +2,10 @@ package io.idgraph.cluster.api;
 
 import io.idgraph.cluster.history.LogEntry;
 import io.idgraph.control.api.TenantEntry;
+import io.idgraph.graph.answer.Resolution;
 import io.idgraph.graph.event.EventBatch;
+import io.idgraph.graph.identifier.Identifier;
+import io.idgraph.graph.placement.Placement;
 import io.idgraph.graph.policy.PolicyChange;
 import io.idgraph.graph.profile.ProfileView;
 import io.idgraph.graph.result.Change;
@@ -36,7 +39,19 @@ public interface IdentityService {
     /** Saves a batch of at least one event, which was normalised with the given region. */
     CompletableFuture<Outcomes> write(TenantEntry tenant, String phoneRegion, EventBatch batch);
 
-    <R> CompletableFuture<R> read(TenantEntry tenant, Query<R> query, long atLeast);
+    default <R> CompletableFuture<R> read(TenantEntry tenant, Query<R> query, long atLeast) {
+        return read(tenant, query, atLeast, Long.MAX_VALUE);
+    }
+
+    /** Work stops soon after the timeout, but the future may complete later. */
+    <R> CompletableFuture<R> read(TenantEntry tenant, Query<R> query, long atLeast, long timeoutMillis);
+
+    /** {@link Query#resolve} by the shortest way. It is done on return if this node could answer by itself. */
+    CompletableFuture<Resolution> resolve(
+            TenantEntry tenant, List<Identifier> identifiers, boolean members, long atLeast, long timeoutMillis);
+
+    /** Which shards have a spread tenant's lookup entries, as this node last heard, or null. Never fails. */
+    CompletableFuture<@Nullable Placement> lookupPlacement(TenantEntry tenant);
 
     /** Up to {@code limit} entries. Empty only at the end. */
     CompletableFuture<List<LogEntry>> log(TenantEntry tenant, long after, int limit);

@@ -106,6 +106,11 @@ public final class Query<R> {
         return withMembers ? null : resolved;
     }
 
+    /** Whether the answer needs no record at all. */
+    public boolean asksNobody() {
+        return resolved != null && resolved.isEmpty();
+    }
+
     /** Null unless the result depends only on the members, IDs and versions of these identifiers' profiles. */
     public long @Nullable [] identifierKeys(Keys keys) {
         return resolved == null

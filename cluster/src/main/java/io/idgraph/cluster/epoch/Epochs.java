@@ -11,9 +11,11 @@ import io.idgraph.cluster.state.HomeReplica;
 import io.idgraph.cluster.state.Overlap;
 import io.idgraph.cluster.state.View;
 import io.idgraph.graph.epoch.EpochDraft;
+import io.idgraph.graph.epoch.EpochPlan;
 import io.idgraph.graph.epoch.EpochPlanner;
 import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.placement.RangeMove;
+import io.idgraph.graph.placement.ScatterGather;
 import io.idgraph.rpc.Futures;
 import io.idgraph.rpc.ServiceException;
 import io.idgraph.wire.ByteWriter;
@@ -99,12 +101,24 @@ public final class Epochs {
 
     /** Moves the first part of a range to another shard. Every epoch before must have been delivered. */
     public CompletableFuture<Void> move(HomeReplica home, RangeMove move) {
-        View view = home.view();
         var planner = EpochPlanner.move(move, context.settings().chunkBytes() / 2);
-        var asker = context.questions().forPlanner(tenant.ref().id(), view, context.deadline());
+        return runAlone(home, planner, EpochHeader.after(home.view()).moving(move.from(), move.to()));
+    }
+
+    /** Gives the next profiles their lookup entries. Every epoch before must have been delivered. */
+    public CompletableFuture<Void> fillLookupTable(HomeReplica home) {
+        var planner = EpochPlanner.fillLookupTable(
+                home.view().placement(),
+                home.rules().lookupCoverage(),
+                context.settings().copiedProfileSizeMax(),
+                context.settings().chunkBytes() / 2);
+        return runAlone(home, planner, EpochHeader.after(home.view()));
+    }
+
+    private CompletableFuture<Void> runAlone(HomeReplica home, ScatterGather<EpochPlan> planner, EpochHeader header) {
+        var asker = context.questions().forPlanner(tenant.ref().id(), home.view(), context.deadline());
         return InquiryRunner.run(planner, asker)
                 .thenCompose(plan -> {
-                    var header = EpochHeader.after(view).moving(move.from(), move.to());
                     var body = header.writeTo(new ByteWriter()).add(plan::writeTo);
                     return shard.propose(Command.of(Command.Kind.EPOCH, tenant.ref(), body));
                 })

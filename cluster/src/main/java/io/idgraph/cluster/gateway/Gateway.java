@@ -6,10 +6,14 @@ import io.idgraph.cluster.api.Refusal;
 import io.idgraph.cluster.api.TenantInfo;
 import io.idgraph.cluster.history.LogEntry;
 import io.idgraph.cluster.request.RequestIds;
+import io.idgraph.cluster.shard.Shards;
 import io.idgraph.cluster.slice.SliceQuestions;
 import io.idgraph.control.api.Directory;
 import io.idgraph.control.api.TenantEntry;
+import io.idgraph.graph.answer.Resolution;
 import io.idgraph.graph.event.EventBatch;
+import io.idgraph.graph.identifier.Identifier;
+import io.idgraph.graph.placement.Placement;
 import io.idgraph.graph.policy.PolicyChange;
 import io.idgraph.graph.result.Change;
 import io.idgraph.graph.result.Outcomes;
@@ -18,7 +22,6 @@ import io.idgraph.platform.Loop;
 import io.idgraph.rpc.Calls;
 import io.idgraph.rpc.GroupCalls;
 import io.idgraph.rpc.Method;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -34,26 +37,31 @@ public final class Gateway implements IdentityService {
     private final Loop loop;
     private final Calls calls;
     private final Directory directory;
-    private final SliceQuestions questions;
     private final HomeRouter router;
     private final EventSender events;
     private final PolicyWriter policies;
     private final HistoryReader history;
     private final Refusals refusals;
-    private final Map<Integer, TenantReader> readers = new HashMap<>();
+    private final Readers readers;
     private final Map<Integer, String> fixedPhoneRegions = new ConcurrentHashMap<>();
 
     public Gateway(
-            Loop loop, Beat beat, Calls calls, GroupCalls groups, Directory directory, SliceQuestions questions) {
+            Loop loop,
+            Beat beat,
+            Calls calls,
+            GroupCalls groups,
+            Directory directory,
+            SliceQuestions questions,
+            Shards shards) {
         this.loop = loop;
         this.calls = calls;
         this.directory = directory;
-        this.questions = questions;
         router = new HomeRouter(loop, groups, directory);
         var requestIds = new RequestIds(loop, calls.localNode());
         events = new EventSender(beat, router, groups, requestIds, new RequestIds(loop, calls.localNode()));
         policies = new PolicyWriter(
                 loop, directory, router, requestIds, (tenant, deadline) -> describe(tenant, LATEST, deadline));
+        readers = new Readers(loop, calls, directory, router, questions, shards);
         history = new HistoryReader(loop, router, groups);
         refusals = new Refusals(loop, calls, directory);
     }
@@ -101,8 +109,21 @@ public final class Gateway implements IdentityService {
     }
 
     @Override
-    public <R> CompletableFuture<R> read(TenantEntry tenant, Query<R> query, long atLeast) {
-        return reader(tenant).read(query, atLeast, deadline());
+    public <R> CompletableFuture<R> read(TenantEntry tenant, Query<R> query, long atLeast, long timeoutMillis) {
+        return readers.of(tenant).read(query, atLeast, deadlineWithin(timeoutMillis));
+    }
+
+    @Override
+    public CompletableFuture<Resolution> resolve(
+            TenantEntry tenant, List<Identifier> identifiers, boolean members, long atLeast, long timeoutMillis) {
+        return members
+                ? read(tenant, Query.resolve(identifiers, true), atLeast, timeoutMillis)
+                : readers.of(tenant).lookUp(identifiers, atLeast, deadlineWithin(timeoutMillis));
+    }
+
+    @Override
+    public CompletableFuture<@Nullable Placement> lookupPlacement(TenantEntry tenant) {
+        return readers.of(tenant).lookupPlacement();
     }
 
     @Override
@@ -112,7 +133,7 @@ public final class Gateway implements IdentityService {
 
     @Override
     public CompletableFuture<List<Change>> changes(TenantEntry tenant, long after, int limit, long waitMillis) {
-        return history.changes(tenant, reader(tenant).keys(), after, limit, loop.millis() + waitMillis);
+        return history.changes(tenant, readers.of(tenant).keys(), after, limit, loop.millis() + waitMillis);
     }
 
     @Override
@@ -146,8 +167,8 @@ public final class Gateway implements IdentityService {
         return Objects.requireNonNullElse(info.policy().phoneRegion(), "");
     }
 
-    private TenantReader reader(TenantEntry tenant) {
-        return readers.computeIfAbsent(tenant.id(), _ -> new TenantReader(loop, router, questions, tenant));
+    private long deadlineWithin(long timeoutMillis) {
+        return loop.millis() + Math.min(timeoutMillis, CALL_MILLIS_MAX);
     }
 
     private long deadline() {

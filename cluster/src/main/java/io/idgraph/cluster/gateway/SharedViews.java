@@ -1,6 +1,6 @@
 package io.idgraph.cluster.gateway;
 
-import io.idgraph.cluster.state.View;
+import io.idgraph.cluster.state.Publication;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.platform.Loop;
 import io.idgraph.rpc.Futures;
@@ -23,7 +23,7 @@ final class SharedViews {
     private final Loop loop;
     private final HomeRouter router;
     private final TenantEntry tenant;
-    private @Nullable View known;
+    private @Nullable Publication known;
     private @Nullable Fetch next;
     private boolean fetching;
 
@@ -38,7 +38,7 @@ final class SharedViews {
      *
      * @param identifierKeys given if the read is only of these identifiers' profiles, and may do with an early view
      */
-    CompletableFuture<@Nullable View> fetch(long @Nullable [] identifierKeys) {
+    CompletableFuture<@Nullable Publication> fetch(long @Nullable [] identifierKeys) {
         Fetch fetch = next != null ? next : new Fetch();
         next = fetch;
         int first = fetch.keys.size();
@@ -71,7 +71,7 @@ final class SharedViews {
     }
 
     private void write(Fetch fetch, ByteWriter out) {
-        out.zigzag(known == null ? View.NO_PLACEMENT_KNOWN : known.placedEpoch());
+        out.zigzag(Publication.placedEpochOf(known));
         out.optional(fetch.mayBeEarly ? fetch.keys : null, (keys, to) -> {
             to.varint(keys.size());
             keys.forEach((long key) -> to.i64(key));
@@ -79,7 +79,7 @@ final class SharedViews {
     }
 
     private Reply read(ByteReader in) {
-        known = in.optional(view -> View.read(view, known));
+        known = in.optional(view -> Publication.read(view, known));
         return new Reply(known, BitSet.valueOf(in.blob()));
     }
 
@@ -89,5 +89,5 @@ final class SharedViews {
         boolean mayBeEarly = true;
     }
 
-    private record Reply(@Nullable View view, BitSet affected) {}
+    private record Reply(@Nullable Publication view, BitSet affected) {}
 }

@@ -3,68 +3,118 @@ package io.idgraph.cluster.gateway;
 import io.idgraph.cluster.api.IdentityService;
 import io.idgraph.cluster.api.Query;
 import io.idgraph.cluster.slice.InquiryRunner;
+import io.idgraph.cluster.slice.ReadPoint;
 import io.idgraph.cluster.slice.SliceQuestions;
-import io.idgraph.cluster.state.View;
+import io.idgraph.cluster.state.Publication;
 import io.idgraph.control.api.TenantEntry;
-import io.idgraph.graph.query.ReadPlanner;
+import io.idgraph.graph.answer.Resolution;
+import io.idgraph.graph.identifier.Identifier;
+import io.idgraph.graph.placement.Placement;
 import io.idgraph.graph.table.Keys;
 import io.idgraph.platform.Loop;
 import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.Futures;
 import io.idgraph.rpc.Method;
 import io.idgraph.rpc.ServiceException;
-import io.idgraph.wire.ByteReader;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads one tenant. A whole tenant's home answers in one call. For a spread one the home gives only a view, and this
- * node asks the slices. Slices keep no old versions, so a read that meets a later change starts again; one that keeps
- * meeting them is answered by the home in a pause between epochs.
+ * Reads one tenant. A whole tenant's home answers in one call. For a spread one the home only publishes a position, in
+ * the background if the read has a least one, and this node asks the slices. Slices keep no old versions, so a read that
+ * meets a later change starts again; one that keeps meeting them is answered by the home in a pause between epochs.
  */
 final class TenantReader {
-    private static final int TRIES_BEFORE_PAUSING_WRITES = 3;
-    private static final long OLDER_VIEW_AFTER_MILLIS = 15;
+    private static final int TRIES_BEFORE_PAUSING_WRITES = 4;
 
     private final Loop loop;
     private final HomeRouter router;
     private final SliceQuestions questions;
     private final TenantEntry tenant;
     private final Keys keys;
+    private final KnownViews views = new KnownViews();
+    private final ViewRenewals.Subscription renewals;
     private final SharedViews sharedViews;
+    private final LocalLookups local;
 
-    /** Null while the tenant is believed to be whole. */
-    private @Nullable View lastView;
-
-    TenantReader(Loop loop, HomeRouter router, SliceQuestions questions, TenantEntry tenant) {
-        this.loop = loop;
-        this.router = router;
-        this.questions = questions;
+    TenantReader(Readers.Context context, TenantEntry tenant) {
         this.tenant = tenant;
+        loop = context.loop();
+        router = context.router();
+        questions = context.questions();
         keys = new Keys(tenant.seed());
+        renewals = context.renewals().new Subscription(tenant, views);
         sharedViews = new SharedViews(loop, router, tenant);
+        local = new LocalLookups(context.shards(), tenant.id(), keys);
     }
 
     Keys keys() {
         return keys;
     }
 
+    /** Where a spread tenant's lookup entries are, or null if it has none or the home does not say in time. */
+    CompletableFuture<@Nullable Placement> lookupPlacement() {
+        return renewals.use().thenApply(_ -> {
+            Publication known = views.furthest();
+            return known != null && known.hasLookupTable() ? known.view().placement() : null;
+        });
+    }
+
+    /** A lookup without members. It is done on return if it has a least position and this node has the answer. */
+    CompletableFuture<Resolution> lookUp(List<Identifier> identifiers, long atLeast, long deadline) {
+        if (atLeast != IdentityService.LATEST) {
+            Resolution here = lookUpHere(identifiers, atLeast);
+            if (here != null) {
+                return CompletableFuture.completedFuture(here);
+            }
+        } else if (views.furthest() == null) {
+            var led = local.inLeader(router.lastKnown(tenant).shard(), identifiers);
+            if (led != null) {
+                return led.thenCompose(here -> here != null
+                        ? CompletableFuture.completedFuture(here)
+                        : read(Query.resolve(identifiers, false), atLeast, deadline));
+            }
+        }
+        return read(Query.resolve(identifiers, false), atLeast, deadline);
+    }
+
     <R> CompletableFuture<R> read(Query<R> query, long atLeast, long deadline) {
         return attempt(query, atLeast, deadline, 1);
+    }
+
+    private @Nullable Resolution lookUpHere(List<Identifier> identifiers, long atLeast) {
+        if (views.furthest() == null) {
+            return local.inHome(router.lastKnown(tenant).shard(), identifiers, atLeast);
+        }
+        ReadPoint point = knownPoint(atLeast);
+        return point == null ? null : local.inSlices(point, identifiers);
+    }
+
+    private @Nullable ReadPoint knownPoint(long atLeast) {
+        renewals.use();
+        return views.pointFor(atLeast, loop.millis());
     }
 
     private <R> CompletableFuture<R> attempt(Query<R> query, long atLeast, long deadline, int tries) {
         CompletableFuture<R> result;
         if (tries > TRIES_BEFORE_PAUSING_WRITES) {
             result = readExclusively(query, deadline);
-        } else if (tries == 1 && atLeast == IdentityService.LATEST && lastView != null) {
+        } else if (tries > 1 || views.furthest() == null) {
+            result = askHome(query, atLeast, deadline);
+        } else if (atLeast == IdentityService.LATEST) {
             // Only at first: a shared view may take a whole call's time, which a later try no longer has.
             result = sharedViews
                     .fetch(query.identifierKeys(keys))
-                    .thenCompose(view ->
-                            view == null ? askHome(query, atLeast, deadline) : askSlices(query, view, deadline));
+                    .thenCompose(shared -> shared == null
+                            ? askHome(query, atLeast, deadline)
+                            : askSlices(query, ReadPoint.awaiting(shared), deadline));
         } else {
-            result = askHome(query, atLeast, deadline);
+            ReadPoint point = knownPoint(atLeast);
+            // A read that asks no slice has only the publication to show that its position exists.
+            result = point == null || (point.slicePositionMin() > 0 && query.asksNobody())
+                    ? askHome(query, atLeast, deadline)
+                    : askSlices(query, point, deadline);
         }
         return result.exceptionallyCompose(thrown -> {
             var error = ServiceException.of(thrown);
@@ -84,43 +134,22 @@ final class TenantReader {
     }
 
     private <R> CompletableFuture<R> askHome(Query<R> query, long atLeast, long deadline) {
-        View known = lastView;
-        long placedEpochKnown = known == null ? View.NO_PLACEMENT_KNOWN : known.placedEpoch();
-        HomeRouter.Body body = (out, _) -> query.writeTo(out.zigzag(atLeast).zigzag(placedEpochKnown));
+        Publication known = views.furthest();
+        HomeRouter.Body body = (out, _) -> query.writeTo(out.zigzag(atLeast).zigzag(Publication.placedEpochOf(known)));
         return router.call(tenant, Method.READ, body, atLeast, deadline).thenCompose(reply -> {
-            Views views = readViews(reply, known);
-            return views != null
-                    ? askSlices(query, views, deadline)
-                    : CompletableFuture.completedFuture(query.readResult(reply));
+            boolean isWhole = reply.bool();
+            if (isWhole) {
+                views.clear();
+                return CompletableFuture.completedFuture(query.readResult(reply));
+            }
+            Publication publication = Publication.read(reply, known);
+            views.add(publication);
+            return askSlices(query, ReadPoint.awaiting(publication), deadline);
         });
     }
 
-    private <R> CompletableFuture<R> askSlices(Query<R> query, Views views, long deadline) {
-        CompletableFuture<R> result = askSlices(query, views.newest(), deadline);
-        View older = views.older();
-        if (older != null && !result.isDone()) {
-            Loop.Timer fallback = loop.schedule(
-                    OLDER_VIEW_AFTER_MILLIS,
-                    () -> askSlices(query, older, deadline).thenAccept(result::complete));
-            result.whenComplete((_, _) -> fallback.cancel());
-        }
-        return result;
+    private <R> CompletableFuture<R> askSlices(Query<R> query, ReadPoint point, long deadline) {
+        return Futures.attempt(() -> InquiryRunner.run(
+                query.open(point.planner(keys)), questions.forReader(router.lastKnown(tenant), point, deadline)));
     }
-
-    private <R> CompletableFuture<R> askSlices(Query<R> query, View view, long deadline) {
-        var inquiry = query.open(new ReadPlanner(keys, view.placement(), view.position()));
-        return InquiryRunner.run(inquiry, questions.forReader(router.lastKnown(tenant), view, deadline));
-    }
-
-    private @Nullable Views readViews(ByteReader reply, @Nullable View known) {
-        if (reply.bool()) {
-            lastView = null;
-            return null;
-        }
-        View newest = View.read(reply, known);
-        lastView = newest;
-        return new Views(newest, reply.optional(in -> View.read(in, newest)));
-    }
-
-    private record Views(View newest, @Nullable View older) {}
 }

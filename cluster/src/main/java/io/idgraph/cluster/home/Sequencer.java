@@ -10,10 +10,10 @@ import io.idgraph.cluster.shard.Command;
 import io.idgraph.cluster.shard.Shard;
 import io.idgraph.cluster.shard.TenantReplica;
 import io.idgraph.cluster.slice.InquiryRunner;
+import io.idgraph.cluster.slice.ReadPoint;
 import io.idgraph.cluster.slice.SliceQuestions;
 import io.idgraph.cluster.state.Address;
 import io.idgraph.cluster.state.HomeReplica;
-import io.idgraph.cluster.state.View;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.placement.RangeMove;
@@ -129,13 +129,12 @@ public final class Sequencer {
     }
 
     public <R> CompletableFuture<R> inquire(HomeReplica home, Function<ReadPlanner, ScatterGather<R>> opener) {
-        View view = home.view();
+        var point = ReadPoint.awaiting(home.publish(home.view()));
         var asker = home.isWhole()
                 ? SliceQuestions.inPlace(tenant, home)
                 : context.questions()
-                        .forReader(new Address(shard.id(), tenant.ref().id()), view, context.deadline());
-        return InquiryRunner.run(
-                opener.apply(new ReadPlanner(tenant.keys(), view.placement(), view.position())), asker);
+                        .forReader(new Address(shard.id(), tenant.ref().id()), point, context.deadline());
+        return InquiryRunner.run(opener.apply(point.planner(tenant.keys())), asker);
     }
 
     public long deliveredEpoch() {
@@ -152,7 +151,10 @@ public final class Sequencer {
             repairer.look(home);
             giantThreshold.look(home);
             TenantEntry wish = wish();
-            relocationDue = wish != null && (wish.wantedHome() != shard.id() || nextMove(home, wish) != null);
+            relocationDue = wish != null
+                    && (wish.wantedHome() != shard.id()
+                            || nextMove(home, wish) != null
+                            || needsLookupTable(home, wish));
         }
         advance();
     }
@@ -259,10 +261,21 @@ public final class Sequencer {
         if (move != null) {
             return epochs.move(home, move).thenRun(this::restIfWritesWait);
         }
+        if (wish != null && needsLookupTable(home, wish)) {
+            return epochs.fillLookupTable(home).thenRun(this::restIfWritesWait);
+        }
         relocationDue = false;
         return wish != null && wish.wantedHome() != shard.id()
                 ? handover.stop(home, wish.wantedHome())
                 : CompletableFuture.completedFuture(null);
+    }
+
+    /** A tenant that only passes through two shards on its way to another needs none. */
+    private boolean needsLookupTable(HomeReplica home, TenantEntry wish) {
+        return !home.rules().lookupCoverage().isComplete()
+                && wish.wantedShards().size() > 1
+                && home.view().placement().shards().size() > 1
+                && sender.rooms().least(home, true) > 0;
     }
 
     private boolean mayRelocate() {

@@ -13,9 +13,10 @@ import io.idgraph.cluster.slice.InquiryRunner;
 import io.idgraph.cluster.slice.SliceQuestions;
 import io.idgraph.cluster.state.Address;
 import io.idgraph.cluster.state.HomeReplica;
-import io.idgraph.cluster.state.RecentEpochs;
+import io.idgraph.cluster.state.Publication;
 import io.idgraph.cluster.state.View;
 import io.idgraph.graph.identifier.Identifier;
+import io.idgraph.graph.profile.ProfileIds;
 import io.idgraph.graph.query.ReadPlanner;
 import io.idgraph.graph.query.WholeResolution;
 import io.idgraph.graph.state.Home;
@@ -34,8 +35,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Serves the start of every read: picks the position it is for, and answers it outright for a whole tenant. */
 public final class HomeReads {
-    /** The promise is 10 seconds. The rest allows for clocks that run at different rates. */
-    private static final long STALE_MILLIS_MAX = 8_000;
 
     private final LeaderContext context;
     private final Shards shards;
@@ -71,7 +70,7 @@ public final class HomeReads {
         });
     }
 
-    /** The reply says whether the tenant is whole. If so the result of the query follows, and if not the views. */
+    /** The reply says whether the tenant is whole. If so the result of the query follows, and if not a publication. */
     private CompletableFuture<ByteWriter> read(ByteReader in) {
         var address = Address.read(in);
         long atLeast = in.zigzag();
@@ -81,7 +80,7 @@ public final class HomeReads {
             if (home.isWhole()) {
                 return answerInPlace(tenant, home, Query.read(in), reply);
             }
-            writeViews(home, atLeast, placedEpochKnown, reply);
+            home.publish(oldestViewFor(home, atLeast)).writeTo(reply, placedEpochKnown);
             return CompletableFuture.completedFuture(reply);
         });
     }
@@ -102,19 +101,19 @@ public final class HomeReads {
     }
 
     /** A committed epoch may yet prove void, so even an early view waits until each has begun. */
-    private CompletableFuture<Optional<View>> newestView(
+    private CompletableFuture<Optional<Publication>> newestView(
             Shard shard, TenantReplica tenant, long @Nullable [] keys, BitSet affected) {
         return tenant.untilBegun().thenCompose(_ -> {
-            RecentEpochs recent = tenant.ownership().require().recent();
+            HomeReplica running = tenant.ownership().require();
             View early = keys == null
                     ? null
-                    : recent.earlyView(sequencers.of(shard, tenant).deliveredEpoch(), keys, affected);
+                    : running.recent().earlyView(sequencers.of(shard, tenant).deliveredEpoch(), keys, affected);
             return early != null
-                    ? CompletableFuture.completedFuture(Optional.of(early))
+                    ? CompletableFuture.completedFuture(Optional.of(running.publish(early)))
                     : tenant.untilCaughtUp()
                             .thenApply(_ -> Optional.of(tenant.ownership().require())
                                     .filter(home -> !home.isWhole())
-                                    .map(HomeReplica::view));
+                                    .map(home -> home.publish(home.view())));
         });
     }
 
@@ -122,21 +121,20 @@ public final class HomeReads {
         return LongStream.generate(in::i64).limit(in.count()).toArray();
     }
 
-    /** A reader who allows it also gets an older view, which slices can serve while one of them has no leader. */
-    private void writeViews(HomeReplica home, long atLeast, long placedEpochKnown, ByteWriter reply) {
-        View view = home.view();
-        view.writeTo(reply, placedEpochKnown);
-        reply.optional(
-                atLeast == IdentityService.LATEST ? null : home.recent().olderView(atLeast, freshnessRequired()),
-                (older, out) -> older.writeTo(out, view.placedEpoch()));
+    /** The older the view, the likelier that the slices have it, even while one of them has no leader. */
+    private View oldestViewFor(HomeReplica home, long atLeast) {
+        long freshAtLeast = context.loop().millis() - TenantReplica.STALE_MILLIS_MAX;
+        View older = atLeast == IdentityService.LATEST ? null : home.recent().olderView(atLeast, freshAtLeast);
+        return older != null ? older : home.view();
     }
 
     private static <R> CompletableFuture<ByteWriter> answerInPlace(
             TenantReplica tenant, HomeReplica home, Query<R> query, ByteWriter reply) {
         List<Identifier> lookups = query.plainLookups();
         if (lookups != null) {
-            return CompletableFuture.completedFuture(
-                    new WholeResolution(home.rules(), tenant.slice().records()).write(lookups, reply));
+            WholeResolution.resolve(home.rules(), tenant.slice().records(), new ProfileIds(tenant.keys()), lookups)
+                    .writeTo(reply);
+            return CompletableFuture.completedFuture(reply);
         }
         var inquiries = new ReadPlanner(
                 tenant.keys(), home.view().placement(), home.rules().position());
@@ -174,7 +172,7 @@ public final class HomeReads {
                     .thenCompose(tenant -> read.apply(tenant, tenant.ownership().require()));
         }
         TenantReplica tenant = shard.requireTenant(address.tenant());
-        if (tenant.freshAt(shard.logFreshAt()) < freshnessRequired()) {
+        if (!shard.isFresh(tenant)) {
             throw ServiceException.tryOtherNode();
         }
         if (!tenant.ownership().hasReached(atLeast) && shard.group().isLeader()) {
@@ -185,9 +183,5 @@ public final class HomeReads {
             });
         }
         return shard.group().hurryFor(tenant.homeAtLeast(atLeast)).thenCompose(home -> read.apply(tenant, home));
-    }
-
-    private long freshnessRequired() {
-        return context.loop().millis() - STALE_MILLIS_MAX;
     }
 }

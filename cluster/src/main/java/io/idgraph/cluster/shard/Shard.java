@@ -110,6 +110,11 @@ public final class Shard implements StateMachine {
         return tenant;
     }
 
+    /** Whether the tenant's state here is recent enough for {@code at_least} reads. */
+    public boolean isFresh(TenantReplica tenant) {
+        return tenant.freshAt(logFreshAt()) >= context.loop().millis() - TenantReplica.STALE_MILLIS_MAX;
+    }
+
     /** A time, on the loop's clock, at which this replica's log lacked nothing committed. */
     public long logFreshAt() {
         long staleness = group().stalenessMillis();

@@ -15,6 +15,10 @@ package io.idgraph.cluster.shard;
  *     From half as many, other nodes do the drafting
  * @param lowGiantLine above this size a spread tenant's profiles stay at its home, once its epochs have been carrying
  *     larger ones
+ * @param copiedProfileSizeMax a spread tenant's profiles of up to this many members are copied into its lookup entries.
+ *     With 0 every entry is a pointer, which saves a write for each member when a profile changes, but costs most
+ *     lookups a hop: choose that for tenants that are written far more than read. A tenant keeps the size that it was
+ *     spread with. See journal/lookup-entries.md
  */
 public record ShardSettings(
         long eventsKept,
@@ -24,7 +28,8 @@ public record ShardSettings(
         long heapBytesMax,
         int localQuestionBytes,
         int busyEpochBytes,
-        int lowGiantLine) {
+        int lowGiantLine,
+        int copiedProfileSizeMax) {
     public ShardSettings {
         if (eventsKept < 1 || workPerTurn < 1 || epochEventsMax < 1 || chunkBytes < 1) {
             throw new IllegalArgumentException("every shard setting must be positive");
@@ -33,12 +38,12 @@ public record ShardSettings(
 
     public static ShardSettings defaults() {
         return new ShardSettings(
-                1_000_000, 1_000, 30_000, 2 << 20, Runtime.getRuntime().maxMemory() / 2, 16 << 10, 400 << 10, 64);
+                1_000_000, 1_000, 30_000, 2 << 20, Runtime.getRuntime().maxMemory() / 2, 16 << 10, 400 << 10, 64, 64);
     }
 
     /** So small that a short test meets half-run batches, split requests and moves of many steps. */
     public static ShardSettings tiny() {
-        return new ShardSettings(1_000_000, 5, 12, 400, Long.MAX_VALUE, 24, 0, 1);
+        return new ShardSettings(1_000_000, 5, 12, 400, Long.MAX_VALUE, 24, 0, 1, 3);
     }
 
     public ShardSettings withEventsKept(long events) {
@@ -50,11 +55,33 @@ public record ShardSettings(
                 heapBytesMax,
                 localQuestionBytes,
                 busyEpochBytes,
-                lowGiantLine);
+                lowGiantLine,
+                copiedProfileSizeMax);
+    }
+
+    public ShardSettings withCopiedProfileSizeMax(int members) {
+        return new ShardSettings(
+                eventsKept,
+                workPerTurn,
+                epochEventsMax,
+                chunkBytes,
+                heapBytesMax,
+                localQuestionBytes,
+                busyEpochBytes,
+                lowGiantLine,
+                members);
     }
 
     public ShardSettings withLocalQuestionBytes(int bytes) {
         return new ShardSettings(
-                eventsKept, workPerTurn, epochEventsMax, chunkBytes, heapBytesMax, bytes, busyEpochBytes, lowGiantLine);
+                eventsKept,
+                workPerTurn,
+                epochEventsMax,
+                chunkBytes,
+                heapBytesMax,
+                bytes,
+                busyEpochBytes,
+                lowGiantLine,
+                copiedProfileSizeMax);
     }
 }

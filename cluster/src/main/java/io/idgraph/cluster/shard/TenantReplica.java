@@ -28,6 +28,9 @@ import java.util.function.BooleanSupplier;
  * to run. Each tenant has its own queue, so a slow one holds up nobody else.
  */
 public final class TenantReplica implements WorkScheduler.Worker {
+    /** How far behind an {@code at_least} read may be. The promise is 10 s, less a margin for clocks' rates. */
+    public static final long STALE_MILLIS_MAX = 8_000;
+
     private static final Part[] PARTS = Part.values();
     private static final long WAIT_MILLIS_MAX = 3_000;
     private static final long UNCOUNTED = -1;
@@ -88,8 +91,18 @@ public final class TenantReplica implements WorkScheduler.Worker {
         return waiters.until(() -> !runner.isMidChange() && condition.getAsBoolean(), timeoutMillis);
     }
 
+    /** Whether the home and the slice show one prefix of the log at this moment. */
+    public boolean isBetweenChanges() {
+        return !runner.isMidChange();
+    }
+
+    /** Whether the slice has this epoch, and can be read at this moment. */
+    public boolean sliceHas(long epoch) {
+        return !runner.isChangingSlice() && slice.has(epoch);
+    }
+
     public CompletableFuture<Void> untilSliceHas(long epoch) {
-        return orTryElsewhere(waiters.until(() -> !runner.isChangingSlice() && slice.has(epoch), WAIT_MILLIS_MAX));
+        return orTryElsewhere(waiters.until(() -> sliceHas(epoch), WAIT_MILLIS_MAX));
     }
 
     /** The home, between epochs, once it has reached this position. Fails if it has left. */

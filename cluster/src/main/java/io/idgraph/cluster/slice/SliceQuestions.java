@@ -43,16 +43,23 @@ public final class SliceQuestions {
                 shard == Placement.HOME ? read(home, question) : read(tenant.slice(), question));
     }
 
-    /** Any replica will do: each waits until it has what the view says it must. */
-    public Asker forReader(Address home, View view, long deadline) {
+    /** Any replica will do that has what the read's starting point needs, and the one on this node is asked in place. */
+    public Asker forReader(Address home, ReadPoint point, long deadline) {
+        View view = point.view();
         return (shard, question) -> {
-            boolean toHome = shard == Placement.HOME;
-            Address to = toHome ? home : new Address(shard, home.tenant());
-            ByteWriter request = toHome
-                    ? to.request().varint(view.position())
-                    : to.request().varint(view.epochOf(shard)).varint(view.epoch());
-            return groups.toAnyReplica(
-                            to.shard(), toHome ? Method.ASK_HOME : Method.ASK_SLICE, request.blob(question), deadline)
+            if (shard == Placement.HOME) {
+                ByteWriter request = home.request().varint(point.position()).bool(point.waits());
+                return groups.toAnyReplica(home.shard(), Method.ASK_HOME, request.blob(question), deadline)
+                        .thenApply(Answer::read);
+            }
+            var address = new Address(shard, home.tenant());
+            var need = new Need(view.epochOf(shard), view.epoch(), point.slicePositionMin());
+            TenantReplica here = question.length <= localQuestionBytes ? idleHere(address) : null;
+            if (here != null && need.isMetBy(here.slice())) {
+                return CompletableFuture.completedFuture(read(here.slice(), question));
+            }
+            ByteWriter request = need.writeTo(address.request()).bool(point.waits());
+            return groups.toAnyReplica(shard, Method.ASK_SLICE, request.blob(question), deadline)
                     .thenApply(Answer::read);
         };
     }
@@ -95,9 +102,13 @@ public final class SliceQuestions {
     }
 
     private CompletableFuture<ByteWriter> answerForSlice(ByteReader in) {
-        return sliceHaving(Address.read(in), in.varint()).thenApply(tenant -> {
-            if (!tenant.slice().holdsAllItHadAt(in.varint())) {
-                throw new ServiceException(Failure.OVERTAKEN, "a range has moved");
+        var address = Address.read(in);
+        var need = Need.read(in);
+        boolean waits = in.bool();
+        return sliceHaving(address, waits ? need.sliceEpoch() : 0).thenApply(tenant -> {
+            if (!need.isMetBy(tenant.slice())) {
+                shards.replica(address.shard()).group().hurry();
+                throw new ServiceException(Failure.OVERTAKEN, "the slice is behind, or a range has moved");
             }
             return read(tenant.slice(), in.blob()).encode();
         });
@@ -105,9 +116,15 @@ public final class SliceQuestions {
 
     private CompletableFuture<ByteWriter> answerForHome(ByteReader in) {
         var address = Address.read(in);
+        long position = in.varint();
+        boolean waits = in.bool();
         Shard shard = shards.replica(address.shard());
+        TenantReplica tenant = shard.requireTenant(address.tenant());
+        if (!waits && !tenant.ownership().hasReached(position)) {
+            throw new ServiceException(Failure.OVERTAKEN, "the home is behind, or has moved");
+        }
         return shard.group()
-                .hurryFor(shard.requireTenant(address.tenant()).homeAtLeast(in.varint()))
+                .hurryFor(tenant.homeAtLeast(position))
                 .thenApply(home -> read(home, in.blob()).encode());
     }
 
@@ -123,6 +140,21 @@ public final class SliceQuestions {
 
     private static Answer read(HomeReplica home, byte[] question) {
         return new Answer(home.rules().position(), ReadResponder.answer(home.rules(), question));
+    }
+
+    /** What a slice must have for a read: its own last epoch of a view, all its ranges in that view, and a position. */
+    private record Need(long sliceEpoch, long viewEpoch, long position) {
+        static Need read(ByteReader in) {
+            return new Need(in.varint(), in.varint(), in.varint());
+        }
+
+        ByteWriter writeTo(ByteWriter out) {
+            return out.varint(sliceEpoch).varint(viewEpoch).varint(position);
+        }
+
+        boolean isMetBy(SliceReplica slice) {
+            return slice.has(sliceEpoch) && slice.holdsAllItHadAt(viewEpoch) && slice.position() >= position;
+        }
     }
 
     private static Answer plan(SliceReplica slice, byte[] question) {

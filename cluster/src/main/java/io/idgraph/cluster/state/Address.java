@@ -10,6 +10,10 @@ public record Address(int shard, int tenant) {
     }
 
     public ByteWriter request() {
-        return new ByteWriter().varint(shard).varint(tenant);
+        return writeTo(new ByteWriter());
+    }
+
+    public ByteWriter writeTo(ByteWriter out) {
+        return out.varint(shard).varint(tenant);
     }
 }

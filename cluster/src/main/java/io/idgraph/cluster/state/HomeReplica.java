@@ -61,10 +61,22 @@ public final class HomeReplica {
         return view.at(rules.position());
     }
 
-    /** Whether the only slice is on this shard, so that batches need no epochs. */
+    /** Right only while an epoch is running. */
+    public View viewBeforeEpoch() {
+        return view;
+    }
+
+    /** For the present view, or one from which only epochs of events have led here. */
+    public Publication publish(View recentView) {
+        return new Publication(recentView, rules.lookupCoverage().isComplete());
+    }
+
+    /** Whether the only slice is on this shard, so that batches need no epochs. Only epochs keep a lookup table. */
     public boolean isWhole() {
         List<Integer> shards = view.placement().shards();
-        return shards.size() == 1 && shards.getFirst() == shard;
+        return shards.size() == 1
+                && shards.getFirst() == shard
+                && !rules.lookupCoverage().hasBegun();
     }
 
     public RecentEpochs recent() {
@@ -88,6 +100,7 @@ public final class HomeReplica {
     /** Reads the rest of an epoch's entry, and gives its plan for the present state. */
     public EpochPlan beginEpoch(EpochHeader header, ByteReader entry, long freshAt) {
         requireAt(header);
+        view = view();
         EpochPlan plan = EpochPlan.read(entry);
         if (entry.hasMore()) {
             Overlap overlap = Overlap.read(entry);
@@ -100,7 +113,7 @@ public final class HomeReplica {
         } else {
             recent.forgetThrough(view.epoch());
         }
-        if (header.losing() == EpochHeader.NO_SHARD) {
+        if (header.losing() == EpochHeader.NO_SHARD && !plan.fillsLookupTable()) {
             takePendingLeap();
         }
         return plan;

@@ -12,8 +12,8 @@ import org.jspecify.annotations.Nullable;
 /** The profiles of some identifiers at one prefix of the log, in the order asked. An unknown identifier has null. */
 public record Resolution(long asOf, List<@Nullable ProfileView> profiles) {
     // Each identifier has one of these codes, or else FIRST_EARLIER plus the place of one with the same profile.
-    public static final int UNKNOWN = 0;
-    public static final int NEW = 1;
+    private static final int UNKNOWN = 0;
+    private static final int NEW = 1;
     private static final int FIRST_EARLIER = 2;
 
     public static Resolution read(ByteReader in) {

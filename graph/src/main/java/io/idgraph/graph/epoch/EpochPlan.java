@@ -2,6 +2,7 @@ package io.idgraph.graph.epoch;
 
 import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.placement.RangeMove;
+import io.idgraph.graph.state.LookupCoverage;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import java.util.BitSet;
@@ -20,7 +21,8 @@ public final class EpochPlan {
     private enum Ending {
         NOTHING,
         MOVE,
-        REPEATS
+        REPEATS,
+        LOOKUP_FILL
     }
 
     private static final Ending[] ENDINGS = Ending.values();
@@ -39,13 +41,18 @@ public final class EpochPlan {
     /** If set, there are no events and the read set is the content of the range. */
     final @Nullable RangeMove move;
 
+    /** If set, there are no events and the read set has the profiles that bring the lookup table this far. */
+    final @Nullable LookupCoverage fill;
+
     private EpochPlan(
             List<EventBatch> batches,
             BitSet settled,
             ByteReader repeats,
             List<ByteReader> readSet,
             List<ShardMarks> marks,
-            @Nullable RangeMove move) {
+            @Nullable RangeMove move,
+            @Nullable LookupCoverage fill) {
+        this.fill = fill;
         this.batches = batches;
         this.settled = settled;
         this.repeats = repeats;
@@ -55,15 +62,24 @@ public final class EpochPlan {
     }
 
     static EpochPlan ofEvents(List<EventBatch> batches, BitSet settled, ByteReader repeats, List<ByteReader> readSet) {
-        return new EpochPlan(batches, settled, repeats, readSet, List.of(), null);
+        return new EpochPlan(batches, settled, repeats, readSet, List.of(), null, null);
     }
 
     static EpochPlan ofMove(RangeMove move, ByteReader content) {
-        return new EpochPlan(List.of(), new BitSet(), new ByteReader(new byte[0]), List.of(content), List.of(), move);
+        return new EpochPlan(
+                List.of(), new BitSet(), new ByteReader(new byte[0]), List.of(content), List.of(), move, null);
+    }
+
+    static EpochPlan ofLookupFill(LookupCoverage fill, List<ByteReader> profiles) {
+        return new EpochPlan(List.of(), new BitSet(), new ByteReader(new byte[0]), profiles, List.of(), null, fill);
     }
 
     public List<EventBatch> batches() {
         return batches;
+    }
+
+    public boolean fillsLookupTable() {
+        return fill != null;
     }
 
     public int events() {
@@ -106,6 +122,8 @@ public final class EpochPlan {
         out.list(marks, (part, to) -> to.varint(part.shard()).blob(part.mutations()));
         if (move != null) {
             move.writeTo(out.constant(Ending.MOVE));
+        } else if (fill != null) {
+            fill.writeTo(out.constant(Ending.LOOKUP_FILL));
         } else {
             out.constant(Ending.REPEATS).nested(repeats);
         }
@@ -118,7 +136,13 @@ public final class EpochPlan {
         Ending ending = in.constant(ENDINGS);
         ByteReader repeats = ending == Ending.REPEATS ? in.nested() : new ByteReader(new byte[0]);
         return new EpochPlan(
-                batches, settled, repeats, readSet, marks, ending == Ending.MOVE ? RangeMove.read(in) : null);
+                batches,
+                settled,
+                repeats,
+                readSet,
+                marks,
+                ending == Ending.MOVE ? RangeMove.read(in) : null,
+                ending == Ending.LOOKUP_FILL ? LookupCoverage.read(in) : null);
     }
 
     int unsettledEvents() {

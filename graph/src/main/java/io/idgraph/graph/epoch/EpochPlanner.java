@@ -9,6 +9,7 @@ import io.idgraph.graph.placement.ScatterGather;
 import io.idgraph.graph.slice.Mutations;
 import io.idgraph.graph.slice.Slice;
 import io.idgraph.graph.slice.Table;
+import io.idgraph.graph.state.LookupCoverage;
 import io.idgraph.graph.table.Keys;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
@@ -91,6 +92,12 @@ public final class EpochPlanner implements ScatterGather<Optional<EpochDraft>> {
     /** Plans a move, or as much of its start as comes to about {@code bytesMax}. */
     public static ScatterGather<EpochPlan> move(RangeMove move, int bytesMax) {
         return new MovePlanner(move, bytesMax);
+    }
+
+    /** Plans the entries of about {@code bytesMax} more of profiles. The size matters only for the first such epoch. */
+    public static ScatterGather<EpochPlan> fillLookupTable(
+            Placement placement, LookupCoverage coverage, int copiedSizeMax, int bytesMax) {
+        return new LookupFillPlanner(placement, coverage, copiedSizeMax, bytesMax);
     }
 
     @Override

@@ -15,6 +15,7 @@ public final class EpochResponder {
             case PROBE -> IndexProbe.answer(slice, in);
             case FETCH -> ProfileReply.to(in, slice);
             case COPY_RANGE -> MovePlanner.answer(slice, in);
+            case COPY_PROFILES -> LookupFillPlanner.answer(slice, in);
         };
     }
 }

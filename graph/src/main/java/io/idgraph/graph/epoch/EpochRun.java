@@ -9,6 +9,7 @@ import io.idgraph.graph.rules.Rules;
 import io.idgraph.graph.slice.Mutations;
 import io.idgraph.graph.slice.ScratchSlice;
 import io.idgraph.graph.state.Home;
+import io.idgraph.graph.state.LookupCoverage;
 import io.idgraph.graph.table.Keys;
 import io.idgraph.graph.table.Memory;
 import io.idgraph.wire.ByteReader;
@@ -173,7 +174,22 @@ public final class EpochRun implements AutoCloseable {
             }
         }
         steps.addAll(scratch.writeSetSteps(this::streamOf));
+        steps.addAll(lookupTableSteps());
         return steps.iterator();
+    }
+
+    /** The coverage changes last, since a restored run makes its write sets from the start. */
+    private List<Runnable> lookupTableSteps() {
+        LookupCoverage fill = plan.fill;
+        if (fill != null) {
+            List<Runnable> steps = new LookupWrites(home, fill.copiedSizeMax(), this::streamOf).toFill(plan);
+            steps.add(() -> home.setLookupCoverage(fill));
+            return steps;
+        }
+        LookupCoverage coverage = home.lookupCoverage();
+        return coverage.hasBegun() && plan.unsettledEvents() > 0
+                ? new LookupWrites(home, coverage.copiedSizeMax(), this::streamOf).afterEvents(plan, scratch)
+                : List.of();
     }
 
     private void raiseMarks(EventBatch batch, int eventsBefore, SettledRepeats repeats) {

@@ -4,5 +4,6 @@ package io.idgraph.graph.epoch;
 enum PlannerOp {
     PROBE,
     FETCH,
-    COPY_RANGE
+    COPY_RANGE,
+    COPY_PROFILES
 }

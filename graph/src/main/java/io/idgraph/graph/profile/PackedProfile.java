@@ -59,6 +59,10 @@ public final class PackedProfile {
         return IdentifierList.ABSENT;
     }
 
+    public static int size(byte[] record, int offset) {
+        return record[offset];
+    }
+
     /** The length of the record's first part, in which all its marks are. */
     public static int headLength(byte[] record, int offset) {
         return EDGES_START + Long.BYTES * edgeCount(record, offset);

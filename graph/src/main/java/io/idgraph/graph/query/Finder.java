@@ -46,12 +46,15 @@ public final class Finder<D> {
         rounds.askOwnerOf(target.key(), ReadOp.CANDIDATES, (in, exactAt) -> {
                     finding.indexRead(exactAt);
                     for (int left = in.count(); left > 0; left--) {
-                        seekersByHandle
-                                .computeIfAbsent(in.varint(), _ -> new ArrayList<>(1))
-                                .add(new Seeker<>(target, finding));
+                        findIn(in.varint(), target, finding);
                     }
                 })
                 .i64(target.key());
+    }
+
+    /** Looks for the target in one profile. */
+    void findIn(long handle, Target target, Finding<D> finding) {
+        seekersByHandle.computeIfAbsent(handle, _ -> new ArrayList<>(1)).add(new Seeker<>(target, finding));
     }
 
     private void askProfile(long handle, List<Seeker<D>> seekers) {

@@ -7,6 +7,7 @@ public enum ReadOp {
     PROFILE,
     PAIR,
     HELD_PAIRS,
+    LOOKUP_ENTRY,
     // Only a home answers the rest.
     BLOCKED_PAGE,
     IS_BLOCKED,

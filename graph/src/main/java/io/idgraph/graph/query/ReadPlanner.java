@@ -38,8 +38,15 @@ public final class ReadPlanner {
     private final Keys keys;
     private final Placement placement;
     private final long position;
+    private final boolean hasLookupTable;
 
     public ReadPlanner(Keys keys, Placement placement, long position) {
+        this(keys, placement, position, false);
+    }
+
+    /** The lookup table may be used if it was complete at the position. */
+    public ReadPlanner(Keys keys, Placement placement, long position, boolean hasLookupTable) {
+        this.hasLookupTable = hasLookupTable;
         this.keys = keys;
         this.placement = placement;
         this.position = position;
@@ -48,9 +55,14 @@ public final class ReadPlanner {
     /** The result may also raise {@link AnswerTooLargeException}. */
     public ScatterGather<Resolution> resolve(List<Identifier> identifiers, boolean members) {
         Rounds rounds = rounds();
-        Finder<Optional<ProfileView>> finder = viewFinder(rounds, members);
         List<Finding<Optional<ProfileView>>> findings = new ArrayList<>(identifiers.size());
-        identifiers.forEach(identifier -> findings.add(finder.find(Target.of(keys, identifier))));
+        if (hasLookupTable && !members) {
+            EntryFinder entries = new EntryFinder(rounds, () -> viewFinder(rounds, false));
+            identifiers.forEach(identifier -> findings.add(entries.find(identifier)));
+        } else {
+            Finder<Optional<ProfileView>> finder = viewFinder(rounds, members);
+            identifiers.forEach(identifier -> findings.add(finder.find(Target.of(keys, identifier))));
+        }
         return rounds.gather(() -> {
             List<@Nullable ProfileView> profiles = new ArrayList<>(findings.size());
             findings.forEach(finding -> profiles.add(viewOf(finding)));

@@ -3,6 +3,8 @@ package io.idgraph.graph.query;
 import io.idgraph.graph.answer.BlockedPage;
 import io.idgraph.graph.answer.Hotspots;
 import io.idgraph.graph.identifier.Identifier;
+import io.idgraph.graph.lookup.LookupEntry;
+import io.idgraph.graph.lookup.LookupKey;
 import io.idgraph.graph.profile.ProfileIds;
 import io.idgraph.graph.result.HeldPair;
 import io.idgraph.graph.slice.Slice;
@@ -32,6 +34,7 @@ public final class ReadResponder {
                             slice.owner(in.varint()),
                             (owner, to) -> to.i64(owner.key()).varint(owner.age()));
                 case PROFILE -> profiles.answer(in, out);
+                case LOOKUP_ENTRY -> out.optional(LookupEntry.find(slice, LookupKey.read(in)), LookupEntry::writeTo);
                 case PAIR -> writePair(slice, in.i64(), in.blob(), out);
                 case HELD_PAIRS -> HeldWalk.answer(slice, in, out);
                 default -> throw new MalformedException("not a question for a slice");

@@ -3,6 +3,8 @@ package io.idgraph.graph.slice;
 import io.idgraph.graph.table.Entries;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.function.LongFunction;
 
 /**
@@ -32,6 +34,18 @@ final class IndexChanges {
         if (++recentRemovals > Math.max(FEW_REMOVALS, changes.size() / 3) && recentRuns > 1) {
             cancelOut();
         }
+    }
+
+    /** For each key with an addition, one of the handles that it was given. */
+    Long2LongMap additions() {
+        Long2LongMap handles = new Long2LongOpenHashMap(size());
+        for (int i = 0; i < size(); i++) {
+            // A giant's handle is kept, since nothing else in the epoch shows who has joined a giant.
+            if (!isRemoval(i) && !Slice.isGiant(handles.get(changes.key(i)))) {
+                handles.put(changes.key(i), handle(i));
+            }
+        }
+        return handles;
     }
 
     int size() {

@@ -93,6 +93,10 @@ public final class Mutations {
         }
     }
 
+    public static void putLookupEntry(ByteWriter out, long key, byte[] name, byte[] value) {
+        setEntry(out, Table.LOOKUP, key, name, value);
+    }
+
     /** Removes from every table the keys from {@code from} up to but not including {@code to}. */
     public static void dropRange(ByteWriter out, long from, long to) {
         start(out, Kind.DROP_RANGE, Table.INDEX, from).varint(to);
@@ -158,7 +162,7 @@ public final class Mutations {
             Meaning meaning = switch (kind) {
                 case PUT, DELETE -> tableOf(head) == Table.PROFILES ? Meaning.RESHAPES_PROFILE : null;
                 case PUT_MARKED -> Meaning.REPLACES_MARKS;
-                case PUT_ENTRY, DELETE_ENTRY -> Meaning.SETS_ENTRY;
+                case PUT_ENTRY, DELETE_ENTRY -> tableOf(head) == Table.LOOKUP ? null : Meaning.SETS_ENTRY;
                 case RAISE_MARKS -> Meaning.RAISES_MARKS;
                 case ADD_TO_INDEX, MOVE_IN_INDEX, REMOVE_FROM_INDEX, DROP_RANGE, EXPECT -> null;
             };

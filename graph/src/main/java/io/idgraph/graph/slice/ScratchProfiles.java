@@ -40,6 +40,20 @@ final class ScratchProfiles {
         return slot == null ? null : slot.live;
     }
 
+    int size(long key) {
+        Slot slot = slot(key);
+        if (slot.live instanceof Profile live) {
+            return live.size();
+        }
+        if (slot.length == 0) {
+            return 0;
+        }
+        return PackedProfile.isPacked(slot.array, slot.offset)
+                ? PackedProfile.size(slot.array, slot.offset)
+                : Profile.read(keys, new ByteReader(slot.array, slot.offset, slot.length))
+                        .size();
+    }
+
     /** Not a change. The array is kept, and never written to. An empty record stands for none. */
     void load(long key, ByteReader record) {
         slot(key).set(record.array(), record.position(), record.remaining());

@@ -5,6 +5,7 @@ import io.idgraph.graph.table.LargeRecord;
 import io.idgraph.graph.table.Memory;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
@@ -112,6 +113,24 @@ public final class ScratchSlice extends Slice {
         super.setEntry(table, key, name, value);
         Mutations.setEntry(mutation, table, key, name, value);
         entryChanges.take(key, mutation);
+    }
+
+    /** The keys of the profiles in which more than marks has changed, deleted ones too. */
+    public long[] reshapedProfileKeys() {
+        return profiles.changed().stream()
+                .filter(slot -> slot.isReshaped)
+                .mapToLong(slot -> slot.key)
+                .toArray();
+    }
+
+    /** 0 if there is no such profile. */
+    public int profileSizeAt(long profileKey) {
+        return profiles.size(profileKey);
+    }
+
+    /** The identifier keys that were added to the index or moved in it, each with a handle that it was given. */
+    public Long2LongMap newHandles() {
+        return indexChanges.additions();
     }
 
     /** About as much as the {@link #writeSetSteps} write. */

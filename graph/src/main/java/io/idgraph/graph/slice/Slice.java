@@ -153,6 +153,10 @@ public class Slice implements AutoCloseable {
         setEntry(Table.PAIRS, pairKey, name, null);
     }
 
+    public byte @Nullable [] lookupEntry(long key, byte[] name) {
+        return Bucket.get(store.read(Table.LOOKUP, key), name);
+    }
+
     public boolean hasOp(OpHash op) {
         return Bucket.get(store.read(Table.OPS, op.key()), nameOf(op)) != null;
     }

@@ -6,5 +6,7 @@ public enum Table {
     PROFILES,
     IDS,
     PAIRS,
-    OPS
+    OPS,
+    /** Only a spread tenant has it. */
+    LOOKUP
 }

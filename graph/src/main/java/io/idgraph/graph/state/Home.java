@@ -21,7 +21,8 @@ public final class Home implements AutoCloseable {
     private enum Chunk {
         SUMMARY,
         BLOCKLIST,
-        GIANTS
+        GIANTS,
+        LOOKUP_COVERAGE
     }
 
     /** The rest of an event that ran out of its budget of work. */
@@ -47,6 +48,7 @@ public final class Home implements AutoCloseable {
     private final RepairQueue repairs = new RepairQueue();
     private final TopList largestProfiles = new TopList();
     private final TopList busiestHubs = new TopList();
+    private LookupCoverage lookupCoverage = LookupCoverage.NONE;
     private Policy policy = Policy.DEFAULT;
     private Limits limits = new Limits(policy);
 
@@ -161,6 +163,14 @@ public final class Home implements AutoCloseable {
         return busiestHubs;
     }
 
+    public LookupCoverage lookupCoverage() {
+        return lookupCoverage;
+    }
+
+    public void setLookupCoverage(LookupCoverage coverage) {
+        lookupCoverage = coverage;
+    }
+
     public GiantLine giantLine() {
         return giantLine;
     }
@@ -182,6 +192,9 @@ public final class Home implements AutoCloseable {
         }
         ArrayDeque<byte[]> ready = new ArrayDeque<>();
         ready.add(summary());
+        ready.add(lookupCoverage
+                .writeTo(new ByteWriter().constant(Chunk.LOOKUP_COVERAGE))
+                .toBytes());
         for (int from = 0; from < blocklist.size(); from += BLOCKLIST_ENTRIES_PER_CHUNK) {
             ByteWriter out = new ByteWriter().constant(Chunk.BLOCKLIST);
             blocklist.writeTo(out, from, Math.min(blocklist.size(), from + BLOCKLIST_ENTRIES_PER_CHUNK));
@@ -216,6 +229,7 @@ public final class Home implements AutoCloseable {
             case SUMMARY -> readSummary(in);
             case BLOCKLIST -> blocklist.readMore(in);
             case GIANTS -> giants.apply(in);
+            case LOOKUP_COVERAGE -> lookupCoverage = LookupCoverage.read(in);
         }
     }
 

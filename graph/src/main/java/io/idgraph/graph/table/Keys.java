@@ -18,6 +18,9 @@ public final class Keys {
 
     private static final long MASK = END - 1;
     private static final int BITS_BELOW_POINT = BITS - 32;
+    private static final long FIRST_FACTOR = 0x9E3779B97F4BL;
+    private static final long SECOND_FACTOR = 0xC2B2AE3D27D5L;
+    private static final long THIRD_FACTOR = 0x165667B19E37L;
 
     private final long seed;
     private final int identifierBits;
@@ -74,6 +77,13 @@ public final class Keys {
         return permute(handle ^ profileSalt);
     }
 
+    /** The handle whose {@link #profile} key this is. */
+    public long handleOf(long profileKey) {
+        long mixed = (profileKey ^ profileKey >>> 24) * inverse(THIRD_FACTOR) & MASK;
+        mixed = (mixed ^ mixed >>> 23 ^ mixed >>> 46) * inverse(SECOND_FACTOR) & MASK;
+        return ((mixed ^ mixed >>> 24) * inverse(FIRST_FACTOR) ^ profileSalt) & MASK;
+    }
+
     /** No two ID counters have the same key. */
     public long id(long counter) {
         return permute(counter ^ idSalt);
@@ -91,9 +101,18 @@ public final class Keys {
 
     /** Scatters 48-bit values one to one: each step can be undone. */
     private static long permute(long value) {
-        long mixed = value * 0x9E3779B97F4BL & MASK;
-        mixed = (mixed ^ mixed >>> 24) * 0xC2B2AE3D27D5L & MASK;
-        mixed = (mixed ^ mixed >>> 23) * 0x165667B19E37L & MASK;
+        long mixed = value * FIRST_FACTOR & MASK;
+        mixed = (mixed ^ mixed >>> 24) * SECOND_FACTOR & MASK;
+        mixed = (mixed ^ mixed >>> 23) * THIRD_FACTOR & MASK;
         return mixed ^ mixed >>> 24;
+    }
+
+    /** Newton's method: an odd number is its own inverse to 3 bits, and each step doubles them. */
+    private static long inverse(long odd) {
+        long inverse = odd;
+        for (int bits = 3; bits < BITS; bits *= 2) {
+            inverse *= 2 - odd * inverse;
+        }
+        return inverse;
     }
 }

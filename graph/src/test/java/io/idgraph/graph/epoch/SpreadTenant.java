@@ -2,11 +2,18 @@ package io.idgraph.graph.epoch;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.idgraph.graph.answer.Resolution;
 import io.idgraph.graph.event.EventBatch;
+import io.idgraph.graph.identifier.Identifier;
+import io.idgraph.graph.lookup.LookupEntry;
+import io.idgraph.graph.lookup.LookupHasher;
+import io.idgraph.graph.lookup.LookupKey;
 import io.idgraph.graph.placement.Placement;
 import io.idgraph.graph.placement.RangeMove;
 import io.idgraph.graph.placement.ScatterGather;
 import io.idgraph.graph.profile.Profile;
+import io.idgraph.graph.query.ReadPlanner;
+import io.idgraph.graph.query.ReadResponder;
 import io.idgraph.graph.rules.LocalTenant;
 import io.idgraph.graph.slice.ProfileReader;
 import io.idgraph.graph.slice.Slice;
@@ -158,6 +165,33 @@ final class SpreadTenant {
         while (placement.nextMove(shards) != null) {
             moveTowards(shards, 1 << 20);
         }
+    }
+
+    void fillLookupTable(int copiedSizeMax, int bytesMax) {
+        if (!home.lookupCoverage().isComplete()) {
+            run(new Asking<>(EpochPlanner.fillLookupTable(placement, home.lookupCoverage(), copiedSizeMax, bytesMax))
+                    .finish());
+        }
+    }
+
+    @Nullable
+    LookupEntry lookupEntry(Identifier identifier) {
+        LookupKey key = new LookupHasher(keys).keyOf(identifier);
+        return LookupEntry.find(slice(placement.shardOfKey(key.key())), key);
+    }
+
+    Resolution resolve(List<Identifier> identifiers, boolean byLookupTable) {
+        var read = new ReadPlanner(keys, placement, home.position(), byLookupTable).resolve(identifiers, false);
+        lastRounds = 0;
+        for (var round = read.nextRound(); !round.isEmpty(); round = read.nextRound(), lastRounds++) {
+            round.forEach((shard, question) -> read.answer(
+                    shard,
+                    home.position(),
+                    shard == Placement.HOME
+                            ? ReadResponder.answer(home, question)
+                            : ReadResponder.answer(slice(shard), question)));
+        }
+        return read.result();
     }
 
     /** Replaces one slice by what its checkpoint restores. */

@@ -6,11 +6,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.idgraph.graph.answer.Explanation;
 import io.idgraph.graph.answer.ProfileAnswer;
-import io.idgraph.graph.answer.Resolution;
 import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.event.Op;
 import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.policy.PolicyChange;
+import io.idgraph.graph.profile.ProfileIds;
 import io.idgraph.graph.profile.ProfileView;
 import io.idgraph.graph.query.WholeResolution;
 import io.idgraph.graph.result.Change;
@@ -128,8 +128,8 @@ final class ModelComparison {
 
     void compareReads(String one, String other) {
         List<Identifier> asked = List.of(Identifier.of(one), Identifier.of(other), Identifier.of(one));
-        ByteWriter direct = new WholeResolution(tenant.home, tenant.slice).write(asked, new ByteWriter());
-        assertThat(Resolution.read(direct.reader())).isEqualTo(tenant.read(reads -> reads.resolve(asked, false)));
+        assertThat(WholeResolution.resolve(tenant.home, tenant.slice, new ProfileIds(tenant.keys), asked))
+                .isEqualTo(tenant.read(reads -> reads.resolve(asked, false)));
         assertThat(describe(tenant.resolve(one))).isEqualTo(describe(model.resolve(one)));
 
         Map<Pair, io.idgraph.testkit.model.HoldReason> held = new HashMap<>(model.heldPairs());

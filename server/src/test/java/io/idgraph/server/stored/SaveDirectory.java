@@ -108,7 +108,8 @@ class SaveDirectory {
                 usual.heapBytesMax(),
                 usual.localQuestionBytes(),
                 /* busyEpochBytes= */ 0,
-                usual.lowGiantLine());
+                usual.lowGiantLine(),
+                usual.copiedProfileSizeMax());
         return new TestCluster(
                 directory, new NodeSettings(replication, ControlSettings.defaults(), shards, Beat.Settings.DEFAULT));
     }

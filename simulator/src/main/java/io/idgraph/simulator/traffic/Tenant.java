@@ -5,6 +5,7 @@ import io.idgraph.cluster.api.Query;
 import io.idgraph.cluster.api.TenantInfo;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.graph.answer.ProfileLinks;
+import io.idgraph.graph.answer.Resolution;
 import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.ServiceException;
@@ -101,7 +102,9 @@ public final class Tenant {
     }
 
     public CompletableFuture<Boolean> resolve(SimulatedNode via, List<String> texts, boolean members, long atLeast) {
-        return read(via, "resolve", Query.resolve(Translation.identifiers(texts), members), atLeast, (span, found) -> {
+        Request<Resolution> request = (service, entry) ->
+                service.resolve(entry, Translation.identifiers(texts), members, least(atLeast), Long.MAX_VALUE);
+        return ask(via, described("resolve", atLeast), request, (span, found) -> {
             List<@Nullable ProfileView> profiles = new ArrayList<>();
             found.profiles().forEach(profile -> profiles.add(profile == null ? null : seen(profile)));
             record(span, atLeast, found.asOf(), new Read.Resolved(texts, profiles));
@@ -206,9 +209,19 @@ public final class Tenant {
 
     private <R> CompletableFuture<Boolean> read(
             SimulatedNode via, String what, Query<R> query, long atLeast, BiConsumer<Span, R> onAnswer) {
-        String described = atLeast == Read.LATEST ? what : what + " at least " + atLeast;
-        long least = atLeast == Read.LATEST ? IdentityService.LATEST : atLeast;
-        return ask(via, described, (service, entry) -> service.read(entry, query, least), onAnswer);
+        return ask(
+                via,
+                described(what, atLeast),
+                (service, entry) -> service.read(entry, query, least(atLeast)),
+                onAnswer);
+    }
+
+    private static String described(String what, long atLeast) {
+        return atLeast == Read.LATEST ? what : what + " at least " + atLeast;
+    }
+
+    private static long least(long atLeast) {
+        return atLeast == Read.LATEST ? IdentityService.LATEST : atLeast;
     }
 
     private <R extends @Nullable Object> CompletableFuture<Boolean> ask(

@@ -1,0 +1,199 @@
+package io.idgraph.graph.epoch;
+
+import io.idgraph.graph.event.EventBatch;
+import io.idgraph.graph.event.EventCursor;
+import io.idgraph.graph.lookup.LookupEntry;
+import io.idgraph.graph.lookup.LookupEntry.Copy;
+import io.idgraph.graph.lookup.LookupEntry.Pointer;
+import io.idgraph.graph.lookup.LookupHasher;
+import io.idgraph.graph.lookup.LookupKey;
+import io.idgraph.graph.profile.IdentifierList;
+import io.idgraph.graph.profile.Profile;
+import io.idgraph.graph.profile.ProfileRecord;
+import io.idgraph.graph.slice.Mutations;
+import io.idgraph.graph.slice.ProfileReader;
+import io.idgraph.graph.slice.ScratchSlice;
+import io.idgraph.graph.slice.Slice;
+import io.idgraph.graph.slice.Table;
+import io.idgraph.graph.state.Home;
+import io.idgraph.graph.table.Keys;
+import io.idgraph.wire.ByteReader;
+import io.idgraph.wire.ByteWriter;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.LongConsumer;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An epoch's writes to the lookup table, worked out from the profiles that it read and wrote. Every member of a small
+ * profile gets a copy whenever the profile's version rises. Any other identifier gets a pointer when it is new, has had
+ * a copy or has changed profiles, unless it went from one giant to another: those are not listed.
+ */
+final class LookupWrites {
+    private static final int PROFILES_PER_STEP = 64;
+
+    private final Home home;
+    private final Keys keys;
+    private final int copiedSizeMax;
+    private final LongFunction<ByteWriter> streamOfKey;
+    private final LookupHasher hasher;
+    private final Profile unpacked;
+    private final List<Runnable> steps = new ArrayList<>();
+
+    LookupWrites(Home home, int copiedSizeMax, LongFunction<ByteWriter> streamOfKey) {
+        this.home = home;
+        this.copiedSizeMax = copiedSizeMax;
+        this.streamOfKey = streamOfKey;
+        keys = home.keys();
+        hasher = new LookupHasher(keys);
+        unpacked = new Profile(keys);
+    }
+
+    /** Steps for an epoch of events that has run. Copies come last, so that they replace any pointer. */
+    List<Runnable> afterEvents(EpochPlan plan, ScratchSlice scratch) {
+        long[] reshaped = scratch.reshapedProfileKeys();
+        Long2LongMap newHandles = scratch.newHandles();
+        long positionBefore = home.position() - plan.events();
+        ProfileReader reader = new ProfileReader();
+        LongFunction<@Nullable Profile> written = key -> reader.peek(scratch, key) ? reader.unpack(unpacked) : null;
+        boolean anyGiant = newHandles.values().longStream().anyMatch(Slice::isGiant);
+        if (anyGiant || Arrays.stream(reshaped).anyMatch(key -> scratch.profileSizeAt(key) > copiedSizeMax)) {
+            LongOpenHashSet copiedAges = new LongOpenHashSet();
+            addSteps(reshaped, key -> noteOrPoint(key, written.apply(key), newHandles, copiedAges));
+            Long2ObjectMap<ByteReader> before = profilesIn(plan.readSet);
+            addSteps(reshaped, key -> pointFormerMembers(key, before.get(key), newHandles, copiedAges));
+        }
+        if (anyGiant) {
+            plan.batches().forEach(batch -> steps.add(() -> pointNewcomersToGiants(batch, newHandles)));
+        }
+        addSteps(reshaped, key -> {
+            Profile profile = written.apply(key);
+            if (profile != null && isSmall(profile) && profile.version() > positionBefore) {
+                putAll(profile, 0, profile.members().slots(), copyOf(profile));
+            }
+        });
+        return steps;
+    }
+
+    /** Steps for an epoch that fills the table. The first such epoch also points at all giants. */
+    List<Runnable> toFill(EpochPlan plan) {
+        if (!home.lookupCoverage().hasBegun()) {
+            for (long cursor = 0; cursor < Keys.END; ) {
+                cursor = home.giants().walk(Table.PROFILES, cursor, PROFILES_PER_STEP, this::addStepsForGiant);
+            }
+        }
+        Long2ObjectMap<ByteReader> records = profilesIn(plan.readSet);
+        addSteps(records.keySet().toLongArray(), key -> {
+            Profile profile = unpack(records.get(key));
+            LookupEntry entry = isSmall(profile) ? copyOf(profile) : new Pointer(keys.handleOf(key));
+            putAll(profile, 0, profile.members().slots(), entry);
+        });
+        return steps;
+    }
+
+    private void addStepsForGiant(long key) {
+        ProfileReader reader = new ProfileReader();
+        reader.peek(home.giants(), key);
+        Profile giant = reader.unpack(new Profile(keys));
+        // Replicas differ in their holes, but not in the order of their members.
+        for (int first = 0; first < giant.members().slots(); first += ScratchSlice.MUTATIONS_PER_STEP) {
+            int from = first;
+            int to = Math.min(giant.members().slots(), first + ScratchSlice.MUTATIONS_PER_STEP);
+            steps.add(() -> putAll(giant, from, to, new Pointer(keys.handleOf(key))));
+        }
+    }
+
+    private void noteOrPoint(long key, @Nullable Profile profile, Long2LongMap newHandles, LongOpenHashSet copiedAges) {
+        for (int member = 0; profile != null && member < profile.members().slots(); member++) {
+            if (profile.members().isHole(member)) {
+                continue;
+            }
+            if (isSmall(profile)) {
+                copiedAges.add(profile.age(member));
+            } else if (newHandles.containsKey(profile.members().hash(member))) {
+                putAll(profile, member, member + 1, new Pointer(keys.handleOf(key)));
+            }
+        }
+    }
+
+    private void pointFormerMembers(
+            long key, @Nullable ByteReader record, Long2LongMap newHandles, LongOpenHashSet copiedAges) {
+        if (record == null || !record.hasMore()) {
+            return;
+        }
+        Profile former = unpack(record);
+        for (int member = 0; member < former.members().slots(); member++) {
+            long handle = newHandles.getOrDefault(former.members().hash(member), keys.handleOf(key));
+            if (!copiedAges.contains(former.age(member)) && (isSmall(former) || Slice.isGiant(handle))) {
+                putAll(former, member, member + 1, new Pointer(handle));
+            }
+        }
+    }
+
+    /** An identifier that merely shares its key with a newcomer gets a pointer too, which does no harm. */
+    private void pointNewcomersToGiants(EventBatch batch, Long2LongMap newHandles) {
+        for (EventCursor event = batch.cursor(); event.next(); ) {
+            for (int i = 0; i < event.identifierCount(); i++) {
+                long key = keys.identifier(event.array(), event.identifierOffset(i), event.identifierLength(i));
+                long handle = newHandles.getOrDefault(key, 0);
+                if (Slice.isGiant(handle)) {
+                    put(event.array(), event.identifierOffset(i), new Pointer(handle));
+                }
+            }
+        }
+    }
+
+    /** The newest record of each profile in a read set. */
+    private static Long2ObjectMap<ByteReader> profilesIn(List<ByteReader> readSet) {
+        Long2ObjectMap<ByteReader> records = new Long2ObjectLinkedOpenHashMap<>();
+        for (ByteReader part : readSet) {
+            Mutations.forEach(part, (meaning, key, start) -> {
+                if (meaning == Mutations.Meaning.RESHAPES_PROFILE || meaning == Mutations.Meaning.REPLACES_MARKS) {
+                    records.put(key, Mutations.recordAt(part.array(), (int) start));
+                }
+            });
+        }
+        return records;
+    }
+
+    private void addSteps(long[] profileKeys, LongConsumer action) {
+        for (int first = 0; first < profileKeys.length; first += PROFILES_PER_STEP) {
+            int from = first;
+            int to = Math.min(profileKeys.length, first + PROFILES_PER_STEP);
+            steps.add(() -> Arrays.stream(profileKeys, from, to).forEach(action));
+        }
+    }
+
+    private Profile unpack(ByteReader record) {
+        ProfileRecord.read(record.fork(), unpacked);
+        return unpacked;
+    }
+
+    private boolean isSmall(Profile profile) {
+        return profile.size() <= copiedSizeMax;
+    }
+
+    private static Copy copyOf(Profile profile) {
+        return new Copy(profile.id(), profile.version(), profile.size());
+    }
+
+    private void putAll(Profile profile, int from, int to, LookupEntry entry) {
+        IdentifierList members = profile.members();
+        for (int member = from; member < to; member++) {
+            if (!members.isHole(member)) {
+                put(members.array(), members.offset(member), entry);
+            }
+        }
+    }
+
+    private void put(byte[] packed, int offset, LookupEntry entry) {
+        LookupKey key = hasher.keyOf(packed, offset);
+        entry.writeMutation(key, streamOfKey.apply(key.key()));
+    }
+}

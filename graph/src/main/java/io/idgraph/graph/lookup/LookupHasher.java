@@ -1,0 +1,66 @@
+package io.idgraph.graph.lookup;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.idgraph.graph.identifier.Identifier;
+import io.idgraph.graph.identifier.PackedIdentifier;
+import io.idgraph.graph.table.Keys;
+import io.idgraph.graph.table.OpHash;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.HexFormat;
+
+/**
+ * Gives identifiers their {@link LookupKey}s. This is part of the stored format, and the slot is part of the API: the
+ * first 16 bits of the SHA-256 of the value in lower case. So an address and its hash have one slot, and any language
+ * can work it out. Whoever chooses identifiers can crowd a slot, but not a place in a table. For one thread.
+ */
+public final class LookupHasher {
+    public static final int SLOT_BITS = 16;
+
+    private static final String HASHED_EMAIL = "email_sha256";
+    private static final int DIGEST_HEX_DIGITS = 64;
+
+    private final Keys keys;
+    private final MessageDigest sha256;
+
+    public LookupHasher(Keys keys) {
+        this.keys = keys;
+        try {
+            sha256 = MessageDigest.getInstance("SHA-256");
+        } catch (NoSuchAlgorithmException e) {
+            throw new IllegalStateException("every Java platform has SHA-256", e);
+        }
+    }
+
+    public LookupKey keyOf(Identifier identifier) {
+        return keyOf(identifier.packed(), 0);
+    }
+
+    /** For the packed identifier that starts here. */
+    public LookupKey keyOf(byte[] packed, int offset) {
+        OpHash fingerprint = keys.op(packed, offset, PackedIdentifier.length(packed, offset));
+        long key = (long) slotOf(packed, offset) << (Keys.BITS - SLOT_BITS) | fingerprint.low() >>> Integer.SIZE;
+        return new LookupKey(key, fingerprint.high(), (int) fingerprint.low());
+    }
+
+    private int slotOf(byte[] packed, int offset) {
+        String value = PackedIdentifier.value(packed, offset);
+        if (isDigest(value) && PackedIdentifier.type(packed, offset).equals(HASHED_EMAIL)) {
+            return HexFormat.fromHexDigits(value, 0, SLOT_BITS / 4);
+        }
+        byte[] digest = sha256.digest(inLowerCase(value.getBytes(UTF_8)));
+        return (digest[0] & 0xFF) << Byte.SIZE | (digest[1] & 0xFF);
+    }
+
+    private static boolean isDigest(String value) {
+        return value.length() == DIGEST_HEX_DIGITS && value.chars().allMatch(HexFormat::isHexDigit);
+    }
+
+    private static byte[] inLowerCase(byte[] text) {
+        for (int i = 0; i < text.length; i++) {
+            text[i] |= (byte) (text[i] >= 'A' && text[i] <= 'Z' ? 'a' - 'A' : 0);
+        }
+        return text;
+    }
+}
