@@ -1,5 +1,7 @@
 package io.idgraph.cli;
 
+import io.idgraph.cli.operations.MarkRestoredCommand;
+import io.idgraph.cli.operations.VouchCommand;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.idgraph.cli.data.ExportCommand;
@@ -71,6 +73,8 @@ import picocli.CommandLine.ScopeType;
             NodeCommand.class,
             StatusCommand.class,
             DecommissionCommand.class,
+            VouchCommand.class,
+            MarkRestoredCommand.class,
             AcceptLossCommand.class,
             BenchCommand.class,
             CheckCommand.class,

@@ -45,6 +45,16 @@ public final class IdgraphClient {
         return Json.read(caller.call(null, CLUSTER, Http.WHOLE), ClusterInfo.class);
     }
 
+    public Stalls stalls() {
+        return Json.read(caller.call(null, Request.get("v1", "cluster", "stalls"), Http.WHOLE), Stalls.class);
+    }
+
+    /** Promises that these rebooted nodes' disks have not gone back, so that they wait for no absent node. */
+    public Stalls vouch(List<String> nodes) {
+        Request request = Request.of("POST", "v1", "cluster", "vouch").withJson(Map.of("nodes", nodes));
+        return Json.read(caller.call(null, request, Http.WHOLE), Stalls.class);
+    }
+
     /** Makes any call of the API. Its path starts at the root, with {@code v1}. */
     public JsonNode call(Request request) {
         return Json.read(caller.call(null, request, Http.WHOLE), JsonNode.class);

@@ -24,6 +24,10 @@ public record NodeSettings(
         return new NodeSettings(replication, control, shards, new Beat.Settings(millis, beat.calmWritesPerSecond()));
     }
 
+    public NodeSettings withTrustedDisk() {
+        return new NodeSettings(replication.withTrustedDisk(), control, shards, beat);
+    }
+
     public NodeSettings withControl(ControlSettings changed) {
         return new NodeSettings(replication, changed, shards, beat);
     }

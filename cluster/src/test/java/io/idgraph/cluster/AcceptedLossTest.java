@@ -67,14 +67,7 @@ class AcceptedLossTest {
         assertThat(changes).singleElement().matches(change -> change.position() == next);
     }
 
-    @Test
-    void restoredNodesSoonStopFoundingShardsInDoubt() {
-        restore(backUp());
 
-        cluster.world.runFor(3000);
-
-        assertThat(cluster.anyNodeMayLackGroups()).isFalse();
-    }
 
     @Test
     void aLostTenantsRecordsAreNotInheritedByANewOne() {

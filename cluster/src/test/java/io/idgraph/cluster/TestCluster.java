@@ -92,9 +92,7 @@ public final class TestCluster {
         return nodes.get(node).loads().stream().mapToLong(ShardLoad::bytes).sum();
     }
 
-    boolean anyNodeMayLackGroups() {
-        return nodes.values().stream().anyMatch(node -> node.replicas().mayLackGroups());
-    }
+
 
     void startStopped() {
         startStoppedWithoutWaiting();

@@ -89,6 +89,7 @@ public final class Control {
     public void start(Replicas replicas, GroupCalls groupCalls, Supplier<List<ShardLoad>> loads) {
         this.replicas = replicas;
         link.start(groupCalls);
+        reportProblems(() -> StallSurvey.problems(replicas));
         heartbeats.start(new LocalReplicas(self, seeds, replicas, loads));
     }
 
@@ -133,7 +134,7 @@ public final class Control {
             case PROBLEMS ->
                 CompletableFuture.completedFuture(
                         Update.write(copy.catalog(), knownVersion).list(problems.reported(), Problem::writeTo));
-            case STALLS, ACCEPT_LOSS ->
+            case STALLS, ACCEPT_LOSS, VOUCH ->
                 CompletableFuture.completedFuture(StallSurvey.answer(
                         ask, in, Objects.requireNonNull(replicas), Update.write(copy.catalog(), knownVersion)));
             default -> new LeaderRequests(loop, requireLeading()).answer(ask, knownVersion, in);

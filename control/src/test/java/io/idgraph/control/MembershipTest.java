@@ -85,6 +85,9 @@ class MembershipTest {
     void aFounderThatNeverStartsIsReplaced() {
         world.addMachine("n3");
         List.of("n0", "n1", "n3").forEach(cluster::start);
+        // Their disks may be snapshots from before a founding that only n2 remembers.
+        assertThat(world.runUntil(cluster.control("n3")::isReady, 10_000)).isFalse();
+        cluster.control("n0").administration().vouch(List.of("n0", "n1"));
         assertThat(world.runUntil(cluster.control("n3")::isReady, 20_000)).isTrue();
         world.runFor(90_000);
 

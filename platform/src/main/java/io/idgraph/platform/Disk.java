@@ -36,11 +36,9 @@ public interface Disk {
      */
     long identity(String name) throws IOException;
 
-    /** When the file was last written or touched, by the wall clock. No tool that restores files can set this back. */
-    long changedMillis(String name) throws IOException;
 
-    /** Moves {@link #changedMillis} to now, and leaves the {@link #identity} alone. */
-    void touch(String name) throws IOException;
+
+
 
     /**
      * Keeps {@link #NOTE_BYTES} bytes for this directory in the machine's memory. They outlast the process and whatever

@@ -19,22 +19,23 @@ public interface Replicas {
 
     /**
      * Starts a new group's replica. Does nothing unless {@link #self} is a founder and has never held the group, so it
-     * is safe to repeat, and an empty disk never founds a group twice. The first founder usually leads.
+     * is safe to repeat, and an empty disk never founds a group twice. It serves once all founders have
+     * answered one another, and the first usually leads.
      */
     void found(int id, List<Member> founders);
 
-    /** While this holds, groups are founded in doubt: the disk has gone back, and may have held them before. */
-    boolean mayLackGroups();
 
-    /**
-     * Ends {@link #mayLackGroups}.
-     *
-     * @param ids every group that had {@link #self} as a founder when this process started. None can be founded later
-     */
-    void recordPastGroups(Collection<Integer> ids);
+
+
 
     /** The groups that wait for an operator, and whose best log is here. */
     List<Stall> stalls();
+
+    /**
+     * Takes an operator's word that this disk has not gone back. Replicas that wait only for want of proof count again
+     * at once, and nothing leaps. Those that are known to be old or lost still wait.
+     */
+    void vouch();
 
     /**
      * Reopens each of the {@link #stalls} that waits only for nodes that are gone for good, if any, and has a majority

@@ -3,7 +3,7 @@ package io.idgraph.replication;
 /**
  * Sizes and times of replication.
  *
- * @param heartbeatMillis how often a leader speaks and a disk's counter rises; a leader is given up after four
+ * @param heartbeatMillis how often a leader speaks; a leader is given up after four
  * @param segmentBytes the size at which the log moves to a new file
  * @param checkpointLogBytes the least log that makes a checkpoint worth writing
  * @param logBytesMax the size of the whole log at which the groups that hold its oldest file are checkpointed
@@ -12,6 +12,7 @@ package io.idgraph.replication;
  * @param catchUpBytesPerSecond how fast a node fetches checkpoints
  * @param reservedDiskBytes free space below which the log takes no more proposals
  * @param syncIntervalMillis the least time between two syncs of a busy log; a lone writer never waits for it
+ * @param trustsDisk the operator's word, in advance, that the disk never goes back, so that a reboot needs no roll call
  */
 public record ReplicationSettings(
         long heartbeatMillis,
@@ -22,17 +23,18 @@ public record ReplicationSettings(
         long cacheBytes,
         long catchUpBytesPerSecond,
         long reservedDiskBytes,
-        long syncIntervalMillis) {
+        long syncIntervalMillis,
+        boolean trustsDisk) {
     private static final long MIB = 1 << 20;
     private static final long SYNC_INTERVAL_MILLIS_MAX = 50;
 
     public static ReplicationSettings defaults() {
-        return new ReplicationSettings(250, 32 * MIB, 256 * MIB, 2048 * MIB, 1024, 32 * MIB, 64 * MIB, 64 * MIB, 2);
+        return new ReplicationSettings(250, 32 * MIB, 256 * MIB, 2048 * MIB, 1024, 32 * MIB, 64 * MIB, 64 * MIB, 2, false);
     }
 
     /** The default times with sizes so small that a short test meets every kind of checkpoint and truncation. */
     public static ReplicationSettings tiny() {
-        return new ReplicationSettings(250, 16 << 10, 64 << 10, 256 << 10, 50, 4 << 10, 4 * MIB, 4 << 10, 4);
+        return new ReplicationSettings(250, 16 << 10, 64 << 10, 256 << 10, 50, 4 << 10, 4 * MIB, 4 << 10, 4, false);
     }
 
     public ReplicationSettings withSyncIntervalMillis(long millis) {
@@ -40,6 +42,14 @@ public record ReplicationSettings(
             throw new IllegalArgumentException(
                     "the sync interval must be from 0 to " + SYNC_INTERVAL_MILLIS_MAX + " ms");
         }
+        return with(millis, trustsDisk);
+    }
+
+    public ReplicationSettings withTrustedDisk() {
+        return with(syncIntervalMillis, true);
+    }
+
+    private ReplicationSettings with(long syncInterval, boolean trusts) {
         return new ReplicationSettings(
                 heartbeatMillis,
                 segmentBytes,
@@ -49,7 +59,8 @@ public record ReplicationSettings(
                 cacheBytes,
                 catchUpBytesPerSecond,
                 reservedDiskBytes,
-                millis);
+                syncInterval,
+                trusts);
     }
 
     /** From this size on, a leader has one follower pass an append on to the other. */

@@ -3,22 +3,64 @@ package io.idgraph.replication;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import java.util.List;
-
 /**
- * A group that cannot go on without risking acknowledged writes.
+ * A group that serves nothing, and will not until somebody acts.
  *
  * @param best the node with the best log left
- * @param absent the members that it waits for
+ * @param absent the members that do not answer
  * @param forgetful the members whose disks are empty, damaged or old
- * @param isReopening the loss has been accepted, and the group will soon serve
+ * @param unproven the members that have rebooted, and so cannot tell by themselves whether their disks went back
  */
-public record Stall(int group, String best, List<String> absent, List<String> forgetful, boolean isReopening) {
+public record Stall(
+        int group, Cause cause, String best, List<String> absent, List<String> forgetful, List<String> unproven) {
+    /** Why it does not serve. */
+    public enum Cause {
+        ABSENT_NODES,
+        /** A majority is here, if an operator vouches for its disks. */
+        UNPROVEN_DISKS,
+        LOST_DISKS,
+        /** A leader was elected, but no majority stores its first entry. */
+        TERM_NOT_OPEN,
+        /** The loss has been accepted, and the group will soon serve. */
+        REOPENING
+    }
+
+    public boolean isReopening() {
+        return cause == Cause.REOPENING;
+    }
+
+    /** For an operator: what it waits for, why, and what ends that. */
+    public String explanation() {
+        String start = "Start " + String.join(", ", absent);
+        String accept = "idgraph accept-loss" + (absent.isEmpty() ? "" : " --gone " + String.join(",", absent)) + " --yes";
+        return switch (cause) {
+            case ABSENT_NODES -> "too few of its nodes answer. " + start + ", with an empty directory if the disk is lost";
+            case UNPROVEN_DISKS ->
+                "%s rebooted, and cannot rule out an old disk alone. %s; or, if no disk was restored, run idgraph vouch %s"
+                        .formatted(String.join(", ", unproven), start, String.join(" ", unproven));
+            case LOST_DISKS ->
+                "acknowledged events may be missing (empty, damaged or old disks: %s). %s, or run %s"
+                        .formatted(
+                                forgetful.isEmpty() ? "checkpoints" : String.join(", ", forgetful),
+                                absent.isEmpty() ? "Bring back a current disk" : start,
+                                accept);
+            case TERM_NOT_OPEN ->
+                best + " was elected, but no follower stores its entries. Their disks may be full or failing; see their logs";
+            case REOPENING -> "the loss was accepted, and it is reopening from the copy on " + best;
+        };
+    }
+
     public static Stall read(ByteReader in) {
         return new Stall(
-                in.smallVarint(), in.string(), in.list(ByteReader::string), in.list(ByteReader::string), in.bool());
+                in.smallVarint(),
+                in.constant(Cause.values()),
+                in.string(),
+                in.list(ByteReader::string),
+                in.list(ByteReader::string),
+                in.list(ByteReader::string));
     }
 
     public void write(ByteWriter out) {
-        out.varint(group).string(best).strings(absent).strings(forgetful).bool(isReopening);
+        out.varint(group).constant(cause).string(best).strings(absent).strings(forgetful).strings(unproven);
     }
 }

@@ -104,9 +104,10 @@ class AcceptLossTest {
         String watched = gone.equals("a") ? "b" : "a";
         cluster.replaceFailedVoterUntilTwoAreLeftOn(watched);
         cluster.machine(gone).losePower();
-        assertStalls(List.of(gone), List.of());
+        // c is named too, since its removal is not known to be committed.
+        assertStalls(List.of(gone, "c"), List.of());
 
-        cluster.acceptLoss(List.of(gone));
+        cluster.acceptLoss(List.of(gone, "c"));
 
         cluster.write(1);
         cluster.start("c");
@@ -142,27 +143,23 @@ class AcceptLossTest {
         cluster.write(cluster.addGroup(), 1, 0);
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {true, false})
-    void aFounderThatWasAwayCountsAsForgetfulOnlyUntilItsPastGroupsAreOnRecord(boolean onRecord) {
-        cluster.machine("a").kill();
-        cluster.drive("a").restore(cluster.drive("a").copy(), false);
-        cluster.start("a");
-        cluster.awaitAgreement();
-        if (onRecord) {
-            cluster.host("a").recordPastGroups(List.of(0));
-        }
-        cluster.world.runFor(100);
-        cluster.machine("a").kill();
+    @Test
+    void twoCopiesFromBeforeAGroupWasFoundedDoNotFoundItAgain() {
+        cluster.machine("c").kill();
+        Drive.Image oldA = cluster.drive("a").copy();
+        Drive.Image oldB = cluster.drive("b").copy();
+        cluster.start("c");
         int id = cluster.addGroup();
+        cluster.write(id, 1, 0);
+        cluster.awaitAgreement();
+        cluster.machine("c").kill();
         cluster.write(id, 3, 0);
-        forget("b", "empty", null);
+        forget("a", "old", oldA);
+        forget("b", "old", oldB);
 
-        cluster.start("a");
-        cluster.start("b");
+        cluster.nodes.forEach(cluster::start);
 
-        assertThat(cluster.world.runUntil(() -> cluster.group("b", id) != null, 20_000))
-                .isEqualTo(onRecord);
+        assertThat(cluster.world.runUntil(() -> !cluster.leaders(id).isEmpty(), 20_000)).isFalse();
     }
 
     static LongStream seeds() {
@@ -225,8 +222,10 @@ class AcceptLossTest {
         assertThat(cluster.world.runUntil(() -> !cluster.leaders(0).isEmpty(), 15_000))
                 .as("serving")
                 .isFalse();
-        assertThat(cluster.running().stream().flatMap(node -> cluster.host(node).stalls().stream()))
-                .singleElement()
-                .satisfies(stall -> assertThat(stall).isEqualTo(new Stall(0, stall.best(), absent, forgetful, false)));
+        assertThat(cluster.stalls()).singleElement().satisfies(stall -> {
+            assertThat(stall.absent()).isEqualTo(absent);
+            assertThat(stall.forgetful()).isEqualTo(forgetful);
+            assertThat(stall.cause()).isEqualTo(forgetful.isEmpty() ? Stall.Cause.ABSENT_NODES : Stall.Cause.LOST_DISKS);
+        });
     }
 }

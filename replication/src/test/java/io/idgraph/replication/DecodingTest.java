@@ -107,7 +107,7 @@ class DecodingTest {
 
     @Test
     void aDamagedStallFailsOnlyAsMalformed() {
-        var stall = new Stall(300, "a", List.of("b"), List.of("a", "c"), true);
+        var stall = new Stall(300, Stall.Cause.LOST_DISKS, "a", List.of("b"), List.of("a", "c"), List.of("d"));
         ByteWriter sound = new ByteWriter();
         stall.write(sound);
         assertThat(Stall.read(new ByteReader(sound.toBytes()))).isEqualTo(stall);
@@ -126,14 +126,14 @@ class DecodingTest {
         TestCluster cluster = TestCluster.ofThree(ReplicationSettings.tiny());
         cluster.machine("b").kill();
         List<String> names = cluster.drive("b").fileNames();
-        ByteWriter header = new ByteWriter().i32(0x52474449).i32(3).i64(0);
+        ByteWriter header = new ByteWriter().i32(0x52474449).i32(4).i64(0);
         CRC32C crc = new CRC32C();
         crc.update(header.toBytes());
         DiskFile file = cluster.machine("b").start().disk().open(names.getLast());
         file.write(0, header.i32((int) crc.getValue()).toBytes(), 0, header.size());
         cluster.machine("b").kill();
 
-        assertThatThrownBy(() -> cluster.start("b")).hasMessageContaining("format version 3");
+        assertThatThrownBy(() -> cluster.start("b")).hasMessageContaining("format version 4");
         assertThat(cluster.drive("b").fileNames()).isEqualTo(names);
     }
 
@@ -156,7 +156,7 @@ class DecodingTest {
         cluster.start("c");
         cluster.move(0, List.of("b", "c", "d"));
         cluster.write(0, 5, 10);
-        cluster.catchUpWithoutLeader("d");
+        cluster.restartOnOldCopy("d");
         return samples;
     }
 }

@@ -59,6 +59,7 @@ class FailingDiskTest {
         cluster.machine("b").losePower();
         cluster.start("b");
         cluster.start("c");
+        cluster.vouch();
 
         assertThat(cluster.ledger(cluster.awaitLeader(0), 0).size()).isEqualTo(6);
     }
@@ -79,7 +80,8 @@ class FailingDiskTest {
         cluster.machine("b").losePower();
         cluster.start("b");
 
-        cluster.write(1); // A disk in doubt would wait for c.
+        cluster.vouch();
+        cluster.write(1); // A disk that seemed damaged would still wait for c.
     }
 
     @Test
@@ -93,7 +95,8 @@ class FailingDiskTest {
             cluster.start("a");
             cluster.start("b");
 
-            cluster.write(1); // A disk in doubt would wait for c.
+            cluster.vouch();
+        cluster.write(1); // A disk that seemed damaged would still wait for c.
         }
     }
 }

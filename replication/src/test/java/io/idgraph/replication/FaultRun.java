@@ -22,7 +22,7 @@ final class FaultRun {
     private final int groups;
     private final Map<Integer, List<String>> wanted = new TreeMap<>();
     private final Map<String, Drive.Image> copies = new TreeMap<>();
-    private final Map<String, Drive.Image> witnessedCopies = new TreeMap<>();
+
 
     /** One disk forgets at a time. With two, acknowledged writes may really be gone. */
     private String forgetful;
@@ -40,8 +40,6 @@ final class FaultRun {
         Workload workload = new Workload(cluster, groups);
         cluster.awaitAgreement();
         world.runFor(1000);
-        TestCluster.ABC.forEach(
-                node -> witnessedCopies.put(node, cluster.drive(node).copy()));
         cluster.write(1);
         world.runFor(1500);
         if (world.chance(0.2)) {
@@ -96,7 +94,7 @@ final class FaultRun {
     private void strike(String node) {
         Machine machine = cluster.machine(node);
         int id = world.random().nextInt(groups);
-        switch (world.random().nextInt(21)) {
+        switch (world.random().nextInt(23)) {
             case 0 -> crash(node, machine::kill);
             case 1, 2 -> crash(node, machine::losePower);
             case 3 -> cluster.leaders(id).forEach(leader -> crash(leader, cluster.machine(leader)::losePower));
@@ -115,9 +113,10 @@ final class FaultRun {
             case 12 ->
                 cluster.leaders(id).forEach(leader -> cluster.group(leader, id).transferLeadership(node));
             case 13, 14, 15 -> wanted.put(id, anyThree());
-            case 16 -> copies.put(node, machine.drive().copy());
+            case 16 -> cluster.nodes.forEach(each -> copies.put(each, cluster.drive(each).copy()));
             case 17 -> machine.jumpWallClock(world.random().nextLong(-3_600_000, 3_600_000));
             case 18 -> takeBackWithoutReboot(node);
+            case 19, 20 -> takeBackDuringMove(node, id);
             default -> forget(node);
         }
     }
@@ -128,7 +127,6 @@ final class FaultRun {
         }
         Machine machine = cluster.machine(node);
         Drive drive = machine.drive();
-        boolean isWitnessed = forgetful == null && cluster.nodes.size() == 3;
         forgetful = node;
         hostBeforeForgetting = cluster.host(node);
         int kind = world.random().nextInt(4);
@@ -140,16 +138,14 @@ final class FaultRun {
             return;
         }
         crash(node, machine::losePower);
-        if (kind == 1 && copies.containsKey(node)) {
-            drive.restore(copies.get(node), false);
-        } else if (kind >= 2 && isWitnessed) {
-            drive.restore(witnessedCopies.get(node), true);
+        if (kind >= 1 && copies.containsKey(node)) {
+            drive.restore(copies.get(node), kind >= 2);
         } else {
             drive.wipe();
         }
     }
 
-    /** A volume snapshot of any age, with or without witnesses. The machine's memory must give it away. */
+    /** A volume snapshot of any age. The machine's memory must give it away. */
     private void takeBackWithoutReboot(String node) {
         Machine machine = cluster.machine(node);
         if ((forgetful != null && !hasRecovered(forgetful)) || !isUp(node)) {
@@ -164,6 +160,26 @@ final class FaultRun {
         briefly(() -> world.network().isolate(List.of(node, world.pick(cluster.nodes))), world.network()::heal);
         cluster.start(node);
         cluster.await("a start", () -> isUp(node));
+    }
+
+    /** Some replicas lag, and the disk goes back by a few steps of the move. */
+    private void takeBackDuringMove(String node, int id) {
+        if (forgetful != null && !hasRecovered(forgetful)) {
+            return;
+        }
+        wanted.put(id, anyThree());
+        pass(world.random().nextInt(600));
+        Drive.Image image = cluster.drive(node).copy();
+        cluster.drive(world.pick(cluster.nodes)).setSyncMicros(1000, 700_000);
+        briefly(() -> world.network().cutOneWay(world.pick(cluster.nodes), world.pick(cluster.nodes)), () -> {
+            world.network().heal();
+            cluster.nodes.forEach(this::speedUp);
+        });
+        pass(world.random().nextInt(1, 1500));
+        forgetful = node;
+        hostBeforeForgetting = cluster.host(node);
+        world.network().isolate(List.of(world.pick(cluster.nodes)));
+        briefly(() -> cluster.rebootOnSnapshot(node, image), world.network()::heal);
     }
 
     /** The snapshot is taken after the third has left, and the machine then loses its memory too. */

@@ -22,6 +22,7 @@ class ForgetfulDiskTest {
         COPIED_FILES,
         VOLUME_SNAPSHOT,
         DAMAGED_LOG,
+        BAD_SECTOR,
         NEWEST_SEGMENT_DELETED
     }
 
@@ -68,18 +69,14 @@ class ForgetfulDiskTest {
         cluster.assertWaitsForAAndLosesNothing();
     }
 
-    @ParameterizedTest
-    @ValueSource(strings = {"", "identity", "log-"})
-    void soIsOneWrittenOverTheFiles(String changedFiles) {
+    @Test
+    void soIsOneWrittenOverTheFilesBeforeAReboot() {
         writeAndRest();
         cluster.machine("c").kill();
         Drive.Image old = cluster.drive("b").copy();
-        writeAndRest();
         writeWhileOnlyAAndBHoldIt();
-        cluster.machine("b").losePower(); // With no note, and c as a witness, only the files' times can tell.
 
-        cluster.drive("b").overwrite(old, changedFiles, cluster.machine("b").wallMillis());
-        cluster.start("b");
+        cluster.rebootOnSnapshot("b", old);
         cluster.start("c");
 
         cluster.assertWaitsForAAndLosesNothing();
@@ -120,7 +117,7 @@ class ForgetfulDiskTest {
     }
 
     @Test
-    void damageInTheMiddleOfTheLogIsCaughtWithoutAWitness() {
+    void damageInTheMiddleOfTheLogIsCaught() {
         writeAndRest();
         cluster.machine("c").kill();
         cluster.write(0, 10, 50_000);
@@ -137,7 +134,7 @@ class ForgetfulDiskTest {
     void aWipedDiskObeysNoLeaderThatItMayHaveVotedOut() {
         cluster.world.network().cut("a", "c");
         cluster.machine("b").kill();
-        cluster.sendAs("b", "c", new Message.VoteRequest(40, Message.Ballot.HANDOVER, EntryId.NONE));
+        cluster.sendAs("b", "c", new Message.VoteRequest(40, Message.Ballot.HANDOVER, EntryId.NONE, 0));
         cluster.drive("b").wipe();
         List<Integer> terms = new ArrayList<>();
         cluster.drop((to, message) -> {
@@ -153,13 +150,7 @@ class ForgetfulDiskTest {
         assertThat(terms).isNotEmpty().allMatch(term -> term >= 40);
     }
 
-    @Test
-    void aMereRestartServesWithTheLaggard() {
-        writeWhileOnlyAAndBHoldIt();
-        cluster.machine("b").losePower();
 
-        assertBAndCServeEveryWrite();
-    }
 
     @Test
     void aKilledProcessServesWithALaggardThatLeftLongBefore() {
@@ -174,7 +165,7 @@ class ForgetfulDiskTest {
 
     /** To b and c this is the same as a volume snapshot of b, taken at its last moment and followed by more writes. */
     @Test
-    void aRebootThatOnlyTheAbsentNodeWitnessedWaitsForIt() {
+    void aRebootWaitsForTheAbsentNode() {
         cluster.machine("c").kill();
         cluster.world.runFor(3000);
         cluster.machine("a").kill();
@@ -269,6 +260,7 @@ class ForgetfulDiskTest {
             case COPIED_FILES -> drive.restore(old, false);
             case VOLUME_SNAPSHOT -> drive.restore(old, true);
             case DAMAGED_LOG -> drive.corrupt(drive.fileNames().getLast(), 700);
+            case BAD_SECTOR -> drive.breakSector(drive.fileNames().getLast(), 600);
             case NEWEST_SEGMENT_DELETED -> {
                 cluster.machine(node).start().disk().delete(drive.fileNames().getLast());
                 cluster.machine(node).kill();

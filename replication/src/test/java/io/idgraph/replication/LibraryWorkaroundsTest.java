@@ -64,7 +64,7 @@ class LibraryWorkaroundsTest {
     @Test
     void aRestartJustBeforeTheWindowTurnsLeavesNoHoleInIt() {
         TestCluster small =
-                TestCluster.ofThree(new ReplicationSettings(250, 1 << 20, 1, 1 << 30, 500, 0, 1 << 20, 0, 0));
+                TestCluster.ofThree(new ReplicationSettings(250, 1 << 20, 1, 1 << 30, 500, 0, 1 << 20, 0, 0, false));
         small.write(470);
         small.machine("c").kill();
         small.write(15);
@@ -87,7 +87,7 @@ class LibraryWorkaroundsTest {
 
         cluster.machine("a").kill();
         cluster.machine("b").kill();
-        cluster.sendAs("a", "c", new Message.VoteRequest(40, Message.Ballot.HANDOVER, EntryId.NONE));
+        cluster.sendAs("a", "c", new Message.VoteRequest(40, Message.Ballot.HANDOVER, EntryId.NONE, 0));
         cluster.drop((to, message) -> false);
 
         cluster.start("b");

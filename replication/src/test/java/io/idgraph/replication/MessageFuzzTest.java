@@ -41,8 +41,7 @@ class MessageFuzzTest {
                 "Pull",
                 "Pulled",
                 "FetchCheckpoint",
-                "CheckpointChunk",
-                "Marks"
+                "CheckpointChunk"
             })
     void noNodeStops(String kind) {
         int damagedRuns = 0;
@@ -86,7 +85,7 @@ class MessageFuzzTest {
         cluster.start("c");
         cluster.move(0, List.of("b", "c", "d"));
         cluster.write(0, 5, 10);
-        cluster.catchUpWithoutLeader("d");
+        cluster.restartOnOldCopy("d");
         cluster.awaitAgreement();
     }
 

@@ -10,7 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Losses that leave no sign in the files, and the honest restarts that must be told from them. */
+/** Losses that leave no sign in the files. */
 class SubtleLossTest {
     private final TestCluster cluster = TestCluster.ofThree(ReplicationSettings.defaults());
 
@@ -52,7 +52,7 @@ class SubtleLossTest {
         Drive.Image old = cluster.drive("b").copy();
         writeAndStop(false);
 
-        cluster.drive("b").overwrite(old, "", cluster.machine("b").wallMillis());
+        cluster.drive("b").restore(old, true);
 
         assertWaitsForAAndLosesNothing();
     }
@@ -89,7 +89,7 @@ class SubtleLossTest {
         assertWaitsForAAndLosesNothing();
     }
 
-    /** No witness has seen past it, so b passes for sound. Were it to elect c at once, a's writes would be gone. */
+    /** Were b to elect c at once, a's writes would be gone. */
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
     void aSnapshotOfTheLastMomentLosesNothingIfAllReturn(long seed) {
@@ -108,22 +108,7 @@ class SubtleLossTest {
         three.awaitAgreement();
     }
 
-    @Test
-    void aRebootedReplicaDoesNotWaitLongForALongerLogThatHasLeft() {
-        cluster.machine("b").losePower();
-        cluster.machine("c").kill();
-        cluster.propose("a", 0, 10);
-        cluster.world.runFor(100);
-        cluster.drop((to, message) -> TestCluster.carriesEntries(message));
-        cluster.start("b");
-        cluster.start("c");
-        cluster.world.runFor(300);
 
-        cluster.machine("a").kill();
-        cluster.drop((to, message) -> false);
-
-        cluster.write(1);
-    }
 
     @Test
     void aForgetfulReplicaGrantsNoVoteBeforeItHasCaughtUp() {
@@ -158,45 +143,11 @@ class SubtleLossTest {
                 .isEqualTo(cluster.history(0).size());
     }
 
-    @ParameterizedTest
-    @ValueSource(strings = {"a", "b", "c"})
-    void anyTwoServeAfterAllLosePowerTogether(String absent) {
-        cluster.world.runFor(1000);
-        cluster.write(5);
-        cluster.nodes.forEach(node -> cluster.machine(node).losePower());
 
-        cluster.nodes.stream().filter(node -> !node.equals(absent)).forEach(cluster::start);
 
-        cluster.write(1);
-    }
 
-    @Test
-    void theLastTwoToServeDoSoAgainAfterBothLosePower() {
-        cluster.machine("c").losePower();
-        cluster.world.runFor(5000);
-        writeAndStop(true);
 
-        cluster.start("a");
-        cluster.start("b");
 
-        cluster.write(1);
-    }
-
-    @Test
-    void aRebootedReplicaIsVouchedForByAnyNodeThatSawItsLastMoments() {
-        TestCluster four = new TestCluster(1, 4, 2, ReplicationSettings.defaults());
-        four.move(1, List.of("a", "b", "d"));
-        four.machine("c").kill();
-        four.world.runFor(5000);
-        four.write(5);
-        four.machine("a").kill();
-        four.machine("b").losePower();
-
-        four.start("b");
-        four.start("c");
-
-        four.write(1);
-    }
 
     private void writeAndStop(boolean rebooted) {
         cluster.write(3);

@@ -1,5 +1,6 @@
 package io.idgraph.replication;
 
+import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.idgraph.platform.Network;
@@ -59,8 +60,12 @@ final class TestCluster {
     }
 
     void start(String node) {
+        start(node, settings);
+    }
+
+    void start(String node, ReplicationSettings its) {
         var platform = machine(node).start();
-        ReplicaHost host = new ReplicaHost(platform, settings, id -> {
+        ReplicaHost host = new ReplicaHost(platform, its, id -> {
             Ledger ledger = new Ledger(world, histories.get(id));
             ledgers.put(node + id, ledger);
             return ledger;
@@ -195,19 +200,42 @@ final class TestCluster {
         running().forEach(node -> host(node).acceptLoss(gone));
     }
 
-    /** Restarts the node on a copy of its disk that is a few writes old, and keeps every leader from it for a while. */
-    void catchUpWithoutLeader(String node) {
+    /** Restarts the node on a copy of its disk that is a few writes old. */
+    void restartOnOldCopy(String node) {
         Drive.Image old = drive(node).copy();
         write(0, 3, 10);
         machine(node).kill();
         drive(node).restore(old, false);
         start(node);
-        await("a roll call", () -> host(node).self() != null);
-        world.runFor(10);
-        String leader = awaitLeader(0);
-        world.network().cutOneWay(leader, node);
         world.runFor(3000);
-        world.network().heal();
+    }
+
+    void vouch() {
+        await("the disks being read", () -> running().stream().allMatch(node -> host(node).self() != null));
+        running().forEach(node -> host(node).vouch());
+    }
+
+    List<Stall> stalls() {
+        return running().stream().flatMap(node -> host(node).stalls().stream()).toList();
+    }
+
+    /** Nothing on the disk or in the machine's memory shows this. */
+    void rebootOnSnapshot(String node, Drive.Image snapshot) {
+        machine(node).losePower();
+        drive(node).restore(snapshot, true);
+        start(node);
+    }
+
+    void assertServesNothing(String... these) {
+        assertThat(world.runUntil(
+                        () -> Stream.of(these).anyMatch(node -> leaders(0).contains(node)), 20_000))
+                .as("leading")
+                .isFalse();
+    }
+
+    /** Of the message being filtered. */
+    String sender() {
+        return world.currentMachine() == null ? "" : world.currentMachine().name();
     }
 
     /** For when b and c run, and only a is sure to hold every write. */

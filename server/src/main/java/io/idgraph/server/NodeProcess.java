@@ -1,5 +1,6 @@
 package io.idgraph.server;
 
+import java.nio.file.Files;
 import io.idgraph.cluster.Node;
 import io.idgraph.control.Control;
 import io.idgraph.control.api.NodeInfo;
@@ -50,15 +51,28 @@ public final class NodeProcess implements AutoCloseable {
 
     /** Prepares an empty directory for one of a new cluster's three founders. Any other node starts without this. */
     public static void format(Path dataDirectory) throws IOException {
+        change(dataDirectory, "format", ReplicaHost::format);
+        ClusterMembership.format(dataDirectory);
+    }
+
+    /** Declares that a stopped node's directory was put back from a snapshot. */
+    public static void markRestored(Path dataDirectory) throws IOException {
+        if (!Files.isDirectory(dataDirectory)) {
+            throw new IOException(dataDirectory + " is no directory");
+        }
+        change(dataDirectory, "mark", ReplicaHost::markRestored);
+    }
+
+    private static void change(Path dataDirectory, String verb, Function<Disk, CompletableFuture<Void>> how)
+            throws IOException {
         try (SystemLoop loop = new SystemLoop();
                 FileDisk disk = new FileDisk(dataDirectory, loop)) {
-            CompletableFuture.supplyAsync(() -> ReplicaHost.format(disk), loop)
+            CompletableFuture.supplyAsync(() -> how.apply(disk), loop)
                     .thenCompose(Function.identity())
                     .join();
-            ClusterMembership.format(dataDirectory);
         } catch (CompletionException e) {
             Throwable cause = e.getCause() == null ? e : e.getCause();
-            throw new IOException("cannot format " + dataDirectory + ": " + cause.getMessage(), cause);
+            throw new IOException("cannot " + verb + " " + dataDirectory + ": " + cause.getMessage(), cause);
         }
     }
 

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** A machine's storage, which outlives its processes, and the faults it can have. */
@@ -64,18 +65,32 @@ public final class Drive {
 
     /** Flips one bit of one file, and returns its name, or null if all files are empty. */
     public @Nullable String corrupt() {
+        return damageAnywhere(this::corrupt);
+    }
+
+    /** The same, but a whole sector becomes unreadable. */
+    public @Nullable String breakSector() {
+        return damageAnywhere(this::breakSector);
+    }
+
+    private @Nullable String damageAnywhere(ObjIntConsumer<String> damage) {
         List<String> names =
                 fileNames().stream().filter(name -> file(name).size() > 0).toList();
         if (names.isEmpty()) {
             return null;
         }
         String name = world.pick(names);
-        corrupt(name, world.random().nextInt(file(name).size()));
+        damage.accept(name, world.random().nextInt(file(name).size()));
         return name;
     }
 
     public void corrupt(String name, int position) {
         file(name).flipBit(position, world.random().nextInt(Byte.SIZE));
+    }
+
+    /** Every read of the sector that holds this position fails from now on. */
+    public void breakSector(String name, int position) {
+        file(name).breakSector(position);
     }
 
     /** Where a file's content ends, whatever room was reserved after it. */
@@ -108,11 +123,7 @@ public final class Drive {
         replaceFiles(copyOf(image.files, sameIdentities));
     }
 
-    /** Writes an old copy over the files, which keep their identities. Those with the prefix show the time of it. */
-    public void overwrite(Image image, String namePrefix, long wallMillis) {
-        restore(image, true);
-        files.forEach((name, file) -> file.changedMillis = name.startsWith(namePrefix) ? wallMillis : 0);
-    }
+
 
     public List<String> fileNames() {
         return new ArrayList<>(files.keySet());

@@ -14,9 +14,9 @@ final class Inode {
     private Contents cached = new Contents();
     private Contents durable = new Contents();
     private long changes;
+    private int badPosition = -1;
 
-    /** Only touching and overwriting set it. */
-    long changedMillis;
+
 
     Inode(World world, long identity) {
         this.world = world;
@@ -33,6 +33,15 @@ final class Inode {
 
     void read(int position, byte[] target, int offset, int length) {
         System.arraycopy(cached.bytes, position, target, offset, length);
+    }
+
+    boolean isReadable(long position, int length) {
+        long badSector = Math.floorDiv(badPosition, SECTOR_BYTES) * (long) SECTOR_BYTES;
+        return length == 0 || position >= badSector + SECTOR_BYTES || position + length <= badSector;
+    }
+
+    void breakSector(int position) {
+        badPosition = position;
     }
 
     void write(int position, byte[] bytes) {

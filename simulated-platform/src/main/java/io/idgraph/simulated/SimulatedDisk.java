@@ -78,16 +78,9 @@ final class SimulatedDisk implements Disk {
         return existing(name).identity();
     }
 
-    @Override
-    public long changedMillis(String name) throws IOException {
-        return existing(name).changedMillis;
-    }
 
-    @Override
-    public void touch(String name) throws IOException {
-        requireRunning();
-        existing(name).changedMillis = loop.wallMillis();
-    }
+
+
 
     @Override
     public void note(byte[] bytes) {
@@ -186,6 +179,9 @@ final class SimulatedDisk implements Disk {
         public void read(long position, byte[] target, int offset, int length) throws IOException {
             if (position + length > size()) {
                 throw new EOFException();
+            }
+            if (!inode.isReadable(position, length)) {
+                throw new IOException("Input/output error");
             }
             inode.read((int) position, target, offset, length);
         }

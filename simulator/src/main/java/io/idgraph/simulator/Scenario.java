@@ -30,7 +30,7 @@ record Scenario(
 
     /** Checkpoints at nearly every heartbeat, so that restarts and catching up go through them. */
     private static final ReplicationSettings RESTLESS =
-            new ReplicationSettings(250, 2 << 10, 1 << 10, 8 << 10, 50, 1 << 10, 4 << 20, 4 << 10, 0);
+            new ReplicationSettings(250, 2 << 10, 1 << 10, 8 << 10, 50, 1 << 10, 4 << 20, 4 << 10, 0, false);
 
     static Scenario draw(World world) {
         List<TenantPlan> tenants = IntStream.range(0, world.pick(List.of(1, 1, 2, 3)))
@@ -57,6 +57,9 @@ record Scenario(
         all.stream().filter(_ -> world.chance(share)).forEach(faults::add);
         if (world.chance(0.3)) {
             faults.addAll(List.of(Fault.AMBUSH, Fault.AMBUSH));
+        }
+        if (world.chance(0.2)) {
+            faults.add(Fault.OLD_SNAPSHOT);
         }
         return faults;
     }

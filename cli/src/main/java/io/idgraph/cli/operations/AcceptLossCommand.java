@@ -74,11 +74,14 @@ public final class AcceptLossCommand implements Callable<Integer> {
         int id = stall.path("id").asInt();
         terminal.say("%s %s: best copy on %s; forgetful: %s; absent: %s"
                 .formatted(
-                        id == 0 ? "The control group" : "Shard " + id,
+                        VouchCommand.nameOf(id),
                         stall.path("reopening").asBoolean() ? "reopens" : "waits",
                         stall.path("best").asText(),
                         names(stall.path("forgetful")),
                         names(stall.path("absent"))));
+        if (!yes && stall.path("cause").asText().equals("unproven_disks")) {
+            terminal.say("  Nothing need be lost: " + stall.path("explanation").asText());
+        }
     }
 
     private static boolean hasStall(JsonNode report, boolean reopening) {

@@ -98,6 +98,12 @@ public final class NodeCommand implements Callable<Integer> {
                     "How long a node that takes many small writes gathers them. More saves CPU and delays acknowledgments. Default: ${DEFAULT-VALUE}")
     private long beatMillis = NodeSettings.defaults().beat().longestMillis();
 
+    @Option(
+            names = "--trust-disk",
+            description = "Promise that this volume is never restored from a snapshot unless marked with"
+                    + " 'idgraph mark-restored'. After a reboot the node then waits for no absent peer.")
+    private boolean trustsDisk;
+
     @Option(names = "--plain-http", description = "Serve clients without TLS, as behind a proxy that ends it.")
     private boolean plainHttp;
 
@@ -127,7 +133,7 @@ public final class NodeCommand implements Callable<Integer> {
     }
 
     private NodeSettings tuned(NodeSettings defaults) {
-        NodeSettings paced = defaults.withSyncIntervalMillis(syncIntervalMillis).withLongestBeatMillis(beatMillis);
+        NodeSettings paced = (trustsDisk ? defaults.withTrustedDisk() : defaults).withSyncIntervalMillis(syncIntervalMillis).withLongestBeatMillis(beatMillis);
         NodeSettings settings = eventsKept == null ? paced : paced.withEventsKept(eventsKept);
         return rebuildAfterSeconds == null
                 ? settings

@@ -49,4 +49,7 @@ public interface Administration {
 
     /** Has every node {@linkplain io.idgraph.replication.Replicas#acceptLoss reopen} what it can. Never fails. */
     CompletableFuture<StallReport> acceptLoss(List<String> gone);
+
+    /** {@linkplain io.idgraph.replication.Replicas#vouch Vouches} for the disks of those of these nodes that answer. */
+    CompletableFuture<StallReport> vouch(List<String> nodes);
 }

@@ -17,6 +17,9 @@ public enum Ask {
     STALLS,
     /** The same, after it has reopened those that it can. */
     ACCEPT_LOSS,
+    /** The same, after it has taken the word for its disk, if it is among the nodes named. */
+    VOUCH,
+
     /** To the control leader, like all below: an update that has everything committed before the call. */
     REFRESH,
     HEARTBEAT,

@@ -96,11 +96,7 @@ public final class Heartbeats {
                     firstContact.complete(null);
                     replicas.foundGroups(copy.catalog());
                     replicas.obey(copy.catalog(), reply.list(LeaderTransfer::read));
-                    if (replicas.mayLackGroups()) {
-                        // A heartbeat may have been answered by a leader that is out of date.
-                        link.refresh(loop.millis() + CALL_MILLIS)
-                                .thenRun(() -> loop.execute(() -> replicas.recordPastGroups(copy.catalog())));
-                    }
+                    
                 }));
     }
 }

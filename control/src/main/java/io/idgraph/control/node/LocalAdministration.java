@@ -141,6 +141,15 @@ public final class LocalAdministration implements Administration {
         return StallSurvey.run(link, Ask.ACCEPT_LOSS, gone);
     }
 
+    @Override
+    public CompletableFuture<StallReport> vouch(List<String> nodes) {
+        return nodes.stream()
+                .filter(node -> !link.knownNodes().contains(node))
+                .findFirst()
+                .map(node -> ServiceException.<StallReport>failed(Failure.NOT_FOUND, "there is no node named " + node))
+                .orElseGet(() -> StallSurvey.run(link, Ask.VOUCH, nodes));
+    }
+
     private CompletableFuture<List<NodeProblem>> surveyProblems() {
         List<NodeProblem> found = new ArrayList<>();
         List<CompletableFuture<Boolean>> answers = link.knownNodes().stream()

@@ -50,18 +50,9 @@ public final class LocalReplicas {
         }
     }
 
-    boolean mayLackGroups() {
-        return replicas.mayLackGroups();
-    }
 
-    /** Only for a catalog that has all that was committed before this process started. */
-    void recordPastGroups(Catalog catalog) {
-        foundGroups(catalog);
-        replicas.recordPastGroups(catalog.groups().stream()
-                .filter(group -> group.founders().contains(Objects.requireNonNull(replicas.self())))
-                .map(ShardEntry::id)
-                .toList());
-    }
+
+
 
     Report report(Catalog catalog, List<Problem> problems) {
         Member member = replicas.self();

@@ -1,5 +1,10 @@
 package io.idgraph.control.node;
 
+import io.idgraph.platform.Problem;
+import io.idgraph.control.catalog.ShardEntry;
+import io.idgraph.rpc.Failure;
+import io.idgraph.replication.Member;
+import io.idgraph.rpc.ServiceException;
 import io.idgraph.control.api.StallReport;
 import io.idgraph.control.message.Ask;
 import io.idgraph.replication.Replicas;
@@ -16,20 +21,40 @@ import java.util.concurrent.CompletableFuture;
 public final class StallSurvey {
     private StallSurvey() {}
 
-    /** Answers {@link Ask#STALLS} or {@link Ask#ACCEPT_LOSS}. */
+    /** Answers {@link Ask#STALLS}, {@link Ask#ACCEPT_LOSS} or {@link Ask#VOUCH}. */
     public static ByteWriter answer(Ask ask, ByteReader in, Replicas replicas, ByteWriter out) {
-        List<String> gone = in.list(ByteReader::string);
+        List<String> named = in.list(ByteReader::string);
         if (ask == Ask.ACCEPT_LOSS) {
-            replicas.acceptLoss(gone);
+            replicas.acceptLoss(named);
+        } else if (ask == Ask.VOUCH && named.contains(selfOf(replicas))) {
+            replicas.vouch();
         }
         return out.list(replicas.stalls(), Stall::write);
     }
 
-    static CompletableFuture<StallReport> run(ControlLink link, Ask ask, List<String> gone) {
+    public static List<Problem> problems(Replicas replicas) {
+        return replicas.stalls().stream()
+                .map(stall -> new Problem(
+                        "stalled_shard",
+                        (stall.group() == ShardEntry.CONTROL_GROUP ? "The control group" : "Shard " + stall.group())
+                                + " serves nothing: "
+                                + stall.explanation()))
+                .toList();
+    }
+
+    private static String selfOf(Replicas replicas) {
+        Member self = replicas.self();
+        if (self == null) {
+            throw new ServiceException(Failure.UNAVAILABLE, "this node is still reading its disk");
+        }
+        return self.node();
+    }
+
+    static CompletableFuture<StallReport> run(ControlLink link, Ask ask, List<String> named) {
         List<Stall> stalls = new ArrayList<>();
         List<String> silent = new ArrayList<>(link.knownNodes());
         List<CompletableFuture<Boolean>> answers = link.knownNodes().stream()
-                .map(node -> link.askPeer(node, ask, out -> out.strings(gone))
+                .map(node -> link.askPeer(node, ask, out -> out.strings(named))
                         .thenApply(reply -> {
                             stalls.addAll(reply.list(Stall::read));
                             return silent.remove(node);

@@ -96,16 +96,9 @@ public final class FileDisk implements Disk, AutoCloseable {
         return born * 31 + inode;
     }
 
-    @Override
-    public long changedMillis(String name) throws IOException {
-        return ((FileTime) Files.getAttribute(path(name), "unix:ctime")).toMillis();
-    }
 
-    /** Where files have no time of birth the JDK gives the modification time instead, so that must stay as it is. */
-    @Override
-    public void touch(String name) throws IOException {
-        Files.setLastModifiedTime(path(name), Files.getLastModifiedTime(path(name)));
-    }
+
+
 
     @Override
     public void note(byte[] bytes) {

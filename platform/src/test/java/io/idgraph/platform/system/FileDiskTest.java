@@ -118,18 +118,7 @@ class FileDiskTest {
         assertThat(disk.identity("c")).isNotEqualTo(identity);
     }
 
-    @Test
-    void aTouchKeepsTheTimeThatStandsInForABirthTime() throws IOException, InterruptedException {
-        fileHolding("a", 1);
-        FileTime modified = Files.getLastModifiedTime(directory.resolve("a"));
-        long changed = disk.changedMillis("a");
-        Thread.sleep(30);
 
-        disk.touch("a");
-
-        assertThat(Files.getLastModifiedTime(directory.resolve("a"))).isEqualTo(modified);
-        assertThat(disk.changedMillis("a")).isGreaterThan(changed);
-    }
 
     @Test
     void servesOneNodeAtATime() throws IOException {

@@ -37,6 +37,10 @@ final class CheckpointFetch {
         return over;
     }
 
+    boolean isReceiving() {
+        return !over && writer != null;
+    }
+
     void askNext() {
         if (!over) {
             awaitingChunk = true;

@@ -98,6 +98,11 @@ public final class Checkpoints {
         return fetch != null && !fetch.isOver();
     }
 
+    /** Whether a fetch is under way that its source has answered. */
+    public boolean isReceiving() {
+        return fetch != null && fetch.isReceiving();
+    }
+
     public void fetchFrom(String source, long minIndex) {
         if (!isFetching() && context.store().canWrite()) {
             cancelWriting();
@@ -129,6 +134,12 @@ public final class Checkpoints {
             job.cancel();
             job = null;
         }
+    }
+
+    /** Deletes the checkpoint of a replica that has no log. */
+    public void drop() {
+        cancelFetching();
+        context.store().discard(CheckpointFiles.name(store.id()));
     }
 
     public void cancelFetching() {

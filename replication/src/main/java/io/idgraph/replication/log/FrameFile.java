@@ -19,7 +19,7 @@ public final class FrameFile {
     public static final int FRAME_HEADER_BYTES = 16;
 
     private static final int MAGIC = 0x52474449; // "IDGR"
-    private static final int VERSION = 2;
+    private static final int VERSION = 3;
     private static final int SECTOR_BYTES = 512;
     private static final int SCAN_BYTES = 1 << 20;
 
@@ -173,7 +173,12 @@ public final class FrameFile {
             throw new CorruptFileException("the file is cut short");
         }
         byte[] bytes = new byte[length];
-        file.read(offset, bytes, 0, length);
+        try {
+            file.read(offset, bytes, 0, length);
+        } catch (IOException e) {
+            // The kernel has already tried again. Peers can make good a bad sector just as they can bad bits.
+            throw new CorruptFileException("cannot read offset " + offset + ": " + e);
+        }
         return bytes;
     }
 }

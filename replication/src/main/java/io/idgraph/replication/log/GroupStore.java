@@ -1,7 +1,7 @@
 package io.idgraph.replication.log;
 
+import io.idgraph.replication.model.Trust;
 import io.idgraph.replication.model.CommitPoint;
-import io.idgraph.replication.model.Doubt;
 import io.idgraph.replication.model.Entry;
 import io.idgraph.replication.model.EntryId;
 import io.idgraph.replication.model.Membership;
@@ -22,9 +22,8 @@ public final class GroupStore {
 
     private int term;
     private @Nullable String votedFor;
-    private Doubt doubt = Doubt.LOST;
-    private @Nullable ReplicaState floor;
-    private @Nullable ReplicaState provisionalFloor;
+    private Trust trust = Trust.LOST;
+    private @Nullable CommitPoint removal;
     private CommitPoint settled = CommitPoint.NONE;
 
     private boolean saved;
@@ -33,7 +32,7 @@ public final class GroupStore {
     private long checkpointIndex;
     private long checkpointBytes;
 
-    /** A group that the disk has no record of starts in doubt: an earlier disk of this node may have held it. */
+    /** A group that the disk has no record of starts as lost: an earlier disk of this node may have held it. */
     GroupStore(int id, SharedLog shared) {
         this.id = id;
         this.shared = shared;
@@ -55,19 +54,13 @@ public final class GroupStore {
         return votedFor;
     }
 
-    public Doubt doubt() {
-        return doubt;
+    public Trust trust() {
+        return trust;
     }
 
-    /** The log that this replica may once have had. It neither votes nor answers until it has it again; then null. */
-    public @Nullable ReplicaState floor() {
-        return floor != null ? floor : provisionalFloor;
-    }
 
-    /** A floor that is neither stored nor claimed in roll calls, and may be given up again with null. */
-    public void setProvisionalFloor(@Nullable ReplicaState standing) {
-        provisionalFloor = standing;
-    }
+
+
 
     /** A recent committed position that is on record. Raft restarts from here, whatever the checkpoints do. */
     public CommitPoint settled() {
@@ -105,22 +98,20 @@ public final class GroupStore {
         return hasLog() ? new CommitPoint(log.idAt(commitIndex), membersAt(commitIndex)) : CommitPoint.NONE;
     }
 
-    public ReplicaState standing() {
-        return floor != null
-                ? new ReplicaState(term, floor.last(), floor.members(), floor.committed(), doubt)
-                : logStanding();
+    /** A removed replica speaks for the entry that removed it, so that a peer with an old list finds the new members. */
+    public ReplicaState state(boolean isWhole, boolean isLeader) {
+        return removal != null && !removal.entry().isBefore(log.last())
+                ? new ReplicaState(term, removal.entry(), removal.members(), removal, trust, false, false)
+                : new ReplicaState(term, log.last(), members(), committed(), trust, isWhole, isLeader);
     }
 
-    /** The standing that the log itself gives, whatever the floor. */
-    public ReplicaState logStanding() {
-        return new ReplicaState(term, log.last(), members(), committed(), doubt);
-    }
+
 
     /** Gives every founder the same first entry. */
-    public void found(Membership founders, Doubt initialDoubt) {
+    public void found(Membership founders, Trust initialTrust) {
         StoredEntry first = new StoredEntry(1, Entry.of(0, founders));
         append(first);
-        doubt = initialDoubt;
+        trust = initialTrust;
         adopt(new CommitPoint(first.id(), founders));
     }
 
@@ -144,14 +135,7 @@ public final class GroupStore {
                 settle();
             }
         }
-        if (provisionalFloor != null && !log.last().isBefore(provisionalFloor.last())) {
-            provisionalFloor = null;
         }
-        if (floor != null && hasLog() && !log.last().isBefore(floor.last())) {
-            floor = null;
-            save();
-        }
-    }
 
     public void settle() {
         adopt(committed());
@@ -169,18 +153,18 @@ public final class GroupStore {
         checkpointIndex = 0;
     }
 
-    public void raiseDoubt(Doubt level) {
-        if (level.compareTo(doubt) > 0) {
-            doubt = level;
+    void distrust(Trust level) {
+        if (level.isWorseThan(trust)) {
+            trust = level;
             save();
         }
     }
 
-    /** Ends a doubt by assuming the most that this replica can have promised: a vote in this term, and this log. */
-    public void resolveDoubt(int highestTerm, String self, ReplicaState best) {
-        doubt = Doubt.NONE;
-        floor = best;
-        vote(highestTerm, self);
+    /** Lets the replica count again. It may have voted in its term and forgotten, so it votes for nobody else in it. */
+    public void prove(String self) {
+        trust = Trust.PROVEN;
+        removal = null;
+        vote(term, self);
     }
 
     /** Gives up an entry that cannot be read back. A committed one can be made good from a checkpoint. */
@@ -190,14 +174,14 @@ public final class GroupStore {
             log.dropThrough(index);
         } else {
             clearLog();
-            raiseDoubt(Doubt.LOST);
+            distrust(Trust.LOST);
         }
     }
 
     /** Drops the log of a replica whose removal is committed at this position. */
-    public void dismiss(CommitPoint removal) {
-        floor = new ReplicaState(term, removal.entry(), removal.members(), removal, Doubt.NONE);
-        doubt = doubt == Doubt.NONE ? Doubt.NONE : Doubt.LOST;
+    public void dismiss(CommitPoint position) {
+        removal = position;
+        trust = Trust.LOST;
         settled = CommitPoint.NONE;
         commitIndex = 0;
         checkpointIndex = 0;
@@ -219,15 +203,24 @@ public final class GroupStore {
 
     void write(ByteWriter out) {
         out.constant(RecordKind.GROUP).i32(id).varint(term).optionalString(votedFor);
-        settled.write(out).constant(doubt).optional(floor, ReplicaState::write);
+        settled.write(out).constant(trust).optional(removal, CommitPoint::write);
     }
 
     void read(ByteReader in) {
-        term = in.smallVarint();
-        votedFor = in.optional(ByteReader::string);
-        settled = CommitPoint.read(in);
-        doubt = in.constant(Doubt.values());
-        floor = in.optional(ReplicaState::read);
+        restore(
+                in.smallVarint(),
+                in.optional(ByteReader::string),
+                CommitPoint.read(in),
+                in.constant(Trust.values()),
+                in.optional(CommitPoint::read));
+    }
+
+    void restore(int term, @Nullable String votedFor, CommitPoint settled, Trust trust, @Nullable CommitPoint removal) {
+        this.term = term;
+        this.votedFor = votedFor;
+        this.settled = settled;
+        this.trust = trust;
+        this.removal = removal;
         saved = true;
     }
 

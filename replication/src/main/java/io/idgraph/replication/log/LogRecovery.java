@@ -1,7 +1,7 @@
 package io.idgraph.replication.log;
 
+import io.idgraph.replication.model.Trust;
 import io.idgraph.platform.Disk;
-import io.idgraph.replication.model.Doubt;
 import io.idgraph.replication.model.Entry;
 import io.idgraph.replication.model.EntryId;
 import io.idgraph.wire.ByteReader;
@@ -17,7 +17,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Reads the log back, a step at a time. A last frame with a part missing is a torn write that nobody was told of.
- * Anything else that is bad is damage: the log is kept up to there, and the disk is put in doubt.
+ * Anything else that is bad is damage: the log is kept up to there, and the disk counts as lost.
  */
 final class LogRecovery {
     private static final Logger LOG = LoggerFactory.getLogger(LogRecovery.class);
@@ -25,17 +25,18 @@ final class LogRecovery {
     private static final RecordKind[] KINDS = RecordKind.values();
 
     private final Disk disk;
-    private final DiskHistory history;
+    private final DiskRecord record;
     private final IntFunction<GroupStore> groups;
     private final NavigableSet<Long> numbers = new TreeSet<>();
     private final List<Segment> chain = new ArrayList<>();
     private int finishedSegments;
     private boolean isLastFrameDamaged;
-    private Doubt doubt = Doubt.NONE;
+    private boolean wasUnchecked;
+    private Trust trust = Trust.PROVEN;
 
-    LogRecovery(Disk disk, DiskHistory history, IntFunction<GroupStore> groups) {
+    LogRecovery(Disk disk, DiskRecord record, IntFunction<GroupStore> groups) {
         this.disk = disk;
-        this.history = history;
+        this.record = record;
         this.groups = groups;
     }
 
@@ -54,20 +55,20 @@ final class LogRecovery {
                 }
             }
         }
-        if (doubt == Doubt.NONE
+        if (trust == Trust.PROVEN
                 && !chain.isEmpty()
                 && chain.getLast().link.identity() != Segment.directoryIdentity(disk)) {
-            outOfDate("The data directory is a copy");
+            outOfDate("The data directory is a copy, or was marked as restored");
         }
     }
 
     /** Returns whether there is more to read. */
     boolean step() throws IOException {
         if (finishedSegments == chain.size()) {
-            if (!chain.isEmpty() && chain.getFirst().number > history.firstSegment && doubt != Doubt.LOST) {
+            if (!chain.isEmpty() && chain.getFirst().number > record.firstSegment && trust != Trust.LOST) {
                 damaged(chain.getFirst().link.previousNumber(), new CorruptFileException("the file is missing"));
             }
-            if (doubt == Doubt.NONE && !chain.isEmpty()) {
+            if (trust == Trust.PROVEN && !chain.isEmpty()) {
                 checkAge();
             }
             return false;
@@ -86,10 +87,8 @@ final class LogRecovery {
                 }
             }
         } catch (CorruptFileException e) {
-            if (!isNewest || segment.length == Segment.RECORDS_OFFSET || segment.file.hasFrameAfter(segment.length)) {
+            if (!isNewest || !endsInBadFrame(segment)) {
                 cutAfterDamage(segment, e);
-            } else {
-                isLastFrameDamaged = !segment.file.looksTorn(segment.length);
             }
         } catch (MalformedException e) {
             cutAfterDamage(segment, e);
@@ -98,8 +97,8 @@ final class LogRecovery {
         return true;
     }
 
-    Doubt doubt() {
-        return doubt;
+    Trust trust() {
+        return trust;
     }
 
     List<Segment> chain() {
@@ -117,17 +116,28 @@ final class LogRecovery {
         return strays.stream().map(Segment::name).toList();
     }
 
-    /** The note is exact. Without it there are only signs, and a witness must confirm that there are none. */
-    private void checkAge() throws IOException {
+    /** Whether nothing follows the frame that could not be read, which may then be a torn write. */
+    private boolean endsInBadFrame(Segment segment) throws IOException {
+        try {
+            if (segment.length == Segment.RECORDS_OFFSET || segment.file.hasFrameAfter(segment.length)) {
+                return false;
+            }
+            isLastFrameDamaged = !segment.file.looksTorn(segment.length);
+            return true;
+        } catch (CorruptFileException unreadableSector) {
+            return false;
+        }
+    }
+
+    /** Only the note can prove a disk: a snapshot looks just like the disk of a machine that lost power at that moment. */
+    private void checkAge() {
         switch (SyncNote.judge(disk, chain)) {
-            case WHOLE -> {}
+            case WHOLE -> trust = wasUnchecked ? Trust.UNPROVEN : Trust.PROVEN;
             case CUT_SHORT -> outOfDate("The log ends before the point that this machine last synced it to");
             case UNKNOWN -> {
-                history.witnesses = history.witnesses.afterReboot();
+                trust = Trust.UNPROVEN;
                 if (isLastFrameDamaged) {
                     outOfDate("The log's last frame is damaged");
-                } else if (OverwriteGuard.wasOverwritten(disk, history, chain.getLast())) {
-                    outOfDate("The data directory was changed after its log's last record");
                 }
             }
         }
@@ -135,7 +145,7 @@ final class LogRecovery {
 
     private void outOfDate(String evidence) {
         LOG.warn("{}, so the disk may be out of date", evidence);
-        doubt = Doubt.OLD;
+        trust = Trust.OLD;
     }
 
     private void replayFrame(Segment segment) throws IOException {
@@ -154,8 +164,13 @@ final class LogRecovery {
                 }
                 case CLEAR -> groups.apply(in.i32()).log().clear(EntryId.read(in));
                 case GROUP -> groups.apply(in.i32()).read(in);
-                case DISK -> history.read(in);
-                case WITNESSES -> history.witnesses = LastWitnesses.read(in);
+                case DISK -> {
+                    record.read(in);
+                    wasUnchecked = false;
+                }
+                case OLD_GROUP -> OldRecords.readGroup(groups.apply(in.i32()), in);
+                case OLD_DISK -> OldRecords.readDisk(in, record);
+                case OLD_WITNESSES -> wasUnchecked = OldRecords.readWitnesses(in);
             }
         }
         segment.lastFrameOffset = segment.length;
@@ -174,6 +189,6 @@ final class LogRecovery {
                 "{} is damaged ({}); its groups will catch up from their peers",
                 Segment.name(number),
                 cause.getMessage());
-        doubt = Doubt.LOST;
+        trust = Trust.LOST;
     }
 }

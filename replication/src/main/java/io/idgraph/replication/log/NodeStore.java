@@ -1,12 +1,11 @@
 package io.idgraph.replication.log;
 
+import io.idgraph.replication.model.Trust;
 import io.idgraph.platform.Disk;
 import io.idgraph.platform.Loop;
 import io.idgraph.platform.Platform;
 import io.idgraph.replication.Member;
 import io.idgraph.replication.ReplicationSettings;
-import io.idgraph.replication.model.DiskMark;
-import io.idgraph.replication.model.Doubt;
 import io.idgraph.wire.ByteWriter;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -41,9 +40,10 @@ public final class NodeStore {
     private final Disk disk;
     private final ReplicationSettings settings;
     private final SharedLog log;
-    private final DiskHistory history;
+    private final DiskRecord record;
     private final Map<Integer, GroupStore> groups = new TreeMap<>();
 
+    private Trust trustAtStart = Trust.PROVEN;
     private boolean hasDamagedFiles;
     private long freeBytes;
     private boolean isFull;
@@ -53,8 +53,8 @@ public final class NodeStore {
         this.disk = platform.disk();
         this.settings = settings;
         this.log = new SharedLog(platform, settings, this::writeAllStates);
-        // Stands unless recovery finds a history.
-        this.history = new DiskHistory(loop.random().nextLong(Member.FOUNDER + 1, Long.MAX_VALUE), loop.wallMillis());
+        // Stands unless recovery finds a record.
+        this.record = new DiskRecord(loop.random().nextLong(Member.FOUNDER + 1, Long.MAX_VALUE));
     }
 
     public static CompletableFuture<Void> format(Disk disk, Predicate<String> isOtherFile) {
@@ -65,9 +65,20 @@ public final class NodeStore {
                 }
             }
             ByteWriter frame = FrameFile.newFrame();
-            new DiskHistory(Member.FOUNDER, 0).write(frame);
+            new DiskRecord(Member.FOUNDER).write(frame);
             Segment first = Segment.draft(disk, 0, FORMAT_SALT, Segment.NO_NUMBER, 0);
             return first.publish(disk, frame).whenComplete((done, failure) -> first.file.close());
+        });
+    }
+
+    /** Has the next start take the directory for a copy, by ending the file whose identity the log remembers. */
+    public static CompletableFuture<Void> markRestored(Disk disk) {
+        return IoSteps.start(() -> {
+            if (disk.list().stream().allMatch(name -> Segment.numberOf(name) == Segment.NO_NUMBER)) {
+                throw new IOException("the directory holds no node's data");
+            }
+            disk.delete(Segment.IDENTITY_NAME);
+            return disk.syncDirectory();
         });
     }
 
@@ -76,7 +87,7 @@ public final class NodeStore {
      * read at all stops the node.
      */
     public void recover(OtherFiles others, Runnable whenDone) {
-        LogRecovery recovery = new LogRecovery(disk, history, this::group);
+        LogRecovery recovery = new LogRecovery(disk, record, this::group);
         try {
             recovery.open();
         } catch (IOException e) {
@@ -89,8 +100,15 @@ public final class NodeStore {
         return log;
     }
 
-    public DiskHistory history() {
-        return history;
+
+
+    public long incarnation() {
+        return record.incarnation;
+    }
+
+    /** A disk that has gone back may have held the group before, and no disk can be sure that it has not. */
+    public Trust trustInNewGroups() {
+        return trustAtStart.isForgetful() ? Trust.OLD : Trust.UNPROVEN;
     }
 
     public GroupStore group(int id) {
@@ -115,44 +133,15 @@ public final class NodeStore {
         return canWrite() && freeBytes >= RESERVES_KEPT_FROM_CHECKPOINTS * settings.reservedDiskBytes();
     }
 
-    public void saveHistory() {
-        history.write(log.record());
-    }
 
-    public void saveWitnesses(LastWitnesses witnesses) {
-        if (!witnesses.equals(history.witnesses)) {
-            history.witnesses = witnesses;
-            witnesses.write(log.record());
-        }
-    }
 
-    /** Raises the disk's mark, and calls back once that is durable. */
-    public void saveNextMark(Consumer<DiskMark> whenSynced) {
-        history.advance(loop.wallMillis());
-        saveHistory();
-        DiskMark mark = history.mark();
-        long markedMillis = history.markedMillis;
-        log.afterSync(() -> {
-            OverwriteGuard.markSynced(disk, markedMillis, loop.wallMillis());
-            whenSynced.accept(mark);
-        });
-    }
 
-    /** Puts every group in doubt, and starts a generation of marks that is at least this one. */
-    public void distrust(Doubt level, long generation) {
-        history.startGeneration(
-                Math.max(generation, loop.wallMillis()), loop.random().nextLong());
-        saveHistory();
 
-        groups.values().forEach(group -> group.raiseDoubt(level));
-    }
 
-    /** Puts these groups on record, so that none is founded here again, and trusts the disk with any later one. */
-    public void recordPastGroups(Collection<Integer> ids) {
-        ids.stream().map(this::group).filter(group -> !group.isSaved()).forEach(GroupStore::save);
-        history.mayLackGroups = false;
-        saveHistory();
-    }
+
+
+
+
 
     /** The log's size limit, lowered when the disk is short of space. */
     public long logBytesMax() {
@@ -176,7 +165,7 @@ public final class NodeStore {
         for (GroupStore group : groups.values()) {
             first = Math.min(first, group.log().segmentAfter(keepAfter.applyAsLong(group)));
         }
-        if (first > Math.max(history.firstSegment, segments.getFirst().number)) {
+        if (first > Math.max(record.firstSegment, segments.getFirst().number)) {
             deleteSegmentsBefore(first);
         }
         if (hasDamagedFiles && hasMadeGoodAllDamage()) {
@@ -200,23 +189,20 @@ public final class NodeStore {
                 return;
             }
             log.resume(recovery.chain(), recovery.firstFreeNumber());
-            history.firstSegment = recovery.chain().isEmpty()
+            record.firstSegment = recovery.chain().isEmpty()
                     ? recovery.firstFreeNumber()
                     : recovery.chain().getFirst().number;
             groups.values().forEach(GroupStore::recovered);
             hasDamagedFiles = disk.list().stream().anyMatch(name -> name.startsWith(DAMAGED_PREFIX));
-            others.recover(recovery.doubt() == Doubt.NONE);
+            others.recover(!recovery.trust().isForgetful());
         } catch (IOException e) {
             throw unreadable(e);
         }
-        history.startRun(loop.random().nextLong());
-        // Without a fresh mark, this run's first segment would look like a restored one.
-        history.advance(loop.wallMillis());
-        saveHistory();
-        if (recovery.doubt() != Doubt.NONE) {
-            distrust(recovery.doubt(), 0);
-        }
-        log.afterSync(() -> recovery.strays().forEach(name -> setAside(name, recovery.doubt() == Doubt.LOST)));
+        // This shares the run's first frame, so it is durable before a new note can vouch for the disk.
+        trustAtStart = recovery.trust();
+        groups.values().forEach(group -> group.distrust(trustAtStart));
+        record.write(log.record());
+        log.afterSync(() -> recovery.strays().forEach(name -> setAside(name, recovery.trust() == Trust.LOST)));
         measureFreeSpace();
         log.afterSync(whenDone);
     }
@@ -251,7 +237,7 @@ public final class NodeStore {
     private boolean hasMadeGoodAllDamage() {
         List<GroupStore> held =
                 groups.values().stream().filter(GroupStore::hasLog).toList();
-        return !held.isEmpty() && held.stream().allMatch(group -> group.doubt() == Doubt.NONE && group.floor() == null);
+        return !held.isEmpty() && held.stream().allMatch(group -> group.trust() == Trust.PROVEN);
     }
 
     private void deleteDamagedFiles() {
@@ -265,8 +251,8 @@ public final class NodeStore {
 
     private void deleteSegmentsBefore(long number) {
         groups.values().forEach(group -> group.log().dropSegmentsBefore(number));
-        history.firstSegment = number;
-        saveHistory();
+        record.firstSegment = number;
+        record.write(log.record());
         log.afterSync(() -> {
             while (log.segments().getFirst().number < number) {
                 Segment oldest = log.segments().removeFirst();
@@ -286,8 +272,7 @@ public final class NodeStore {
     }
 
     private void writeAllStates(ByteWriter out) {
-        history.write(out);
-        history.witnesses.write(out);
+        record.write(out);
         groups.values().stream().filter(GroupStore::isSaved).forEach(group -> group.write(out));
     }
 }

@@ -6,10 +6,12 @@ enum RecordKind {
     ENTRY,
     /** Drops all entries of one group. */
     CLEAR,
+    /** Written up to file version 2, like the next two. {@link OldRecords} reads them. */
+    OLD_GROUP,
+    OLD_DISK,
+    OLD_WITNESSES,
     /** The whole of a {@link GroupStore}'s state apart from entries. */
     GROUP,
-    /** The whole {@link DiskHistory}. */
-    DISK,
-    /** The {@link LastWitnesses}. New in version 2. */
-    WITNESSES
+    /** The {@link DiskRecord}. */
+    DISK
 }

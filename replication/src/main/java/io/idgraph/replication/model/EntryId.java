@@ -5,12 +5,17 @@ import io.idgraph.wire.ByteWriter;
 import io.idgraph.wire.MalformedException;
 
 /** Names an entry, and with it the whole log up to that entry. */
-public record EntryId(int term, long index) {
+public record EntryId(int term, long index) implements Comparable<EntryId> {
     public static final EntryId NONE = new EntryId(0, 0);
 
     /** Raft's test of which log is more up to date. */
     public boolean isBefore(EntryId other) {
-        return term != other.term ? term < other.term : index < other.index;
+        return compareTo(other) < 0;
+    }
+
+    @Override
+    public int compareTo(EntryId other) {
+        return term != other.term ? Integer.compare(term, other.term) : Long.compare(index, other.index);
     }
 
     public ByteWriter write(ByteWriter out) {

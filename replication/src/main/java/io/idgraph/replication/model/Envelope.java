@@ -10,7 +10,6 @@ import io.idgraph.replication.model.Message.FetchCheckpoint;
 import io.idgraph.replication.model.Message.Forward;
 import io.idgraph.replication.model.Message.Forwarded;
 import io.idgraph.replication.model.Message.Hurry;
-import io.idgraph.replication.model.Message.Marks;
 import io.idgraph.replication.model.Message.Probe;
 import io.idgraph.replication.model.Message.ProbeAck;
 import io.idgraph.replication.model.Message.Pull;
@@ -44,7 +43,6 @@ public record Envelope(int group, Message message) {
         PULLED,
         FETCH,
         CHUNK,
-        MARKS,
         HURRY,
         FORWARD,
         FORWARDED
@@ -71,9 +69,9 @@ public record Envelope(int group, Message message) {
                         .varint(m.previousIndex())
                         .varint(m.retryAfterIndex());
             case VoteRequest m ->
-                m.last().write(out.constant(Kind.VOTE_REQUEST).varint(m.term()).constant(m.ballot()));
+                m.last().write(out.constant(Kind.VOTE_REQUEST).varint(m.term()).constant(m.ballot())).i64(m.startId());
             case Vote m ->
-                out.constant(Kind.VOTE).varint(m.term()).bool(m.isTrial()).bool(m.granted());
+                out.constant(Kind.VOTE).varint(m.term()).bool(m.isTrial()).bool(m.granted()).i64(m.startId());
             case TakeOver m -> m.last().write(out.constant(Kind.TAKE_OVER).varint(m.term()));
             case Probe m -> {
                 out.constant(Kind.PROBE).varint(m.term()).varint(m.round());
@@ -89,8 +87,8 @@ public record Envelope(int group, Message message) {
             case Hurry _ -> out.constant(Kind.HURRY);
             case Call m -> m.caller().write(out.constant(Kind.CALL).i64(m.nonce()));
             case Answer m -> {
-                m.presence().write(out.constant(Kind.ANSWER).i64(m.nonce()));
-                m.yours().write(out).bool(m.releases());
+                m.state().write(out.constant(Kind.ANSWER).i64(m.nonce()));
+                out.bool(m.releases());
             }
             case Pull m -> writePull(m, out.constant(Kind.PULL));
             case Pulled m -> {
@@ -105,7 +103,7 @@ public record Envelope(int group, Message message) {
                         .varint(m.offset())
                         .varint(m.nextOffset())
                         .blob(m.frame());
-            case Marks m -> m.checked().write(m.yours().write(m.mine().write(out.constant(Kind.MARKS))));
+
         }
         return out.toBytes();
     }
@@ -129,20 +127,20 @@ public record Envelope(int group, Message message) {
             case FORWARDED -> new Forwarded(in.string(), readAppend(in));
             case APPENDED -> new Appended(in.smallVarint(), in.varint(), index(in));
             case REFUSED -> new Refused(in.smallVarint(), index(in), index(in));
-            case VOTE_REQUEST -> new VoteRequest(in.smallVarint(), in.constant(Ballot.values()), EntryId.read(in));
-            case VOTE -> new Vote(in.smallVarint(), in.bool(), in.bool());
+            case VOTE_REQUEST -> new VoteRequest(in.smallVarint(), in.constant(Ballot.values()), EntryId.read(in), in.i64());
+            case VOTE -> new Vote(in.smallVarint(), in.bool(), in.bool(), in.i64());
             case TAKE_OVER -> new TakeOver(in.smallVarint(), EntryId.read(in));
             case PROBE -> new Probe(in.smallVarint(), in.varint(), readStamp(in), index(in));
             case PROBE_ACK ->
                 new ProbeAck(in.smallVarint(), in.varint(), readStamp(in), index(in), index(in), in.bool(), in.bool());
             case HURRY -> new Hurry();
             case CALL -> new Call(in.i64(), ReplicaState.read(in));
-            case ANSWER -> new Answer(in.i64(), Presence.read(in), DiskMark.read(in), in.bool());
+            case ANSWER -> new Answer(in.i64(), ReplicaState.read(in), in.bool());
             case PULL -> readPull(in);
             case PULLED -> new Pulled(readPull(in), EntryId.read(in), index(in), in.list(Entry::read));
             case FETCH -> new FetchCheckpoint(index(in), in.i64(), index(in));
             case CHUNK -> new CheckpointChunk(in.i64(), index(in), index(in), in.blob());
-            case MARKS -> new Marks(DiskMark.read(in), DiskMark.read(in), DiskMark.read(in));
+
         };
     }
 
@@ -165,7 +163,7 @@ public record Envelope(int group, Message message) {
     }
 
     private static ByteWriter writePull(Pull pull, ByteWriter out) {
-        return pull.floor().write(out).varint(pull.afterIndex());
+        return pull.target().write(out).varint(pull.afterIndex());
     }
 
     private static Pull readPull(ByteReader in) {

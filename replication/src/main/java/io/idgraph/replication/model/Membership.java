@@ -7,6 +7,9 @@ import java.util.stream.Stream;
 
 /** The nodes of a group. Learners get the log but have no say. */
 public record Membership(List<String> voters, List<String> learners) {
+    /** How many voters a group has between moves. */
+    public static final int VOTERS = 3;
+
     public static final Membership NONE = new Membership(List.of(), List.of());
 
     public Membership {

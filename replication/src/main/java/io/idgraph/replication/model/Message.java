@@ -31,9 +31,10 @@ public sealed interface Message {
     /** The follower lacks the entry at {@code previousIndex}, and suggests where to go on from. */
     record Refused(int term, long previousIndex, long retryAfterIndex) implements Raft {}
 
-    record VoteRequest(int term, Ballot ballot, EntryId last) implements Raft {}
+    /** The vote echoes {@code startId}: a candidate whose disk went back may stand twice in one term. */
+    record VoteRequest(int term, Ballot ballot, EntryId last, long startId) implements Raft {}
 
-    record Vote(int term, boolean isTrial, boolean granted) implements Raft {}
+    record Vote(int term, boolean isTrial, boolean granted, long startId) implements Raft {}
 
     /** Tells a follower to stand for election at once. */
     record TakeOver(int term, EntryId last) implements Raft {}
@@ -67,18 +68,18 @@ public sealed interface Message {
     /** A reader is waiting at the sender, so its leader should hold back no entries or news of commits. */
     record Hurry() implements Message {}
 
+    /** A roll call. The nonce is drawn anew whenever the caller may have forgotten something. */
     record Call(long nonce, ReplicaState caller) implements Message {}
 
     /**
      * The answer to a roll call.
      *
-     * @param yours the newest mark that the answering node has of the caller's disk
      * @param releases the group was reopened here after this roll call began, so the caller's old promises are void
      */
-    record Answer(long nonce, Presence presence, DiskMark yours, boolean releases) implements Message {}
+    record Answer(long nonce, ReplicaState state, boolean releases) implements Message {}
 
-    /** Asks a replica that need not lead for its next entries, if its log reaches the floor. */
-    record Pull(EntryId floor, long afterIndex) implements Message {}
+    /** Asks a replica that need not lead for its next entries, if its log reaches the target. */
+    record Pull(EntryId target, long afterIndex) implements Message {}
 
     /** Entries to follow {@code previous}, which is later than was asked for if the log no longer goes back so far. */
     record Pulled(Pull pull, EntryId previous, long commitIndex, List<Entry> entries) implements Message {}
@@ -88,10 +89,5 @@ public sealed interface Message {
 
     record CheckpointChunk(long fileId, long offset, long nextOffset, byte[] frame) implements Message {}
 
-    /**
-     * An exchange of disk marks between nodes. It belongs to no group.
-     *
-     * @param checked the last mark that the receiver quoted and the sender's disk could account for
-     */
-    record Marks(DiskMark mine, DiskMark yours, DiskMark checked) implements Message {}
+
 }

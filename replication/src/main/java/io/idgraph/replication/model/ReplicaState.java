@@ -2,23 +2,23 @@ package io.idgraph.replication.model;
 
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
-
 /**
  * What a replica says of itself in a roll call.
  *
+ * @param last the end of its log, or the entry that removed it
  * @param members the members as of {@code last}, which may not be committed yet
+ * @param isWhole it can build its state machine up to {@code last} without help
  */
-public record ReplicaState(int term, EntryId last, Membership members, CommitPoint committed, Doubt doubt) {
-    /** The one with the more up-to-date log, or else the one that knows more of it to be committed. */
-    public ReplicaState better(ReplicaState other) {
-        boolean isBehind =
-                last.equals(other.last) ? committed.index() < other.committed.index() : last.isBefore(other.last);
-        return isBehind ? other : this;
+public record ReplicaState(
+        int term, EntryId last, Membership members, CommitPoint committed, Trust trust, boolean isWhole, boolean isLeader) {
+    /** The end of what the group could go on from, were this replica the only one left. */
+    public EntryId held() {
+        return isWhole ? last : EntryId.NONE;
     }
 
     public void write(ByteWriter out) {
         last.write(out.varint(term));
-        committed.write(members.write(out)).constant(doubt);
+        committed.write(members.write(out)).constant(trust).bool(isWhole).bool(isLeader);
     }
 
     public static ReplicaState read(ByteReader in) {
@@ -27,6 +27,8 @@ public record ReplicaState(int term, EntryId last, Membership members, CommitPoi
                 EntryId.read(in),
                 Membership.read(in),
                 CommitPoint.read(in),
-                in.constant(Doubt.values()));
+                in.constant(Trust.values()),
+                in.bool(),
+                in.bool());
     }
 }

@@ -35,20 +35,21 @@ final class LibraryMessages {
                 .build();
     }
 
-    static Message.Raft fromLibrary(RaftMessage message) {
+    /** The start ID is that of the candidate, for a vote as for its request. */
+    static Message.Raft fromLibrary(RaftMessage message, long startId) {
         int term = message.getTerm();
         return switch (message) {
             case AppendEntriesSuccessResponse m ->
                 new Message.Appended(term, m.getFlowControlSequenceNumber(), m.getLastLogIndex());
             case PreVoteRequest m ->
-                new Message.VoteRequest(term, Ballot.TRIAL, new EntryId(m.getLastLogTerm(), m.getLastLogIndex()));
+                new Message.VoteRequest(term, Ballot.TRIAL, new EntryId(m.getLastLogTerm(), m.getLastLogIndex()), startId);
             case VoteRequest m ->
                 new Message.VoteRequest(
                         term,
                         m.isSticky() ? Ballot.ORDINARY : Ballot.HANDOVER,
-                        new EntryId(m.getLastLogTerm(), m.getLastLogIndex()));
-            case PreVoteResponse m -> new Message.Vote(term, true, m.isGranted());
-            case VoteResponse m -> new Message.Vote(term, false, m.isGranted());
+                        new EntryId(m.getLastLogTerm(), m.getLastLogIndex()), startId);
+            case PreVoteResponse m -> new Message.Vote(term, true, m.isGranted(), startId);
+            case VoteResponse m -> new Message.Vote(term, false, m.isGranted(), startId);
 
             default -> throw new IllegalArgumentException("never sent: " + message.getClass());
         };

@@ -50,9 +50,10 @@ public final class RaftCore {
     private final LibraryExecutor executor;
     private final RaftNodeImpl node;
     private final RaftState state;
+    private final long startId;
 
     private @Nullable AppendSender sender;
-    private Message.@Nullable Append handling;
+    private Message.@Nullable Raft handling;
     private long forwardedIndex;
     private long forwardingUntilMillis = Long.MIN_VALUE;
     private long syncRequestedIndex;
@@ -68,6 +69,7 @@ public final class RaftCore {
         this.disk = disk;
         this.store = store;
         this.owner = owner;
+        this.startId = loop.random().nextLong();
         this.window = settings.windowEntries();
         this.heartbeatMillis = settings.heartbeatMillis();
         this.forwardBytes = settings.forwardBytes();
@@ -216,7 +218,7 @@ public final class RaftCore {
             case Message.Vote m when m.isTrial() && m.term() > state.term() + 1 -> node.toFollower(m.term());
             default -> {
                 if (admits(message)) {
-                    handling = message instanceof Message.Append append ? append : null;
+                    handling = message;
                     node.handle(LibraryMessages.toLibrary(store.id(), new Endpoint(from), message));
                     executor.execute(() -> afterHandling(from, message));
                 }
@@ -235,8 +237,11 @@ public final class RaftCore {
         return switch (message) {
             // Its own request is still waiting for the disk. Encouraging a rival now would split the vote.
             case Message.VoteRequest m when m.ballot() == Message.Ballot.TRIAL && unsentBallots > 0 -> false;
-            case Message.VoteRequest _ -> store.floor() == null;
-            case Message.Vote m -> !m.isTrial() || mayStand();
+            // MicroRaft repeats a vote without looking at the log, which may have gone back since.
+            case Message.VoteRequest m when m.ballot() != Message.Ballot.TRIAL && m.term() == state.term() ->
+                !m.last().isBefore(store.log().last());
+            case Message.VoteRequest _ -> true;
+            case Message.Vote m -> m.startId() == startId && (!m.isTrial() || mayStand());
             case Message.TakeOver _ -> mayStand();
             case Message.Append m ->
                 disk.canWrite() || m.entries().stream().noneMatch(entry -> entry.kind() == Entry.Kind.PROPOSAL);
@@ -249,7 +254,6 @@ public final class RaftCore {
     private boolean mayStand() {
         return state.isVotingMember(state.localEndpoint())
                 && loop.millis() >= standFromMillis
-                && store.floor() == null
                 && !disk.log().isFailing()
                 && owner.isFitToLead();
     }
@@ -293,7 +297,7 @@ public final class RaftCore {
 
     private void refuse(String leader, AppendEntriesFailureResponse refusal) {
         long previous = refusal.getExpectedNextIndex() - 1;
-        if (handling != null && handling.isOldest() && handling.term() == state.term()) {
+        if (handling instanceof Message.Append append && append.isOldest() && append.term() == state.term()) {
             owner.needsCheckpoint(leader, previous);
         } else {
             long last = store.log().lastIndex();
@@ -342,11 +346,17 @@ public final class RaftCore {
                 case AppendEntriesFailureResponse m -> refuse(to, m);
                 case AppendEntriesSuccessResponse m when m.getFlowControlSequenceNumber() == 0 -> {}
                 case PreVoteRequest _ when !mayStand() -> {}
-                case PreVoteRequest _, PreVoteResponse _ -> owner.send(to, LibraryMessages.fromLibrary(message));
-                case VoteRequest m -> requestVote(to, LibraryMessages.fromLibrary(m));
-                case VoteResponse m when m.isGranted() -> grantVote(to, LibraryMessages.fromLibrary(m));
-                default -> sendWhenSynced(to, LibraryMessages.fromLibrary(message));
+                case PreVoteRequest _, PreVoteResponse _ -> owner.send(to, translate(message));
+                case VoteRequest m -> requestVote(to, translate(m));
+                case VoteResponse m when m.isGranted() -> grantVote(to, translate(m));
+                default -> sendWhenSynced(to, translate(message));
             }
+        }
+
+        private Message translate(RaftMessage message) {
+            boolean isVote = message instanceof VoteResponse || message instanceof PreVoteResponse;
+            return LibraryMessages.fromLibrary(
+                    message, isVote && handling instanceof Message.VoteRequest request ? request.startId() : startId);
         }
 
         @Override

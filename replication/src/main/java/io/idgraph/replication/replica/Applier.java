@@ -1,5 +1,6 @@
 package io.idgraph.replication.replica;
 
+import io.idgraph.replication.recovery.AppliedState;
 import io.idgraph.replication.StateMachine;
 import io.idgraph.replication.checkpoint.CheckpointReader;
 import io.idgraph.replication.log.CorruptFileException;
@@ -18,7 +19,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Brings a replica's state machine up to the commit index: from its checkpoint, then from its log, in short steps. */
-final class Applier {
+final class Applier implements AppliedState {
     private static final Logger LOG = LoggerFactory.getLogger(Applier.class);
     private static final int STEP_BYTES = 1 << 20;
     private static final int STEP_ENTRIES = 512;
@@ -43,13 +44,13 @@ final class Applier {
         this.replica = replica;
     }
 
-    /** The state machine, once it is fully restored. */
-    @Nullable
-    StateMachine machine() {
+    @Override
+    public @Nullable StateMachine machine() {
         return loading == null ? machine : null;
     }
 
-    long appliedIndex() {
+    @Override
+    public long appliedIndex() {
         return machine() == null ? 0 : index;
     }
 
@@ -61,33 +62,35 @@ final class Applier {
         return new CommitPoint(new EntryId(term, index), members);
     }
 
-    /** Whether the state can only come from another node. */
-    boolean isStranded() {
+    @Override
+    public boolean isStranded() {
         return !store.hasLog()
                 || (machine == null && store.checkpointIndex() < store.log().baseIndex());
     }
 
-    /** Does any work there is, on a later turn of the loop, so that the state machine is never re-entered. */
-    void wake() {
+    @Override
+    public void wake() {
         if (!stepScheduled && hasWork()) {
             stepScheduled = true;
             context.loop().execute(this::step);
         }
     }
 
-    /** Only for a {@link Reopening}, which ends it with {@link #startOver}. */
-    void applyUncommitted() {
+    @Override
+    public void applyUncommitted() {
         appliesUncommitted = true;
         wake();
     }
 
-    void startOver() {
+    @Override
+    public void startOver() {
         appliesUncommitted = false;
         discard();
         wake();
     }
 
-    void discard() {
+    @Override
+    public void discard() {
         if (machine != null) {
             replica.machineClosing();
             machine.close();
@@ -191,7 +194,7 @@ final class Applier {
             members = Objects.requireNonNullElse(entry.members(), members);
             bytes += entry.length();
             if (payload != null) {
-                replica.applied(index, target.apply(payload));
+                replica.entryApplied(index, target.apply(payload));
             }
         }
         replica.afterApplying();

@@ -130,6 +130,21 @@ final class Leadership {
         }
     }
 
+    /** An unproven follower answers no probe, so its roll call is what tells of it, and of any later term. */
+    void recovering(String node, int itsTerm) {
+        if (store.members().contains(node)) {
+            rounds.follower(node).isRecovering = true;
+            if (itsTerm > term) {
+                raft.stepDown(itsTerm);
+            }
+        }
+    }
+
+    /** Whether its first entry has long failed to commit, though a majority answers its probes. */
+    boolean cannotOpen() {
+        return heartbeats > STALLED_HEARTBEATS_MAX && store.committed().entry().term() < term;
+    }
+
     /** The least that any follower still in touch has of the log. */
     long slowestMatchIndex() {
         long slowest = Long.MAX_VALUE;
@@ -171,7 +186,7 @@ final class Leadership {
     /** Two voters can survive no failure, so this does not wait for a heartbeat. */
     private boolean awaitsPromotion() {
         Membership members = store.members();
-        return members.voters().size() < Reconciler.VOTERS
+        return members.voters().size() < Membership.VOTERS
                 && !members.learners().isEmpty()
                 && !isChanging();
     }

@@ -12,8 +12,6 @@ import org.jspecify.annotations.Nullable;
  * removes itself, so that never happens.
  */
 final class Reconciler {
-    static final int VOTERS = 3;
-
     private Reconciler() {}
 
     sealed interface Step {}
@@ -31,13 +29,13 @@ final class Reconciler {
             Predicate<String> hasFailed) {
         String learner =
                 members.learners().isEmpty() ? null : members.learners().getFirst();
-        if (learner != null && members.voters().size() < VOTERS && isCaughtUp.test(learner)) {
+        if (learner != null && members.voters().size() < Membership.VOTERS && isCaughtUp.test(learner)) {
             return new Change(members.promoting(learner));
         }
         if (wanted.isEmpty()) {
             return null;
         }
-        if (members.voters().size() > VOTERS) {
+        if (members.voters().size() > Membership.VOTERS) {
             return dropVoter(members, leader, wanted, isCaughtUp, hasFailed);
         }
         if (learner != null && !wanted.contains(learner)) {
@@ -71,7 +69,7 @@ final class Reconciler {
         List<String> others = members.without(leader).voters();
         for (String voter : others) {
             boolean restAreWell = others.stream().allMatch(node -> node.equals(voter) || isCaughtUp.test(node));
-            if (!wanted.contains(voter) && (restAreWell || (hasFailed.test(voter) && others.size() == VOTERS))) {
+            if (!wanted.contains(voter) && (restAreWell || (hasFailed.test(voter) && others.size() == Membership.VOTERS))) {
                 return new Change(members.without(voter));
             }
         }

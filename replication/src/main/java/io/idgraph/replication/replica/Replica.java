@@ -1,5 +1,13 @@
 package io.idgraph.replication.replica;
 
+import io.idgraph.replication.recovery.Admission;
+import io.idgraph.replication.recovery.AppliedState;
+import java.util.List;
+import io.idgraph.replication.recovery.LogCopy;
+import io.idgraph.replication.recovery.RecoveryOwner;
+import io.idgraph.replication.recovery.Rescue;
+import io.idgraph.replication.Stall;
+import io.idgraph.replication.model.Trust;
 import io.idgraph.replication.Group;
 import io.idgraph.replication.StateMachine;
 import io.idgraph.replication.checkpoint.CheckpointFiles;
@@ -8,11 +16,9 @@ import io.idgraph.replication.checkpoint.Checkpoints;
 import io.idgraph.replication.log.CorruptFileException;
 import io.idgraph.replication.log.GroupStore;
 import io.idgraph.replication.model.CommitPoint;
-import io.idgraph.replication.model.Doubt;
 import io.idgraph.replication.model.EntryId;
 import io.idgraph.replication.model.Membership;
 import io.idgraph.replication.model.Message;
-import io.idgraph.replication.model.Presence;
 import io.idgraph.replication.node.NodeContext;
 import io.idgraph.replication.raft.RaftCore;
 import io.idgraph.replication.raft.RaftOwner;
@@ -25,7 +31,7 @@ import org.slf4j.LoggerFactory;
  * This node's part in one group, and the wiring between its pieces. {@link Admission} says when Raft may run, Raft says
  * what is committed, and the {@link Applier} follows at its own pace.
  */
-public final class Replica implements RaftOwner, CheckpointOwner {
+final class Replica implements RaftOwner, CheckpointOwner, RecoveryOwner {
     private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
 
     private final NodeContext context;
@@ -34,64 +40,76 @@ public final class Replica implements RaftOwner, CheckpointOwner {
     private final Admission admission;
     private final Checkpoints checkpoints;
     private final Freshness freshness;
-    private final LogCopier copier;
     private final Rescue rescue;
     private final Group group;
 
     private @Nullable RaftCore raft;
     private @Nullable Leadership leadership;
 
-    /** It answers only once it has applied as much as it held at its start, or had to catch up on. */
+    /** It answers only once it has applied as much as it held at its start. */
     private long answerFromIndex;
 
-    public Replica(NodeContext context, GroupStore store) {
+    Replica(NodeContext context, GroupStore store) {
         this.context = context;
         this.store = store;
         this.freshness = new Freshness(context.loop());
         this.applier = new Applier(context, store, this);
         this.admission = new Admission(context, store, this);
         this.checkpoints = new Checkpoints(context, store, this);
-        this.copier = new LogCopier(context, store, this);
-        this.rescue = new Rescue(context, store, this, applier, admission);
+        this.rescue = new Rescue(context, store, this, admission);
         this.group = new ReplicaGroup(this, store, freshness);
     }
 
-    public Group group() {
+    Group group() {
         return group;
     }
 
+    @Override
+    public AppliedState applied() {
+        return applier;
+    }
+
+    @Override
     public Checkpoints checkpoints() {
         return checkpoints;
     }
 
-    public Rescue rescue() {
+    Rescue rescue() {
         return rescue;
     }
 
-    public boolean awaitsAdmission() {
-        return store.hasLog() && !admission.isAdmitted();
+
+
+    boolean mayAnswer() {
+        return raft != null && applier.appliedIndex() >= Math.max(1, answerFromIndex);
     }
 
-    public boolean mayAnswer() {
-        return raft != null && store.floor() == null && applier.appliedIndex() >= Math.max(1, answerFromIndex);
+    void found(Membership founders) {
+        store.found(founders, context.store().trustInNewGroups());
+        start();
     }
 
-    public void found(Membership founders) {
-        store.found(founders, context.store().history().mayLackGroups() ? Doubt.OLD : Doubt.NONE);
-        rejoin();
-    }
-
-    /** Stops taking part until a new roll call allows it. */
-    public void rejoin() {
+    /** Takes part at once if proven, and otherwise once a new roll call allows it. */
+    void start() {
         stopRaft();
-        admission.reset();
-        if (admission.isWanted() && !rescue.isReopening()) {
-            applier.wake();
-            admission.call();
+        applier.wake();
+        admission.start();
+    }
+
+    void vouch() {
+        if (!rescue.isReopening()) {
+            admission.vouch();
         }
     }
 
-    public void heartbeat() {
+    @Nullable
+    Stall stall() {
+        return leadership != null && leadership.cannotOpen()
+                ? new Stall(store.id(), Stall.Cause.TERM_NOT_OPEN, context.self(), List.of(), List.of(), List.of())
+                : rescue.stall();
+    }
+
+    void heartbeat() {
         rescue.heartbeat();
         if (rescue.isReopening()) {
             return;
@@ -99,20 +117,18 @@ public final class Replica implements RaftOwner, CheckpointOwner {
         admission.heartbeat();
         checkpoints.heartbeat();
         applier.wake();
-        fetchIfStranded();
-        catchUp();
         if (leadership != null) {
             leadership.heartbeat();
         }
     }
 
-    public void suspect(String node) {
+    void suspect(String node) {
         if (raft != null) {
             raft.suspect(node);
         }
     }
 
-    public void receive(String from, Message message) {
+    void receive(String from, Message message) {
         if (rescue.isReopening()) {
             return;
         }
@@ -140,23 +156,17 @@ public final class Replica implements RaftOwner, CheckpointOwner {
                 }
             }
             case Message.Call m -> {
-                if (leadership != null && m.caller().doubt() != Doubt.NONE) {
-                    leadership.rounds().follower(from).isRecovering = true;
+                if (leadership != null && m.caller().trust() != Trust.PROVEN) {
+                    leadership.recovering(from, m.caller().term());
                 }
                 admission.called(from, m);
             }
             case Message.Answer m -> admission.answered(from, m);
-            case Message.Pull m -> copier.serve(from, m);
-            case Message.Pulled m -> {
-                if (admission.isAdmitted() && !admission.hearsLeader() && copier.wants(from, m)) {
-                    stopRaft();
-                    copier.take(m);
-                    restartRaft();
-                }
-            }
+            case Message.Pull m -> LogCopy.serve(context, store, this, from, m);
+            case Message.Pulled m -> admission.pulled(from, m);
             case Message.FetchCheckpoint m -> checkpoints.serve(from, m);
             case Message.CheckpointChunk m -> checkpoints.received(from, m);
-            case Message.Marks _ -> throw new IllegalArgumentException("marks belong to no group");
+
         }
     }
 
@@ -188,9 +198,7 @@ public final class Replica implements RaftOwner, CheckpointOwner {
         if (leadership != null) {
             leadership.wake();
         }
-        boolean isBehind = store.floor() != null || answerFromIndex == Long.MAX_VALUE;
-        long held = store.floor() != null ? Long.MAX_VALUE : store.log().lastIndex();
-        answerFromIndex = isBehind ? held : Math.min(answerFromIndex, held);
+        answerFromIndex = Math.min(answerFromIndex, store.log().lastIndex());
         applier.wake();
     }
 
@@ -217,14 +225,10 @@ public final class Replica implements RaftOwner, CheckpointOwner {
         }
     }
 
-    Presence presence() {
-        return new Presence(
-                store.standing(),
-                applier.isStranded() ? EntryId.NONE : store.log().last(),
-                admission.isAdmitted());
-    }
 
-    boolean isRaftLeader() {
+
+    @Override
+    public boolean isRaftLeader() {
         return raft != null && raft.isLeader();
     }
 
@@ -254,7 +258,8 @@ public final class Replica implements RaftOwner, CheckpointOwner {
         return leadership == null ? Long.MAX_VALUE : leadership.slowestMatchIndex();
     }
 
-    void stopRaft() {
+    @Override
+    public void stopRaft() {
         if (raft != null) {
             raft.stop();
             raft = null;
@@ -262,14 +267,14 @@ public final class Replica implements RaftOwner, CheckpointOwner {
         endLeadership();
     }
 
-    void restartRaft() {
+    @Override
+    public void restartRaft() {
         stopRaft();
-        if (admission.isAdmitted() && store.hasLog()) {
-            answerFromIndex = Long.MAX_VALUE;
+        if (store.trust() == Trust.PROVEN && store.hasLog()) {
+            answerFromIndex = store.log().lastIndex();
             raft = new RaftCore(context.platform(), context.settings(), context.store(), store, this);
             raft.start();
         }
-        fetchIfStranded();
     }
 
     @Override
@@ -282,23 +287,14 @@ public final class Replica implements RaftOwner, CheckpointOwner {
         }
         applier.wake();
         restartRaft();
+        admission.checkpointInstalled();
     }
 
-    void dismiss(CommitPoint removal) {
-        LOG.info("Group {} has left this node", store.id());
-        stopRaft();
-        applier.discard();
-        store.dismiss(removal);
-        dropCheckpoint();
-        admission.reset();
-    }
 
-    void dropCheckpoint() {
-        checkpoints.cancelFetching();
-        context.store().discard(CheckpointFiles.name(store.id()));
-    }
 
-    void applied(long index, @Nullable Object result) {
+
+
+    void entryApplied(long index, @Nullable Object result) {
         if (leadership != null) {
             leadership.applied(index, result);
         }
@@ -347,27 +343,16 @@ public final class Replica implements RaftOwner, CheckpointOwner {
                         context.store().canWrite()));
     }
 
-    private void fetchIfStranded() {
-        if (admission.isAdmitted() && admission.isWanted() && applier.isStranded() && !checkpoints.isFetching()) {
-            String source = admission.likelySource();
-            if (source != null) {
-                checkpoints.fetchFrom(source, 0);
-            }
-        }
-    }
 
-    private void catchUp() {
-        if (raft != null && store.floor() != null && !checkpoints.isFetching()) {
-            copier.heartbeat(admission.hearsLeader() ? null : admission.holderOfBestLog());
-        }
-    }
+
+
 
     private void loseEntry(long index) {
         if (index > store.log().baseIndex() && index <= store.log().lastIndex()) {
             if (index > store.commitIndex()) {
                 stopRaft();
                 store.lose(index);
-                rejoin();
+                start();
             } else {
                 store.lose(index);
             }

@@ -73,7 +73,7 @@ final class ReplicaGroup implements Group {
     public boolean isSettled() {
         Membership members = store.members();
         Leadership leadership = replica.openLeadership();
-        return members.voters().size() == Reconciler.VOTERS
+        return members.voters().size() == Membership.VOTERS
                 && members.learners().isEmpty()
                 && members.equals(store.committed().members())
                 && (leadership == null || leadership.isSettled());
@@ -81,7 +81,7 @@ final class ReplicaGroup implements Group {
 
     @Override
     public void moveTo(List<String> nodes) {
-        if (nodes.size() > Reconciler.VOTERS || nodes.stream().distinct().count() != nodes.size()) {
+        if (nodes.size() > Membership.VOTERS || nodes.stream().distinct().count() != nodes.size()) {
             throw new IllegalArgumentException("a group needs at most three different nodes, not " + nodes);
         }
         Leadership leadership = replica.openLeadership();

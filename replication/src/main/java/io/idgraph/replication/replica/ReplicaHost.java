@@ -1,5 +1,8 @@
 package io.idgraph.replication.replica;
 
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import io.idgraph.replication.Replicas.StateMachineFactory;
 import io.idgraph.platform.Disk;
 import io.idgraph.platform.Network;
 import io.idgraph.platform.Platform;
@@ -25,33 +28,40 @@ import org.jspecify.annotations.Nullable;
 
 /** All of one node's replicas: routes their messages, gives them a heartbeat, and lets them checkpoint in turn. */
 public final class ReplicaHost implements Replicas {
+
+
+
     private final NodeContext context;
     private final NodeStore store;
-    private final DiskWitness witness;
     private final Map<Integer, Replica> replicas = new TreeMap<>();
     private @Nullable Member self;
 
     public ReplicaHost(Platform platform, ReplicationSettings settings, StateMachineFactory machines) {
         this.context = new NodeContext(platform, settings, machines);
         this.store = context.store();
-        this.witness = new DiskWitness(context, () -> all().forEach(Replica::rejoin));
-    }
+        }
 
     /** Gives an empty disk the founder's incarnation. Fails on a disk that has been used. */
     public static CompletableFuture<Void> format(Disk disk) {
         return NodeStore.format(disk, CheckpointFiles::isCheckpoint);
     }
 
+    /** Declares that a stopped node's disk was put back from a snapshot, which nothing on it can show. */
+    public static CompletableFuture<Void> markRestored(Disk disk) {
+        return NodeStore.markRestored(disk);
+    }
+
     /** Begins reading the disk, and returns at once. */
     public void start() {
         store.recover(logIsSound -> CheckpointFiles.recover(context.platform().disk(), store, logIsSound), () -> {
-            self = new Member(context.self(), store.history().incarnation());
+            self = new Member(context.self(), store.incarnation());
             store.groups().forEach(group -> replica(group.id()));
-            all().forEach(Replica::rejoin);
+            all().forEach(Replica::start);
             Network network = context.platform().network();
             network.listen(Network.Lane.REPLICATION, (from, bytes) -> receive(from, Envelope.decode(bytes)));
             network.onUnreachable(node -> all().forEach(replica -> replica.suspect(node)));
             context.loop().every(context.settings().heartbeatMillis(), this::heartbeat);
+
         });
     }
 
@@ -85,21 +95,20 @@ public final class ReplicaHost implements Replicas {
         }
     }
 
-    @Override
-    public boolean mayLackGroups() {
-        return self != null && store.history().mayLackGroups();
-    }
 
-    @Override
-    public void recordPastGroups(Collection<Integer> ids) {
-        store.recordPastGroups(ids);
-    }
+
+
 
     @Override
     public List<Stall> stalls() {
         return replicas.values().stream()
-                .flatMap(replica -> Stream.ofNullable(replica.rescue().stall()))
+                .flatMap(replica -> Stream.ofNullable(replica.stall()))
                 .toList();
+    }
+
+    @Override
+    public void vouch() {
+        all().forEach(Replica::vouch);
     }
 
     @Override
@@ -119,13 +128,6 @@ public final class ReplicaHost implements Replicas {
 
     private void receive(String from, Envelope envelope) {
         Message message = envelope.message();
-        if (message instanceof Message.Marks marks) {
-            witness.receive(from, marks);
-            return;
-        }
-        if (message instanceof Message.Answer answer) {
-            witness.check(from, answer.yours());
-        }
         boolean invites = message instanceof Message.Probe || message instanceof Message.Call;
         Replica replica = invites ? replica(envelope.group()) : replicas.get(envelope.group());
         if (replica != null) {
@@ -134,11 +136,12 @@ public final class ReplicaHost implements Replicas {
     }
 
     private void heartbeat() {
-        witness.heartbeat(replicas.values().stream().noneMatch(Replica::awaitsAdmission));
         all().forEach(Replica::heartbeat);
         store.tidy(group -> replica(group.id()).checkpoints().keepAfterIndex());
         startMostUrgentCheckpoint();
     }
+
+
 
     private void startMostUrgentCheckpoint() {
         Checkpoints chosen = null;

@@ -1,2 +1,2 @@
-/** A replica's life around Raft: admission, leading, applying, checkpoints and freshness. */
+/** A replica's life around Raft: leading, applying and freshness. */
 package io.idgraph.replication.replica;

@@ -1,11 +1,11 @@
 package io.idgraph.replication.log;
 
+import io.idgraph.replication.model.Trust;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.idgraph.platform.Disk;
 import io.idgraph.platform.Platform;
 import io.idgraph.replication.ReplicationSettings;
-import io.idgraph.replication.model.Doubt;
 import io.idgraph.replication.model.Entry;
 import io.idgraph.replication.model.EntryId;
 import io.idgraph.replication.model.Membership;
@@ -25,14 +25,14 @@ class LogRecordFuzzTest {
     private static final List<String> NODES = List.of("a", "b", "c");
 
     @Test
-    void recoveryReadsARecordOrPutsTheDiskInDoubt() throws IOException {
+    void recoveryReadsARecordOrTakesTheDiskForLost() throws IOException {
         byte[] sound = everyKindOfRecord();
-        assertThat(recover(sound)).isNotEqualTo(Doubt.LOST);
+        assertThat(recover(sound)).isNotEqualTo(Trust.LOST);
 
         var mutator = new Mutator(new SplittableRandom(1));
         int doubted = 0;
         for (int run = 0; run < RUNS; run++) {
-            doubted += recover(mutator.mutate(sound)) == Doubt.LOST ? 1 : 0;
+            doubted += recover(mutator.mutate(sound)) == Trust.LOST ? 1 : 0;
         }
 
         assertThat(doubted).isBetween(RUNS / 10, RUNS * 9 / 10);
@@ -40,14 +40,13 @@ class LogRecordFuzzTest {
 
     private static byte[] everyKindOfRecord() {
         var out = new ByteWriter();
-        var history = new DiskHistory(1, 2);
-        history.startRun(3);
-        history.write(out);
-        new LastWitnesses(NODES, true).write(out);
+        new DiskRecord(1).write(out);
+        out.constant(RecordKind.OLD_DISK).i64(1).zigzag(2).bool(true).varint(0).zigzag(5).varint(0).varint(0);
+        out.constant(RecordKind.OLD_WITNESSES).strings(NODES).bool(true);
         var members = new Membership(NODES, List.of("d"));
         Platform platform = new World(1).addMachine("a").start();
         GroupStore group = new NodeStore(platform, ReplicationSettings.tiny()).group(1);
-        group.found(members, Doubt.NONE);
+        group.found(members, Trust.PROVEN);
         group.write(out);
         new EntryId(1, 4).write(out.constant(RecordKind.CLEAR).i32(1));
         for (int index = 5; index < 7; index++) {
@@ -56,7 +55,7 @@ class LogRecordFuzzTest {
         return out.toBytes();
     }
 
-    private static Doubt recover(byte[] records) throws IOException {
+    private static Trust recover(byte[] records) throws IOException {
         var world = new World(1);
         Platform platform = world.addMachine("a").start();
         Disk disk = platform.disk();
@@ -64,10 +63,10 @@ class LogRecordFuzzTest {
         world.await(segment.publish(disk, FrameFile.newFrame().raw(records)), 1000);
 
         var store = new NodeStore(platform, ReplicationSettings.tiny());
-        var recovery = new LogRecovery(disk, store.history(), store::group);
+        var recovery = new LogRecovery(disk, new DiskRecord(1), store::group);
         recovery.open();
         while (recovery.step()) {}
         store.groups().forEach(GroupStore::recovered);
-        return recovery.doubt();
+        return recovery.trust();
     }
 }

@@ -22,6 +22,7 @@ record OperatorCalls(Api.Backend backend, Metrics metrics) {
                 Route.get("/v1/cluster", Access.CLUSTER_ADMIN, this::cluster),
                 Route.get("/v1/cluster/stalls", Access.CLUSTER_ADMIN, this::stalls),
                 Route.post("/v1/cluster/accept-loss", Access.CLUSTER_ADMIN, this::acceptLoss),
+                Route.post("/v1/cluster/vouch", Access.CLUSTER_ADMIN, this::vouch),
                 Route.get("/v1/tenants", Access.READ_EVERY_TENANT, this::tenants),
                 Route.post("/v1/nodes/{id}/decommission", Access.CLUSTER_ADMIN, this::decommission),
                 Route.get("/metrics", backend.openMetrics() ? Access.OPEN : Access.METRICS, this::scrape)
@@ -62,14 +63,23 @@ record OperatorCalls(Api.Backend backend, Metrics metrics) {
         return call.onLoop(backend.administration()::stalls).thenApply(OperatorCalls::stallsResponse);
     }
 
-    /** The field is required, so that no bare POST can lose data. */
     private CompletableFuture<Response> acceptLoss(Call call) {
-        JsonNode gone = JsonBody.read(call, List.of("gone")).path("gone");
+        List<String> gone = nodeIds(call, "gone", "that will never return; it may be empty");
+        return call.onLoop(() -> backend.administration().acceptLoss(gone)).thenApply(OperatorCalls::stallsResponse);
+    }
+
+    private CompletableFuture<Response> vouch(Call call) {
+        List<String> nodes = nodeIds(call, "nodes", "whose disks have not gone back");
+        return call.onLoop(() -> backend.administration().vouch(nodes)).thenApply(OperatorCalls::stallsResponse);
+    }
+
+    /** The field is required, so that no bare POST can lose data. */
+    private static List<String> nodeIds(Call call, String field, String which) {
+        JsonNode ids = JsonBody.read(call, List.of(field)).path(field);
         JsonBody.require(
-                gone.isArray() && gone.valueStream().allMatch(JsonNode::isTextual),
-                "gone must list the IDs of the nodes that will never return; it may be empty");
-        List<String> nodes = gone.valueStream().map(JsonNode::asText).toList();
-        return call.onLoop(() -> backend.administration().acceptLoss(nodes)).thenApply(OperatorCalls::stallsResponse);
+                ids.isArray() && ids.valueStream().allMatch(JsonNode::isTextual),
+                field + " must list the IDs of the nodes " + which);
+        return ids.valueStream().map(JsonNode::asText).toList();
     }
 
     private static Response stallsResponse(StallReport report) {
@@ -79,7 +89,10 @@ record OperatorCalls(Api.Backend backend, Metrics metrics) {
                 json.writeStringField("best", stall.best());
                 JsonParts.texts(json, "absent", stall.absent());
                 JsonParts.texts(json, "forgetful", stall.forgetful());
+                JsonParts.texts(json, "unproven", stall.unproven());
                 json.writeBooleanField("reopening", stall.isReopening());
+                json.writeStringField("cause", stall.cause().name().toLowerCase(Locale.ROOT));
+                json.writeStringField("explanation", stall.explanation());
             });
             JsonParts.texts(json, "silent_nodes", report.silentNodes());
         });

@@ -1,5 +1,8 @@
 package io.idgraph.simulator.faults;
 
+import java.util.ArrayList;
+import java.util.function.BiPredicate;
+import io.idgraph.replication.model.Envelope;
 import io.idgraph.platform.Network.Lane;
 import io.idgraph.rpc.Method;
 import io.idgraph.simulated.Message;
@@ -32,6 +35,9 @@ final class Ambushes {
     private static final int REQUEST = 0;
     private static final int CALL_ID_BYTES = Long.BYTES;
 
+    private record Trap(long untilMillis, BiPredicate<String, Envelope> test, Runnable action) {}
+
+    private final List<Trap> traps = new ArrayList<>();
     private final Outages outages;
     private final World world;
     private final Set<Method> awaited = EnumSet.noneOf(Method.class);
@@ -46,11 +52,29 @@ final class Ambushes {
         awaited.add(world.pick(STEPS));
     }
 
+    /** Acts once, if a matching message is sent within the time, and before it arrives. The test gets its sender. */
+    void onReplication(long millis, BiPredicate<String, Envelope> test, Runnable action) {
+        traps.add(new Trap(world.millis() + millis, test, action));
+    }
+
     void callOff() {
         awaited.clear();
     }
 
+    private void springTraps(Message message) {
+        traps.removeIf(trap -> trap.untilMillis() < world.millis());
+        for (Trap trap : List.copyOf(traps)) {
+            if (trap.test().test(message.from(), Envelope.decode(message.bytes()))) {
+                traps.remove(trap);
+                world.schedule(0, trap.action());
+            }
+        }
+    }
+
     private boolean watch(Message message) {
+        if (message.lane() == Lane.REPLICATION) {
+            springTraps(message);
+        }
         Method method = methodCalled(message);
         if (method != null) {
             outages.observer().count("called: " + method, 1);

@@ -24,6 +24,8 @@ public enum Fault {
     FULL_DISK,
     FAILING_SYNC,
     CORRUPTION,
+    /** Reads of one sector fail. */
+    BAD_SECTOR,
     WIPED_DISK,
     /** Old files are copied back. */
     OLD_COPY,

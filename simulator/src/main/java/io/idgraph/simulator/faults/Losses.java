@@ -1,6 +1,8 @@
 package io.idgraph.simulator.faults;
 
 import io.idgraph.replication.Stall;
+import io.idgraph.replication.model.Message;
+import io.idgraph.replication.model.Entry;
 import io.idgraph.simulated.Drive;
 import io.idgraph.simulated.World;
 import io.idgraph.simulator.run.Cluster;
@@ -19,16 +21,21 @@ final class Losses {
     private static final long NOTICE_MILLIS = 3_000;
 
     private static final long OPERATOR_MILLIS = 10_000;
+    private static final long MOVE_WAIT_MILLIS = 4_000;
+    private static final long STAGE_MILLIS = 4_000;
 
     private final Outages outages;
+    private final Ambushes ambushes;
     private final World world;
     private final Observer observer;
     private final Cluster cluster;
     private @Nullable SimulatedNode victim;
     private long busyUntilMillis;
+    private boolean hasStruck;
     private boolean mayNeedOperator;
 
-    Losses(Outages outages) {
+    Losses(Outages outages, Ambushes ambushes) {
+        this.ambushes = ambushes;
         this.outages = outages;
         this.world = outages.world();
         this.observer = outages.observer();
@@ -38,7 +45,8 @@ final class Losses {
     /** The node that may suffer a loss now, if any may. */
     @Nullable
     SimulatedNode nextVictim() {
-        if (world.millis() >= busyUntilMillis && cluster.ailment() == null) {
+        if (!hasStruck || (world.millis() >= busyUntilMillis && cluster.ailment() == null)) {
+            hasStruck = true;
             victim = outages.anyNode();
         }
         return victim != null && cluster.nodes().contains(victim) ? victim : null;
@@ -53,6 +61,26 @@ final class Losses {
         Drive.Image image = node.machine().drive().copy();
         observer.trace(() -> node.name() + " has its disk copied");
         later(delayMillis, () -> restartWith(node, "the old copy", drive -> drive.restore(image, sameIdentities)));
+    }
+
+    /** A snapshot taken now comes back just after some group's members next change, if they do soon. */
+    void rollBackInMove(SimulatedNode node) {
+        Drive.Image image = node.machine().drive().copy();
+        observer.trace(() -> node.name() + " has its disk copied, to come back during a move");
+        later(MOVE_WAIT_MILLIS, () -> {});
+        ambushes.onReplication(MOVE_WAIT_MILLIS, (_, envelope) -> changesMembers(envelope.message()), () -> {
+            observer.count("a disk went back during a move", 1);
+            later(
+                    shortWhile(),
+                    () -> restartWith(node, "the old copy", drive -> drive.restore(image, true)));
+        });
+    }
+
+    void breakSector(SimulatedNode node) {
+        observer.excuseDiskOf(node.name());
+        String file = node.machine().drive().breakSector();
+        observer.trace(() -> node.name() + " has a bad sector in " + file);
+        later(world.random().nextInt(3_000), () -> restartWith(node, "its damaged disk", _ -> {}));
     }
 
     /** The restart makes the node read the damage, which could otherwise lie unseen until the next victim's turn. */
@@ -83,6 +111,7 @@ final class Losses {
     void copyAll() {
         observer.trace(() -> "every disk is replaced by a copy");
         mayNeedOperator = true;
+        hasStruck = true;
         victim = null;
         for (SimulatedNode node : cluster.nodes()) {
             outages.kill(node);
@@ -91,23 +120,39 @@ final class Losses {
         later(0, () -> {});
     }
 
-    /**
-     * Two things can leave a group waiting though nothing is lost: a crash while it reopens, and a machine lost for
-     * good during a move while another fails. Only runs with those get an operator, and the checker allows no loss.
-     */
+    /** A machine that is gone for good leaves its rebooted peers waiting for a word, which is given if it is true. */
     void callOperatorIfDue() {
-        if (mayNeedOperator) {
+        if (mayNeedOperator || !cluster.destroyed().isEmpty()) {
+            world.schedule(OPERATOR_MILLIS / 2, this::vouchForHonestDisks);
             world.schedule(OPERATOR_MILLIS, () -> {
-                world.pick(cluster.members())
-                        .call("accept-loss", node -> node.administration().acceptLoss(cluster.destroyed()))
-                        .thenAccept(report -> report.stalls().stream()
-                                .filter(Stall::isReopening)
-                                .forEach(stall -> observer.count(
-                                        "reopened by the operator, "
-                                                + (stall.absent().isEmpty() ? "all present" : "one gone"),
-                                        1)));
+                acceptLossIfDue();
                 callOperatorIfDue();
             });
+        }
+    }
+
+    private void vouchForHonestDisks() {
+        List<String> honest = cluster.nodes().stream()
+                .filter(node -> !node.equals(victim))
+                .map(SimulatedNode::name)
+                .toList();
+        SimulatedNode via = world.pick(cluster.members());
+        honest.forEach(name -> via.call("vouch", node -> node.administration().vouch(List.of(name))));
+    }
+
+    /**
+     * Two things can leave a group waiting even so, though nothing is lost: a crash while it reopens, and a machine lost
+     * for good during a move while another fails. Only runs with those get this, and the checker allows no loss.
+     */
+    private void acceptLossIfDue() {
+        if (mayNeedOperator) {
+            world.pick(cluster.members())
+                    .call("accept-loss", node -> node.administration().acceptLoss(cluster.destroyed()))
+                    .thenAccept(report -> report.stalls().stream()
+                            .filter(Stall::isReopening)
+                            .forEach(stall -> observer.count(
+                                    "reopened by the operator, " + (stall.absent().isEmpty() ? "all present" : "one gone"),
+                                    1)));
         }
     }
 
@@ -116,28 +161,70 @@ final class Losses {
     }
 
     /**
-     * Half the time this stages the hard case: a third node misses the latest writes, and the victim then comes back
-     * to meet only that one.
+     * Mostly this stages the hard case: a third node misses the latest writes, perhaps believing that it still leads,
+     * and the victim comes back to meet only that one, at once or as soon as it has heard from everybody.
      */
     private void restartWith(SimulatedNode node, String what, Consumer<Drive> change) {
         observer.excuseDiskOf(node.name());
-        List<SimulatedNode> others =
-                cluster.nodes().stream().filter(other -> !other.equals(node)).toList();
-        boolean hardCase = world.chance(0.5);
-        SimulatedNode laggard = world.pick(others);
-        if (hardCase) {
-            outages.cutOff(List.of(laggard));
+        SimulatedNode laggard = outages.anyNode();
+        if (laggard.equals(node) || world.chance(0.3)) {
+            replaceDisk(node, what, change);
+            return;
         }
-        later(hardCase ? world.random().nextInt(100, 2_500) : 0, () -> {
-            if (hardCase) {
-                outages.mendLinks();
-                outages.isolate(List.of(node, laggard));
+        outages.cutOff(List.of(laggard));
+        if (world.chance(0.3)) {
+            laggard.pause();
+        }
+        later(world.random().nextInt(100, 2_500), () -> {
+            outages.mendLinks();
+            if (world.chance(0.6)) {
+                leaveAlone(node, laggard);
+            } else {
+                cluster.nodes().stream()
+                        .filter(other -> !other.equals(node) && !other.equals(laggard))
+                        .forEach(other -> world.network().cut(other.name(), laggard.name()));
+                later(STAGE_MILLIS, outages::mendLinks);
+                ambushes.onReplication(
+                        STAGE_MILLIS,
+                        (from, envelope) -> from.equals(node.name()) && envelope.message() instanceof Message.Pull,
+                        () -> leaveAlone(node, laggard));
             }
-            node.kill();
-            observer.trace(() -> node.name() + " gets " + what);
-            change.accept(node.machine().drive());
-            later(world.random().nextInt(300), () -> cluster.restart(node));
+            later(replaceDisk(node, what, change) + shortWhile(), laggard::resume);
         });
+    }
+
+    private void leaveAlone(SimulatedNode node, SimulatedNode laggard) {
+        outages.cutOff(List.of(node, laggard));
+        later(world.chance(0.5) ? STAGE_MILLIS : outages.duration(), outages::mendLinks);
+    }
+
+    /** Mostly with a reboot, and sometimes the process then dies once more. Returns how soon it starts. */
+    private long replaceDisk(SimulatedNode node, String what, Consumer<Drive> change) {
+        if (world.chance(0.8)) {
+            node.losePower();
+        } else {
+            node.kill();
+        }
+        observer.trace(() -> node.name() + " gets " + what);
+        change.accept(node.machine().drive());
+        long downMillis = shortWhile();
+        later(downMillis, () -> cluster.restart(node));
+        if (world.chance(0.3)) {
+            later(downMillis + shortWhile(), () -> {
+                node.kill();
+                cluster.restart(node);
+            });
+        }
+        return downMillis;
+    }
+
+    private long shortWhile() {
+        return (long) Math.pow(2, world.random().nextDouble(0, 9));
+    }
+
+    private static boolean changesMembers(Message message) {
+        return message instanceof Message.Append append
+                && append.entries().stream().anyMatch(entry -> entry.kind() == Entry.Kind.MEMBERS);
     }
 
     private void later(long delayMillis, Runnable task) {

@@ -14,7 +14,7 @@ import java.util.function.Consumer;
 public final class Nemesis {
     private static final int NODES_MAX = 7;
 
-    private static final long WITNESS_MILLIS = 2_000;
+
 
     private static final long OUTAGE_MILLIS_MAX = 15_000;
 
@@ -24,7 +24,7 @@ public final class Nemesis {
     private final Outages outages;
     private final Ambushes ambushes;
     private final Losses losses;
-    private long calmUntilMillis;
+    private boolean isHealing;
 
     public Nemesis(World world, Observer observer, Cluster cluster, NetworkConditions usualNetwork) {
         this.world = world;
@@ -32,16 +32,14 @@ public final class Nemesis {
         this.cluster = cluster;
         this.outages = new Outages(world, observer, cluster, usualNetwork);
         this.ambushes = new Ambushes(outages);
-        this.losses = new Losses(outages);
+        this.losses = new Losses(outages, ambushes);
         world.network().setConditions(usualNetwork);
     }
 
     public void start(List<Fault> faults, int meanGapMillis) {
         world.schedule((long) (world.random().nextExponential() * meanGapMillis), () -> {
-            if (world.millis() >= calmUntilMillis) {
+            if (!isHealing) {
                 inject(world.pick(faults));
-            }
-            if (calmUntilMillis != Long.MAX_VALUE) {
                 start(faults, meanGapMillis);
             }
         });
@@ -49,7 +47,7 @@ public final class Nemesis {
 
     /** Lets the faults under way run their course, and then ends what is left of them. */
     public void heal() {
-        calmUntilMillis = Long.MAX_VALUE;
+        isHealing = true;
         ambushes.callOff();
         world.runFor(100);
         world.runUntil(losses::isOver, 2 * OUTAGE_MILLIS_MAX);
@@ -82,12 +80,13 @@ public final class Nemesis {
             case FULL_DISK -> strike(fault, outages::fillDisk);
             case FAILING_SYNC -> strikeVictim(fault, losses::failSyncs);
             case CORRUPTION -> strikeVictim(fault, losses::corrupt);
+            case BAD_SECTOR -> strikeVictim(fault, losses::breakSector);
             case WIPED_DISK -> strikeVictim(fault, losses::wipe);
             case OLD_COPY ->
                 strikeVictim(
                         fault,
                         node -> losses.rollBack(node, false, world.random().nextInt(4_000)));
-            case OLD_SNAPSHOT -> restoreSnapshotLater();
+            case OLD_SNAPSHOT -> strikeVictim(fault, this::restoreSnapshot);
             case ALL_COPIED -> {
                 if (losses.isOver() && cluster.ailment() == null) {
                     strike(fault, _ -> losses.copyAll());
@@ -115,15 +114,13 @@ public final class Nemesis {
         }
     }
 
-    /** A snapshot can be detected only by peers that have saved a later mark, so they get a calm in which to do so. */
-    private void restoreSnapshotLater() {
-        if (losses.isOver() && cluster.ailment() == null) {
-            strikeVictim(Fault.OLD_SNAPSHOT, node -> {
-                ambushes.callOff();
-                outages.endAll();
-                calmUntilMillis = world.millis() + WITNESS_MILLIS;
-                losses.rollBack(node, true, WITNESS_MILLIS + world.random().nextInt(2_000));
-            });
+    /** Replicas move when a node joins or leaves. */
+    private void restoreSnapshot(SimulatedNode node) {
+        if (world.chance(0.3)) {
+            losses.rollBackInMove(node);
+            inject(world.chance(0.5) ? Fault.JOIN : Fault.DECOMMISSION);
+        } else {
+            losses.rollBack(node, true, world.random().nextInt(4_000));
         }
     }
 

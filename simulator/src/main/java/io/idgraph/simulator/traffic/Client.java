@@ -101,7 +101,7 @@ public final class Client {
         } else if (dice < 91) {
             return tenant.describe(via);
         } else if (dice < 94) {
-            return tenant.changes(via, random.nextLong(tenant.position() + 1), 1 + random.nextInt(30));
+            return tenant.changes(via, knownPosition(), 1 + random.nextInt(30));
         } else if (dice < 97) {
             return tenant.extendLog(via, tenant.history(), 1 + random.nextInt(200));
         } else if (dice < 99) {
@@ -150,5 +150,11 @@ public final class Client {
 
     private static String ballast(int number) {
         return "account:" + number;
+    }
+
+    /** After a leap, most numbers below the tenant's position are no position that it ever had. */
+    private long knownPosition() {
+        var log = tenant.history().log();
+        return log.isEmpty() || world.chance(0.3) ? (world.chance(0.5) ? 0 : tenant.position()) : world.pick(log).position();
     }
 }

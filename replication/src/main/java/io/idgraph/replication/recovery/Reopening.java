@@ -1,4 +1,4 @@
-package io.idgraph.replication.replica;
+package io.idgraph.replication.recovery;
 
 import io.idgraph.replication.Counters;
 import io.idgraph.replication.StateMachine;
@@ -22,17 +22,17 @@ final class Reopening {
     private static final long INDEXES_PER_SECOND = 1L << 24;
 
     private final GroupStore store;
-    private final Applier applier;
+    private final AppliedState applier;
     private final Checkpoints checkpoints;
     private final int seconds;
     private final CommitPoint position;
 
-    Reopening(NodeContext context, GroupStore store, Applier applier, Checkpoints checkpoints, Survivors survivors) {
+    Reopening(NodeContext context, GroupStore store, AppliedState applier, Checkpoints checkpoints, Survivors survivors) {
         this.store = store;
         this.applier = applier;
         this.checkpoints = checkpoints;
         seconds = Math.clamp(context.loop().wallMillis() / 1000 - START_OF_2025_SECONDS, 0, SECONDS_MAX);
-        int term = Math.toIntExact(Counters.leap(survivors.highestTerm(), seconds, TERM_LEAP));
+        int term = Math.toIntExact(Counters.leap(survivors.present().highestTerm(), seconds, TERM_LEAP));
         long index = Counters.leap(store.log().lastIndex(), seconds * INDEXES_PER_SECOND, INDEX_LEAP);
         position = new CommitPoint(new EntryId(term, index), survivors.reopenedMembers());
         checkpoints.cancelWriting();

@@ -1,0 +1,32 @@
+package io.idgraph.cli.operations;
+
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import io.idgraph.cli.terminal.Exit;
+import java.io.IOException;
+import picocli.CommandLine.Mixin;
+import io.idgraph.server.NodeProcess;
+import picocli.CommandLine.Option;
+import java.nio.file.Path;
+import io.idgraph.cli.terminal.Terminal;
+@Command(
+        name = "mark-restored",
+        description = {
+            "Declare that a stopped node's volume was put back from a snapshot.",
+            "Do this on each such node before starting any, whenever more than one was restored. Otherwise it looks"
+                    + " like a power loss, and positions and profile IDs are given out again."
+        })
+public final class MarkRestoredCommand implements Callable<Integer> {
+    @Option(names = "--data", required = true, paramLabel = "DIR", description = "The node's data directory.")
+    private Path data = Path.of("");
+
+    @Mixin
+    private Terminal terminal = new Terminal();
+
+    @Override
+    public Integer call() throws IOException {
+        NodeProcess.markRestored(data);
+        terminal.say("Marked " + data + " as restored.");
+        return Exit.OK;
+    }
+}

@@ -1,0 +1,55 @@
+package io.idgraph.cli.operations;
+
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import io.idgraph.cli.remote.Connection;
+import java.time.Duration;
+import io.idgraph.cli.terminal.Exit;
+import java.io.IOException;
+import io.idgraph.client.IdgraphClient;
+import java.util.List;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+import io.idgraph.client.Stalls;
+import io.idgraph.cli.terminal.Terminal;
+@Command(
+        name = "vouch",
+        description = {
+            "Give your word that these rebooted nodes' disks have not gone back, so that their shards stop waiting for"
+                    + " an absent node.",
+            "Nothing is lost if that is true. If one was restored from a snapshot, acknowledged events may be."
+        })
+public final class VouchCommand implements Callable<Integer> {
+    /** A shard that still cannot elect a leader says so after two seconds. */
+    private static final Duration SETTLING = Duration.ofSeconds(3);
+
+    @Parameters(paramLabel = "NODE", arity = "1..*", description = "The IDs of running nodes.")
+    private List<String> nodes = List.of();
+
+    @Mixin
+    private Connection connection = new Connection();
+
+    @Mixin
+    private Terminal terminal = new Terminal();
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        IdgraphClient client = connection.client();
+        List<String> unreached =
+                client.vouch(nodes).silentNodes().stream().filter(nodes::contains).toList();
+        if (!unreached.isEmpty()) {
+            terminal.remark("No answer from " + String.join(", ", unreached) + ", so that disk is not vouched for.");
+        }
+        Thread.sleep(SETTLING);
+        List<Stalls.Stall> stalls = client.stalls().stalls();
+        stalls.forEach(stall -> terminal.say(nameOf(stall.id()) + " still waits: " + stall.explanation()));
+        if (stalls.isEmpty()) {
+            terminal.say("No shard is waiting.");
+        }
+        return stalls.isEmpty() && unreached.isEmpty() ? Exit.OK : Exit.FAILED;
+    }
+
+    static String nameOf(int group) {
+        return group == 0 ? "The control group" : "Shard " + group;
+    }
+}

@@ -1,0 +1,20 @@
+package io.idgraph.replication.model;
+
+/** Whether a replica still holds all that it promised, from best to worst. Only a proven one takes part in Raft. */
+public enum Trust {
+    PROVEN,
+    /** Nothing shows that the disk went back, and nothing that it did not: the machine rebooted, or the group is new. */
+    UNPROVEN,
+    /** The disk is a copy, or has gone back. What it does hold is sound. */
+    OLD,
+    /** The disk is damaged, or has no log of the group. */
+    LOST;
+
+    public boolean isWorseThan(Trust other) {
+        return compareTo(other) > 0;
+    }
+
+    public boolean isForgetful() {
+        return isWorseThan(UNPROVEN);
+    }
+}

@@ -1,0 +1,280 @@
+package io.idgraph.replication.recovery;
+
+import io.idgraph.replication.model.Message.Answer;
+import io.idgraph.replication.model.Message.Call;
+import io.idgraph.replication.model.CommitPoint;
+import io.idgraph.replication.model.EntryId;
+import io.idgraph.replication.log.GroupStore;
+import java.util.List;
+import java.util.Locale;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import java.util.Map;
+import io.idgraph.replication.node.NodeContext;
+import org.jspecify.annotations.Nullable;
+import io.idgraph.replication.model.Message.Pulled;
+import io.idgraph.replication.model.ReplicaState;
+import java.util.TreeMap;
+import io.idgraph.replication.model.Trust;
+/**
+ * The rule for disks that may have gone back. A replica that is not {@linkplain Trust#PROVEN proven} runs no Raft, so
+ * it counts for no vote, commit or leadership check and serves no read, until its roll call is complete, it has taken
+ * the highest term, and it has synced the best log. No timeout ends that. Meanwhile it answers roll calls and serves
+ * copies, so replicas that all rebooted reopen together.
+ *
+ * <p>A proven replica calls the roll only when no leader speaks to it, to learn whether it was removed.
+ */
+public final class Admission {
+    private static final Logger LOG = LoggerFactory.getLogger(Admission.class);
+    private static final int FIRST_COMPLAINT_HEARTBEATS = 20;
+    private static final int COMPLAINT_HEARTBEATS = 120;
+
+    private final NodeContext context;
+    private final GroupStore store;
+    private final RecoveryOwner owner;
+    private final LeaderContact contact = new LeaderContact();
+
+    /** The nonce of each node's newest roll call, and of those that a reopening here has ended. */
+    private final Map<String, Long> callers = new TreeMap<>();
+
+    private Map<String, Long> released = Map.of();
+
+    private RollCall rollCall;
+    private @Nullable LogCopy copy;
+    private int waitedHeartbeats;
+
+    public Admission(NodeContext context, GroupStore store, RecoveryOwner owner) {
+        this.context = context;
+        this.store = store;
+        this.owner = owner;
+        this.rollCall = new RollCall(context, store.id());
+    }
+
+    /** Called at a start, and whenever the replica has lost something. Answers to earlier calls no longer count. */
+    public void start() {
+        reset();
+        if (isProven()) {
+            owner.restartRaft();
+        } else if (context.settings().trustsDisk() && store.trust() == Trust.UNPROVEN) {
+            admit();
+        } else if (isWanted()) {
+            call();
+        }
+    }
+
+    /** Takes an operator's word that the disk has not gone back, unless there is evidence that it has. */
+    public void vouch() {
+        if (store.trust() == Trust.UNPROVEN) {
+            LOG.warn("Group {} takes this node in on an operator's word", store.id());
+            admit();
+        }
+    }
+
+    /** Whether no leader has spoken for about two seconds. */
+    public boolean isLonely() {
+        return contact.isLonely();
+    }
+
+    public void heardFromLeader(String leader) {
+        contact.heardFrom(leader);
+        invitedBy(leader);
+    }
+
+    public void heartbeat() {
+        boolean wasWanted = isWanted();
+        contact.heartbeat(owner.isRaftLeader());
+        if (!isWanted()) {
+            if (wasWanted) {
+                leave();
+            }
+            return;
+        }
+        if (copy != null && !copy.heartbeat()) {
+            copy = null; // The roll is called all the while, so the next target comes from fresh answers.
+        }
+        if (!isProven()) {
+            complainIfLate();
+        }
+        if (!isProven() || (contact.recentLeader() == null && !owner.isRaftLeader())) {
+            call();
+        }
+        fetchIfStranded();
+    }
+
+    public void called(String node, Call call) {
+        if (context.store().log().isFailing()) {
+            return;
+        }
+        callers.put(node, call.nonce());
+        ReplicaState own = state();
+        ReplicaState caller = call.caller();
+        boolean releases = Long.valueOf(call.nonce()).equals(released.get(node));
+        if (releases && caller.trust() != Trust.PROVEN && contact.recentLeader() == null) {
+            contact.expectLeader();
+        }
+        context.store().log().afterSync(() -> context.send(node, store.id(), new Answer(call.nonce(), own, releases)));
+        if (caller.members().contains(context.self())
+                && !caller.last().isBefore(own.committed().entry())) {
+            invitedBy(node);
+        }
+    }
+
+    public void answered(String node, Answer answer) {
+        if (!rollCall.record(node, answer)) {
+            return;
+        }
+        ReplicaState other = answer.state();
+        if (store.hasLog() && isLonely() && showsRemoval(other)) {
+            dismiss(other.committed());
+        } else if (!isProven()) {
+            if (other.term() > store.term()) {
+                store.vote(other.term(), context.self());
+            }
+            advance();
+        }
+    }
+
+    public void pulled(String node, Pulled answer) {
+        if (copy != null) {
+            copy.take(node, answer);
+            advance();
+        }
+    }
+
+    /** Goes on from a checkpoint that was fetched just now. */
+    public void checkpointInstalled() {
+        if (copy != null) {
+            copy.pull();
+            advance();
+        }
+    }
+
+    /** The replicas that have answered lately, and this one. */
+    Roster presentSince(long millis) {
+        return rollCall.rosterSince(millis, state());
+    }
+
+    void reset() {
+        rollCall = new RollCall(context, store.id());
+        copy = null;
+        waitedHeartbeats = 0;
+    }
+
+    /** The group's history now starts here, so no roll call under way has anything left to learn. */
+    void reopened() {
+        released = new TreeMap<>(callers);
+        store.vote(store.log().last().term(), context.self());
+        admit();
+    }
+
+    private boolean isProven() {
+        return store.trust() == Trust.PROVEN;
+    }
+
+    /** A replica without a log lies dormant unless its group is asking for it. */
+    private boolean isWanted() {
+        return store.hasLog() || contact.isInvited();
+    }
+
+    private ReplicaState state() {
+        return store.state(!owner.applied().isStranded(), owner.isRaftLeader());
+    }
+
+    private void call() {
+        rollCall.call(state());
+        advance();
+    }
+
+    private void invitedBy(String node) {
+        contact.invited();
+        if (rollCall.addContact(node) && !isProven()) {
+            call();
+        }
+    }
+
+    private void advance() {
+        EntryId target = copy == null && !isProven() && isWanted() ? rollCall.target(state()) : null;
+        if (target != null) {
+            copy = new LogCopy(context, store, owner, target, () -> sourceOf(target));
+            copy.pull();
+            fetchIfStranded();
+        }
+        LogCopy current = copy;
+        if (current != null && current.isDone()) {
+            context.store().log().afterSync(() -> {
+                if (current.equals(copy)) {
+                    admit();
+                }
+            });
+        }
+    }
+
+    private void admit() {
+        LOG.info(
+                "Group {} takes this node in at index {}", store.id(), store.log().lastIndex());
+        copy = null;
+        if (contact.recentLeader() == null) {
+            contact.expectLeader();
+        }
+        store.prove(context.self());
+        owner.restartRaft();
+    }
+
+    private @Nullable String sourceOf(EntryId target) {
+        return leaderOrAnyOf(rollCall.holdersOf(target));
+    }
+
+    private void fetchIfStranded() {
+        if ((isProven() || copy != null) && owner.applied().isStranded()) {
+            String source = leaderOrAnyOf(rollCall.sourcesSince(context.now() - context.settings().silenceMillis()));
+            if (source != null) {
+                owner.checkpoints().fetchFrom(source, 0);
+            }
+        }
+    }
+
+    private @Nullable String leaderOrAnyOf(List<String> nodes) {
+        String leader = contact.recentLeader();
+        return leader != null || nodes.isEmpty()
+                ? leader
+                : nodes.get(context.loop().random().nextInt(nodes.size()));
+    }
+
+    /** A replica that was added again later, and has acknowledged anything since, has a log beyond the removal. */
+    private boolean showsRemoval(ReplicaState other) {
+        CommitPoint committed = other.committed();
+        return committed.index() > 0
+                && !committed.members().contains(context.self())
+                && !other.members().contains(context.self())
+                && !committed.entry().isBefore(state().last());
+    }
+
+    private void dismiss(CommitPoint removal) {
+        LOG.info("Group {} has left this node", store.id());
+        contact.dismissed();
+        owner.stopRaft();
+        owner.applied().discard();
+        store.dismiss(removal);
+        leave();
+    }
+
+    private void leave() {
+        owner.checkpoints().drop();
+        reset();
+    }
+
+    private void complainIfLate() {
+        if (++waitedHeartbeats % COMPLAINT_HEARTBEATS != FIRST_COMPLAINT_HEARTBEATS || copy != null) {
+            return;
+        }
+        List<String> absent = rollCall.roster(state()).absent();
+        if (!absent.isEmpty()) {
+            LOG.warn(
+                    "This node's replica of group {} is {}, and does not count until {} can say what it may have"
+                            + " forgotten. See idgraph status",
+                    store.id(),
+                    store.trust().name().toLowerCase(Locale.ROOT),
+                    absent);
+        }
+    }
+}

@@ -1,0 +1,27 @@
+package io.idgraph.replication.recovery;
+
+import org.jspecify.annotations.Nullable;
+import io.idgraph.replication.StateMachine;
+/** A replica's state machine, and how far it has followed the log. */
+public interface AppliedState {
+    /** Null until it is fully restored. */
+    @Nullable
+    StateMachine machine();
+
+    long appliedIndex();
+
+    /** Whether the state can only come from another node. */
+    boolean isStranded();
+
+    /** Does any work there is, on a later turn of the loop, so that the state machine is never re-entered. */
+    void wake();
+
+    /** Goes on past the commit index, to the end of the log, until {@link #startOver}. */
+    void applyUncommitted();
+
+    /** Builds the state machine again, from what is committed. */
+    void startOver();
+
+    /** Closes the state machine. The next {@link #wake} builds another. */
+    void discard();
+}

@@ -1,0 +1,97 @@
+package io.idgraph.replication.recovery;
+
+import io.idgraph.replication.model.Message.Answer;
+import io.idgraph.replication.model.Message.Call;
+import io.idgraph.replication.model.EntryId;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import io.idgraph.replication.node.NodeContext;
+import org.jspecify.annotations.Nullable;
+import io.idgraph.replication.model.ReplicaState;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+/** One replica's questions to its peers, and their answers. Those count only if given since it may last have forgotten. */
+final class RollCall {
+    private record Heard(ReplicaState state, long atMillis) {}
+
+    private final NodeContext context;
+    private final int group;
+    private final long nonce;
+    private final Map<String, Heard> answers = new TreeMap<>();
+    private final Set<String> contacts = new TreeSet<>();
+    private boolean isReleased;
+
+    RollCall(NodeContext context, int group) {
+        this.context = context;
+        this.group = group;
+        this.nonce = context.loop().random().nextLong();
+    }
+
+    /** Notes a node that has spoken of the group, and says if it is new. The members on record may be long gone. */
+    boolean addContact(String node) {
+        return contacts.add(node);
+    }
+
+    void call(ReplicaState own) {
+        nodesToAsk(own).forEach(node -> context.send(node, group, new Call(nonce, own)));
+    }
+
+    private List<String> nodesToAsk(ReplicaState own) {
+        Set<String> nodes = new TreeSet<>(contacts);
+        nodes.addAll(roster(own).members());
+        nodes.remove(context.self());
+        return List.copyOf(nodes);
+    }
+
+    /** Returns false if it answers an earlier call. */
+    boolean record(String node, Answer answer) {
+        if (answer.nonce() != nonce) {
+            return false;
+        }
+        answers.put(node, new Heard(answer.state(), context.now()));
+        isReleased |= answer.releases();
+        return true;
+    }
+
+    /** The log that this replica must have before it counts again, or null while that is unknown. */
+    @Nullable
+    EntryId target(ReplicaState own) {
+        Roster roster = roster(own);
+        boolean isComplete = isReleased || roster.coversPromisesOf(context.self());
+        return isComplete && roster.members().contains(context.self()) ? roster.bestLog() : null;
+    }
+
+    /** The peers that last said that their logs reach this entry. */
+    List<String> holdersOf(EntryId entry) {
+        return answers.entrySet().stream()
+                .filter(answer -> !answer.getValue().state().last().isBefore(entry))
+                .map(Map.Entry::getKey)
+                .toList();
+    }
+
+    /** The peers that have lately said that they have a state to give. */
+    List<String> sourcesSince(long millis) {
+        return answers.entrySet().stream()
+                .filter(answer -> answer.getValue().atMillis() >= millis
+                        && answer.getValue().state().isWhole())
+                .map(Map.Entry::getKey)
+                .toList();
+    }
+
+    Roster roster(ReplicaState own) {
+        return rosterSince(Long.MIN_VALUE, own);
+    }
+
+    Roster rosterSince(long millis, ReplicaState own) {
+        NavigableMap<String, ReplicaState> states = new TreeMap<>();
+        answers.forEach((node, heard) -> {
+            if (heard.atMillis() >= millis) {
+                states.put(node, heard.state());
+            }
+        });
+        states.put(context.self(), own);
+        return new Roster(states);
+    }
+}

@@ -1,0 +1,94 @@
+package io.idgraph.replication.recovery;
+
+import java.util.Collections;
+import io.idgraph.replication.model.CommitPoint;
+import java.util.Comparator;
+import io.idgraph.replication.model.EntryId;
+import java.util.List;
+import io.idgraph.replication.model.Membership;
+import java.util.NavigableMap;
+import java.util.function.Predicate;
+import io.idgraph.replication.model.ReplicaState;
+import java.util.stream.Stream;
+import io.idgraph.replication.model.Trust;
+/**
+ * What some of a group's replicas have said of themselves, and what follows from it. The members are those of two
+ * lists, since a leader may be elected under either: the last in the best log, and the last known to be committed.
+ */
+record Roster(NavigableMap<String, ReplicaState> states) {
+    EntryId bestLog() {
+        return best().last();
+    }
+
+    Membership newestMembers() {
+        return best().members();
+    }
+
+    List<Membership> lists() {
+        CommitPoint committed = states.values().stream()
+                .map(ReplicaState::committed)
+                .max(Comparator.comparing(CommitPoint::entry))
+                .orElseThrow();
+        return List.of(newestMembers(), committed.members());
+    }
+
+    /** Learners too: one may have been promoted, or have helped to commit its own promotion, without knowing. */
+    List<String> members() {
+        return lists().stream()
+                .flatMap(list -> list.nodes().stream())
+                .distinct()
+                .toList();
+    }
+
+    List<String> absent() {
+        return members().stream().filter(node -> !states.containsKey(node)).toList();
+    }
+
+    List<String> membersThatAre(Predicate<Trust> test) {
+        return those(members(), state -> test.test(state.trust())).toList();
+    }
+
+    int highestTerm() {
+        return states.values().stream().mapToInt(ReplicaState::term).max().orElseThrow();
+    }
+
+    /**
+     * Whether the highest term and the best log here cover all that this replica can have promised. Whatever it voted
+     * for or acknowledged, another member asked it to, so a voter needs them all. One that votes in neither list need
+     * not wait for a dead voter that it is to replace, but only the leader knows what it has acknowledged.
+     */
+    boolean coversPromisesOf(String node) {
+        boolean isVoter = lists().stream().anyMatch(list -> list.voters().contains(node));
+        return isWhole() || (!isVoter && hasLeader() && hasMajorities(state -> state.trust() == Trust.PROVEN));
+    }
+
+    /** Whether every member is here, and every acknowledged write is still on one of them. */
+    boolean isWhole() {
+        return absent().isEmpty() && lists().stream().allMatch(this::hasLostNothing);
+    }
+
+    boolean hasMajorities(Predicate<ReplicaState> test) {
+        return lists().stream().allMatch(list -> those(list.voters(), test).count() >= list.majority());
+    }
+
+    private boolean hasLeader() {
+        int term = highestTerm();
+        return states.values().stream().anyMatch(state -> state.isLeader() && state.term() == term);
+    }
+
+    private boolean hasLostNothing(Membership list) {
+        // An old disk founds each new group as old. With no election yet, there is no write to lose.
+        Trust worstHarmless = highestTerm() == 0 ? Trust.OLD : Trust.UNPROVEN;
+        long forgetful = those(list.voters(), state -> state.trust().isWorseThan(worstHarmless))
+                .count();
+        return forgetful <= 1 && forgetful < list.voters().size();
+    }
+
+    private ReplicaState best() {
+        return Collections.max(states.values(), Comparator.comparing(ReplicaState::last));
+    }
+
+    private Stream<String> those(List<String> nodes, Predicate<ReplicaState> test) {
+        return nodes.stream().filter(node -> states.containsKey(node) && test.test(states.get(node)));
+    }
+}

@@ -1,0 +1,76 @@
+package io.idgraph.replication.recovery;
+
+import java.util.Collection;
+import java.util.Comparator;
+import io.idgraph.replication.model.EntryId;
+import java.util.List;
+import java.util.Map;
+import io.idgraph.replication.model.Membership;
+import org.jspecify.annotations.Nullable;
+import io.idgraph.replication.model.ReplicaState;
+import io.idgraph.replication.Stall;
+import java.util.stream.Stream;
+import io.idgraph.replication.model.Trust;
+/** The replicas of a leaderless group that are answering: whether they can go on by themselves, and from whose log. */
+record Survivors(Roster present) {
+    /** The one with the best log. Every survivor comes to the same answer. */
+    @Nullable
+    String heir() {
+        return bestFirst().findFirst().orElse(null);
+    }
+
+    /** Why the group cannot go on, or null if it will. */
+    Stall.@Nullable Cause stallCause() {
+        if (present.hasMajorities(state -> state.trust() == Trust.PROVEN && isHeld(state.last()))
+                || (present.isWhole() && isHeld(present.bestLog()))) {
+            return null;
+        }
+        if (present.hasMajorities(state -> !state.trust().isForgetful() && isHeld(state.last()))) {
+            return Stall.Cause.UNPROVEN_DISKS;
+        }
+        return present.absent().isEmpty() || !forgetful().isEmpty() ? Stall.Cause.LOST_DISKS : Stall.Cause.ABSENT_NODES;
+    }
+
+    Stall stall(int group, String best, Stall.Cause cause) {
+        return new Stall(group, cause, best, present.absent(), forgetful(), present.membersThatAre(Trust.UNPROVEN::equals));
+    }
+
+    /** No accident does this: somebody has restored the whole group, or moved it. */
+    boolean areAllCopies() {
+        return present.absent().isEmpty()
+                && present.membersThatAre(Trust.OLD::equals)
+                        .containsAll(present.newestMembers().voters());
+    }
+
+    /** The reopened group needs a majority too, so that no write is ever acknowledged from one copy. */
+    boolean canReopenWithout(Collection<String> gone) {
+        return gone.containsAll(present.absent())
+                && bestFirst().count() >= reopenedMembers().majority();
+    }
+
+    /** Any move is cut short: the three with the best logs are the voters, and those absent come last. */
+    Membership reopenedMembers() {
+        return new Membership(
+                Stream.concat(bestFirst(), present.absent().stream())
+                        .limit(Membership.VOTERS)
+                        .toList(),
+                List.of());
+    }
+
+    private List<String> forgetful() {
+        return present.membersThatAre(Trust::isForgetful);
+    }
+
+    private Stream<String> bestFirst() {
+        List<String> members = present.members();
+        return present.states().entrySet().stream()
+                .filter(entry -> members.contains(entry.getKey()))
+                .sorted(Map.Entry.comparingByValue(
+                        Comparator.comparing(ReplicaState::held).reversed()))
+                .map(Map.Entry::getKey);
+    }
+
+    private boolean isHeld(EntryId entry) {
+        return present.states().values().stream().anyMatch(state -> !state.held().isBefore(entry));
+    }
+}
