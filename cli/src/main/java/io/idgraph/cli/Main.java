@@ -27,6 +27,7 @@ import io.idgraph.cli.testing.BenchCommand;
 import io.idgraph.cli.testing.CheckCommand;
 import io.idgraph.cli.testing.FaultsCommand;
 import io.idgraph.cli.testing.StormsCommand;
+import io.idgraph.cli.testing.TrainCommand;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.PrintWriter;
@@ -76,6 +77,7 @@ import picocli.CommandLine.ScopeType;
             VouchCommand.class,
             MarkRestoredCommand.class,
             AcceptLossCommand.class,
+            TrainCommand.class,
             BenchCommand.class,
             CheckCommand.class,
             FaultsCommand.class,

@@ -34,6 +34,7 @@ final class NodeJvm {
         command.addAll(SMALL_HEAP);
         command.addAll(words(System.getenv().getOrDefault("IDGRAPH_JAVA_OPTIONS", "")));
         command.addAll(jvmOptions);
+        command.addAll(AotCache.optionsBeside(command));
         command.addAll(List.of("io.idgraph.cli.Main", "node"));
         command.addAll(nodeArguments);
         ProcessBuilder builder = new ProcessBuilder(command)

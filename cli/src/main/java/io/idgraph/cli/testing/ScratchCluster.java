@@ -52,6 +52,11 @@ public final class ScratchCluster implements Nodes, AutoCloseable {
         cluster.jvmOptions(_ -> options);
     }
 
+    /** The other nodes get none. */
+    public void useJvmOptionsOn(int node, List<String> options) {
+        cluster.jvmOptions(each -> each == node ? options : List.of());
+    }
+
     public Api connect() throws IOException {
         return new Api(cluster.urls(), cluster.adminKey(), null);
     }

@@ -1,0 +1,48 @@
+package io.idgraph.cli.local;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+
+/** The JDK's cache of a node's classes and method profiles. The launcher says where it belongs. */
+public final class AotCache {
+    private static final String RECORD = "-XX:AOTMode=record";
+    private static final int EXIT_SECONDS_MAX = 120;
+
+    private AotCache() {}
+
+    /** The options of the node whose run the cache is made from. */
+    public static List<String> recordingTo(Path recording) {
+        return List.of(RECORD, "-XX:AOTConfiguration=" + recording);
+    }
+
+    /** Stops the recorded node, and replaces the cache in one step, since running nodes have the old one mapped. */
+    public static Path create(ProcessHandle recorded, Path recording) throws IOException {
+        Path cache = file().orElseThrow(() -> new IOException("only the idgraph launcher knows where the cache goes"));
+        recorded.destroy();
+        recorded.onExit().orTimeout(EXIT_SECONDS_MAX, TimeUnit.SECONDS).join();
+        Path draft = cache.resolveSibling(cache.getFileName() + ".new");
+        Path log = recording.resolveSibling("aot.log");
+        var options = List.of("-XX:AOTMode=create", "-XX:AOTConfiguration=" + recording, "-XX:AOTCache=" + draft);
+        if (NodeJvm.start(options, List.of(), log, false).onExit().join().exitValue() != 0) {
+            throw new IOException("the JDK could not make " + cache + "; see " + log);
+        }
+        return Files.move(draft, cache, StandardCopyOption.ATOMIC_MOVE);
+    }
+
+    /** What makes a JVM with these options use the cache, if there is one and they say nothing of it themselves. */
+    static List<String> optionsBeside(List<String> others) {
+        boolean decided = others.stream().anyMatch(option -> option.startsWith("-XX:AOT"));
+        return file().filter(cache -> !decided && Files.exists(cache)).stream()
+                .map(cache -> "-XX:AOTCache=" + cache)
+                .toList();
+    }
+
+    private static Optional<Path> file() {
+        return Optional.ofNullable(System.getProperty("idgraph.aotCache")).map(Path::of);
+    }
+}
