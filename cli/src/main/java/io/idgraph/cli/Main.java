@@ -1,7 +1,5 @@
 package io.idgraph.cli;
 
-import io.idgraph.cli.operations.MarkRestoredCommand;
-import io.idgraph.cli.operations.VouchCommand;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.idgraph.cli.data.ExportCommand;
@@ -20,8 +18,10 @@ import io.idgraph.cli.operations.AcceptLossCommand;
 import io.idgraph.cli.operations.CredentialsCommand;
 import io.idgraph.cli.operations.DecommissionCommand;
 import io.idgraph.cli.operations.InitCommand;
+import io.idgraph.cli.operations.MarkRestoredCommand;
 import io.idgraph.cli.operations.NodeCommand;
 import io.idgraph.cli.operations.StatusCommand;
+import io.idgraph.cli.operations.VouchCommand;
 import io.idgraph.cli.terminal.Exit;
 import io.idgraph.cli.testing.BenchCommand;
 import io.idgraph.cli.testing.CheckCommand;

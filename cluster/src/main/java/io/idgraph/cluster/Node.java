@@ -1,6 +1,7 @@
 package io.idgraph.cluster;
 
 import io.idgraph.cluster.admission.Capacity;
+import io.idgraph.cluster.admission.ReadMeter;
 import io.idgraph.cluster.api.IdentityService;
 import io.idgraph.cluster.epoch.Delivery;
 import io.idgraph.cluster.epoch.Drafting;
@@ -68,8 +69,9 @@ public final class Node {
                 group -> group == ShardEntry.CONTROL_GROUP ? control.newMachine() : shards.create(group));
 
         var groups = new GroupCalls(loop, calls, replicas, control.directory()::nodesOf);
-        var questions =
-                new SliceQuestions(shards, calls, groups, settings.shards().localQuestionBytes());
+        var meter = new ReadMeter(loop);
+        var questions = new SliceQuestions(
+                shards, calls, groups, meter, settings.shards().localQuestionBytes());
         var capacity = new Capacity(context, shards, calls, groups, replicas, self.memoryBytes());
         var helpers =
                 new Helpers(loop, calls, control.directory(), settings.shards().busyEpochBytes());
@@ -81,9 +83,9 @@ public final class Node {
         new HomeWrites(shards, sequencers).serve(calls);
         new MixedWrites(homes, shards, sequencers).serve(calls);
         new SliceWrites(shards, capacity).serve(calls);
-        new HomeReads(homes, shards, sequencers, new ExportPins(loop, calls, groups, questions)).serve(calls);
+        new HomeReads(homes, shards, sequencers, new ExportPins(loop, calls, groups, questions, meter)).serve(calls);
 
-        new HistoryReads(shards).serve(calls);
+        new HistoryReads(shards, meter).serve(calls);
         new Publisher(loop, shards).serve(calls);
         gateway = new Gateway(loop, platform.beat(), calls, groups, control.directory(), questions, shards);
 

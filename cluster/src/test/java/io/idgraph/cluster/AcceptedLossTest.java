@@ -63,11 +63,9 @@ class AcceptedLossTest {
         cluster.startStopped();
 
         assertFeedsAreGone(tenant, lost);
-        var changes = cluster.call("n1", service -> service.changes(tenant, kept, 10, 0));
+        var changes = cluster.call("n1", service -> service.changes(tenant, kept, 10));
         assertThat(changes).singleElement().matches(change -> change.position() == next);
     }
-
-
 
     @Test
     void aLostTenantsRecordsAreNotInheritedByANewOne() {
@@ -149,7 +147,7 @@ class AcceptedLossTest {
     }
 
     private void assertFeedsAreGone(TenantEntry tenant, long after) {
-        assertThat(cluster.failureOf("n1", service -> service.changes(tenant, after, 10, 0)))
+        assertThat(cluster.failureOf("n1", service -> service.changes(tenant, after, 10)))
                 .isEqualTo(Failure.GONE);
         assertThat(cluster.failureOf("n1", service -> service.log(tenant, after, 10)))
                 .isEqualTo(Failure.GONE);

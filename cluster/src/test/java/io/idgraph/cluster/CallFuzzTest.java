@@ -159,10 +159,16 @@ class CallFuzzTest {
         add(
                 Method.READ_FORMER_HISTORY,
                 new HistoryRequest(false, 0, 10).writeTo(home.request()).varint(5));
-        add(Method.ASK_HOME, home.request().varint(1).bool(true).blob(new byte[] {3, 0, 1, 2}));
+        add(Method.ASK_HOME, home.request().varint(1).bool(true).bool(true).blob(new byte[] {3, 0, 1, 2}));
         add(
                 Method.ASK_SLICE,
-                home.request().varint(0).varint(99).varint(0).bool(true).blob(new byte[] {0, 1, 0, 1, 'A'}));
+                home.request()
+                        .varint(0)
+                        .varint(99)
+                        .varint(0)
+                        .bool(true)
+                        .bool(true)
+                        .blob(new byte[] {0, 1, 0, 1, 'A'}));
         add(Method.PUBLISH, home.writeTo(new ByteWriter().varint(1)).zigzag(-1));
         add(Method.CLOSE_EXPORT, new ByteWriter().i64(1));
         add(
@@ -223,7 +229,8 @@ class CallFuzzTest {
             }
             await(() -> service.resolve(tenant, List.of(cookie), false, 0, Long.MAX_VALUE));
             await(() -> service.log(tenant, 0, 10));
-            await(() -> service.changes(tenant, 0, 10, 0));
+            await(() -> service.changes(tenant, 0, 10));
+            await(() -> service.awaitChange(tenant, 0, 10));
             await(() -> service.export(tenant)
                     .thenCompose(export ->
                             export.next().thenCompose(_ -> export.next()).whenComplete((_, _) -> export.close())));

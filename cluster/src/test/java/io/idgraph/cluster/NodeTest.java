@@ -53,7 +53,7 @@ class NodeTest {
         assertThat(cluster.log("n1", tenant, 1, 4))
                 .extracting(LogEntry::position)
                 .containsExactly(2L, 3L, 4L, 5L);
-        List<Change> changes = cluster.call("n1", service -> service.changes(tenant, 0, 100, 0));
+        List<Change> changes = cluster.call("n1", service -> service.changes(tenant, 0, 100));
         assertThat(changes)
                 .extracting(Change::kind)
                 .containsExactly(Change.Kind.CREATED, Change.Kind.CREATED, Change.Kind.MERGED, Change.Kind.SPLIT);
@@ -159,11 +159,15 @@ class NodeTest {
     void aLongPollEndsWithTheFirstChange() {
         var cluster = new TestCluster(TestCluster.TINY);
         TenantEntry tenant = cluster.put("shop", 1);
-        var waiting = cluster.service("n1").changes(tenant, 1, 10, 30_000);
+        cluster.write("n0", tenant, link(1, "cookie:0"));
+        var waiting = cluster.service("n1").awaitChange(tenant, 2, 30_000);
+        var impatient = cluster.service("n1").awaitChange(tenant, 2, 5_000);
+        cluster.write("n0", tenant, link(2, "cookie:0"));
         cluster.world.runFor(12_000);
         assertThat(waiting).isNotDone();
         cluster.write("n0", tenant, link(1, "cookie:1"));
-        assertThat(cluster.world.await(waiting, 100)).hasSize(1);
+        assertThat(impatient).isCompletedWithValue(2L);
+        assertThat(cluster.world.await(waiting, 100)).isEqualTo(4);
     }
 
     @Test

@@ -31,7 +31,7 @@ class PositionsAndHomesTest {
             long began = cluster.world.millis();
             assertThat(cluster.failureOf(node, service -> service.read(tenant, query, end + 1)))
                     .isEqualTo(Failure.POSITION_AHEAD);
-            assertThat(cluster.failureOf(node, service -> service.changes(tenant, end + 1, 10, 5_000)))
+            assertThat(cluster.failureOf(node, service -> service.changes(tenant, end + 1, 10)))
                     .isEqualTo(Failure.POSITION_AHEAD);
             assertThat(cluster.failureOf(node, service -> service.log(tenant, Long.MAX_VALUE, 10)))
                     .isEqualTo(Failure.POSITION_AHEAD);

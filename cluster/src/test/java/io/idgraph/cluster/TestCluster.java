@@ -92,8 +92,6 @@ public final class TestCluster {
         return nodes.get(node).loads().stream().mapToLong(ShardLoad::bytes).sum();
     }
 
-
-
     void startStopped() {
         startStoppedWithoutWaiting();
         assertThat(world.runUntil(() -> nodes.values().stream().allMatch(Node::isReady), 60_000))

@@ -36,10 +36,6 @@ public interface Disk {
      */
     long identity(String name) throws IOException;
 
-
-
-
-
     /**
      * Keeps {@link #NOTE_BYTES} bytes for this directory in the machine's memory. They outlast the process and whatever
      * is done to the disk, but not a reboot.

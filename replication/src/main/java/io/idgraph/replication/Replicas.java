@@ -24,10 +24,6 @@ public interface Replicas {
      */
     void found(int id, List<Member> founders);
 
-
-
-
-
     /** The groups that wait for an operator, and whose best log is here. */
     List<Stall> stalls();
 

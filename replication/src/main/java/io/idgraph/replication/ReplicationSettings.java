@@ -29,7 +29,8 @@ public record ReplicationSettings(
     private static final long SYNC_INTERVAL_MILLIS_MAX = 50;
 
     public static ReplicationSettings defaults() {
-        return new ReplicationSettings(250, 32 * MIB, 256 * MIB, 2048 * MIB, 1024, 32 * MIB, 64 * MIB, 64 * MIB, 2, false);
+        return new ReplicationSettings(
+                250, 32 * MIB, 256 * MIB, 2048 * MIB, 1024, 32 * MIB, 64 * MIB, 64 * MIB, 2, false);
     }
 
     /** The default times with sizes so small that a short test meets every kind of checkpoint and truncation. */

@@ -3,6 +3,7 @@ package io.idgraph.replication;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import java.util.List;
+
 /**
  * A group that serves nothing, and will not until somebody acts.
  *
@@ -32,9 +33,11 @@ public record Stall(
     /** For an operator: what it waits for, why, and what ends that. */
     public String explanation() {
         String start = "Start " + String.join(", ", absent);
-        String accept = "idgraph accept-loss" + (absent.isEmpty() ? "" : " --gone " + String.join(",", absent)) + " --yes";
+        String accept =
+                "idgraph accept-loss" + (absent.isEmpty() ? "" : " --gone " + String.join(",", absent)) + " --yes";
         return switch (cause) {
-            case ABSENT_NODES -> "too few of its nodes answer. " + start + ", with an empty directory if the disk is lost";
+            case ABSENT_NODES ->
+                "too few of its nodes answer. " + start + ", with an empty directory if the disk is lost";
             case UNPROVEN_DISKS ->
                 "%s rebooted, and cannot rule out an old disk alone. %s; or, if no disk was restored, run idgraph vouch %s"
                         .formatted(String.join(", ", unproven), start, String.join(" ", unproven));
@@ -45,7 +48,8 @@ public record Stall(
                                 absent.isEmpty() ? "Bring back a current disk" : start,
                                 accept);
             case TERM_NOT_OPEN ->
-                best + " was elected, but no follower stores its entries. Their disks may be full or failing; see their logs";
+                best
+                        + " was elected, but no follower stores its entries. Their disks may be full or failing; see their logs";
             case REOPENING -> "the loss was accepted, and it is reopening from the copy on " + best;
         };
     }
@@ -61,6 +65,11 @@ public record Stall(
     }
 
     public void write(ByteWriter out) {
-        out.varint(group).constant(cause).string(best).strings(absent).strings(forgetful).strings(unproven);
+        out.varint(group)
+                .constant(cause)
+                .string(best)
+                .strings(absent)
+                .strings(forgetful)
+                .strings(unproven);
     }
 }

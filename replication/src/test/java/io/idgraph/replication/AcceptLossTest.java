@@ -159,7 +159,8 @@ class AcceptLossTest {
 
         cluster.nodes.forEach(cluster::start);
 
-        assertThat(cluster.world.runUntil(() -> !cluster.leaders(id).isEmpty(), 20_000)).isFalse();
+        assertThat(cluster.world.runUntil(() -> !cluster.leaders(id).isEmpty(), 20_000))
+                .isFalse();
     }
 
     static LongStream seeds() {
@@ -225,7 +226,8 @@ class AcceptLossTest {
         assertThat(cluster.stalls()).singleElement().satisfies(stall -> {
             assertThat(stall.absent()).isEqualTo(absent);
             assertThat(stall.forgetful()).isEqualTo(forgetful);
-            assertThat(stall.cause()).isEqualTo(forgetful.isEmpty() ? Stall.Cause.ABSENT_NODES : Stall.Cause.LOST_DISKS);
+            assertThat(stall.cause())
+                    .isEqualTo(forgetful.isEmpty() ? Stall.Cause.ABSENT_NODES : Stall.Cause.LOST_DISKS);
         });
     }
 }

@@ -1,14 +1,16 @@
 package io.idgraph.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import java.util.concurrent.CompletableFuture;
-import io.idgraph.simulated.Drive;
+
 import io.idgraph.replication.model.Entry;
-import java.util.List;
 import io.idgraph.replication.model.Membership;
 import io.idgraph.replication.model.Message;
+import io.idgraph.simulated.Drive;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
+
 /** One disk forgets while the members change. The {@link History} fails on any fork. */
 class DiskRuleInMovesTest {
     private final TestCluster cluster = new TestCluster(1, 6, 1, ReplicationSettings.tiny());
@@ -21,7 +23,8 @@ class DiskRuleInMovesTest {
         boolean[] isRemoved = {false};
         cluster.drop((to, message) -> {
             boolean isBlocked = isRemoved[0] && TestCluster.isAppend(message) && !to.equals("d");
-            isRemoved[0] |= to.equals("b") && changesTo(message, members -> members.voters().size() == 2);
+            isRemoved[0] |= to.equals("b")
+                    && changesTo(message, members -> members.voters().size() == 2);
             return isBlocked || message instanceof Message.Forward || changesTo(message, DiskRuleInMovesTest::dVotes);
         });
         cluster.machine("c").kill();
@@ -88,12 +91,12 @@ class DiskRuleInMovesTest {
         cluster.start("e");
         cluster.assertServesNothing("a", "b", "c", "e");
 
-        assertThat(cluster.stalls()).singleElement().satisfies(stall -> assertThat(stall.absent()).containsExactly("d"));
+        assertThat(cluster.stalls())
+                .singleElement()
+                .satisfies(stall -> assertThat(stall.absent()).containsExactly("d"));
         cluster.start("d");
         cluster.awaitAgreement();
     }
-
-
 
     private static boolean dVotes(Membership members) {
         return members.voters().contains("d");

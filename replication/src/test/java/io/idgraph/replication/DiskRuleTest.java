@@ -1,17 +1,19 @@
 package io.idgraph.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import java.util.ArrayList;
-import java.util.concurrent.CompletableFuture;
-import io.idgraph.simulated.Drive;
+
 import io.idgraph.replication.model.EntryId;
-import java.util.List;
-import io.idgraph.simulated.Machine;
 import io.idgraph.replication.model.Message;
-import org.junit.jupiter.params.ParameterizedTest;
 import io.idgraph.replication.replica.ReplicaHost;
+import io.idgraph.simulated.Drive;
+import io.idgraph.simulated.Machine;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+
 /** Each sequence in which a weaker rule for rebooted disks loses a write. The {@link History} fails on any fork. */
 class DiskRuleTest {
     private final TestCluster cluster = TestCluster.ofThree(ReplicationSettings.defaults());
@@ -156,7 +158,8 @@ class DiskRuleTest {
         cluster.machine("a").kill();
         List<Message.VoteRequest> requests = new ArrayList<>();
         cluster.drop((_, message) -> message instanceof Message.VoteRequest request
-                && (cluster.sender().equals("c") || (request.ballot() != Message.Ballot.TRIAL && requests.add(request))));
+                && (cluster.sender().equals("c")
+                        || (request.ballot() != Message.Ballot.TRIAL && requests.add(request))));
         cluster.await("b standing", () -> !requests.isEmpty());
         Message.VoteRequest request = requests.getFirst();
 
@@ -181,7 +184,8 @@ class DiskRuleTest {
     @ValueSource(strings = {"a", "b", "c"})
     void twoRebootedNodesSayWhatTheyWaitForAndServeOnceVouchedFor(String absent) {
         cluster.nodes.forEach(node -> cluster.machine(node).losePower());
-        List<String> present = cluster.nodes.stream().filter(node -> !node.equals(absent)).toList();
+        List<String> present =
+                cluster.nodes.stream().filter(node -> !node.equals(absent)).toList();
         present.forEach(cluster::start);
         cluster.assertServesNothing("a", "b", "c");
         assertThat(cluster.stalls()).singleElement().satisfies(stall -> {
@@ -200,7 +204,9 @@ class DiskRuleTest {
     void disksMayBeVouchedForInAdvance() {
         cluster.nodes.forEach(node -> cluster.machine(node).losePower());
 
-        List.of("b", "c").forEach(node -> cluster.start(node, ReplicationSettings.defaults().withTrustedDisk()));
+        List.of("b", "c")
+                .forEach(node ->
+                        cluster.start(node, ReplicationSettings.defaults().withTrustedDisk()));
 
         cluster.write(1);
         assertThat(cluster.history(0).size()).isEqualTo(6);
@@ -223,7 +229,8 @@ class DiskRuleTest {
     @ParameterizedTest
     @ValueSource(ints = {2, 3})
     void severalSnapshotsThatAreMarkedAsRestoredMakeTheCountersLeap(int restored) {
-        List<Drive.Image> snapshots = cluster.nodes.stream().map(node -> cluster.drive(node).copy()).toList();
+        List<Drive.Image> snapshots =
+                cluster.nodes.stream().map(node -> cluster.drive(node).copy()).toList();
         writeWhatOnlyAAndBHold();
         cluster.nodes.forEach(node -> cluster.machine(node).losePower());
         cluster.history(0).keepOnly(5);

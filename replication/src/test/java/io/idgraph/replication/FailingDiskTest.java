@@ -96,7 +96,7 @@ class FailingDiskTest {
             cluster.start("b");
 
             cluster.vouch();
-        cluster.write(1); // A disk that seemed damaged would still wait for c.
+            cluster.write(1); // A disk that seemed damaged would still wait for c.
         }
     }
 }

@@ -23,7 +23,6 @@ final class FaultRun {
     private final Map<Integer, List<String>> wanted = new TreeMap<>();
     private final Map<String, Drive.Image> copies = new TreeMap<>();
 
-
     /** One disk forgets at a time. With two, acknowledged writes may really be gone. */
     private String forgetful;
 
@@ -113,7 +112,9 @@ final class FaultRun {
             case 12 ->
                 cluster.leaders(id).forEach(leader -> cluster.group(leader, id).transferLeadership(node));
             case 13, 14, 15 -> wanted.put(id, anyThree());
-            case 16 -> cluster.nodes.forEach(each -> copies.put(each, cluster.drive(each).copy()));
+            case 16 ->
+                cluster.nodes.forEach(
+                        each -> copies.put(each, cluster.drive(each).copy()));
             case 17 -> machine.jumpWallClock(world.random().nextLong(-3_600_000, 3_600_000));
             case 18 -> takeBackWithoutReboot(node);
             case 19, 20 -> takeBackDuringMove(node, id);

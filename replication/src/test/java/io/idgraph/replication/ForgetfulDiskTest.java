@@ -12,7 +12,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 class ForgetfulDiskTest {
     private final TestCluster cluster = TestCluster.ofThree(ReplicationSettings.defaults());
@@ -149,8 +148,6 @@ class ForgetfulDiskTest {
 
         assertThat(terms).isNotEmpty().allMatch(term -> term >= 40);
     }
-
-
 
     @Test
     void aKilledProcessServesWithALaggardThatLeftLongBefore() {

@@ -108,8 +108,6 @@ class SubtleLossTest {
         three.awaitAgreement();
     }
 
-
-
     @Test
     void aForgetfulReplicaGrantsNoVoteBeforeItHasCaughtUp() {
         cluster.machine("b").kill();
@@ -142,12 +140,6 @@ class SubtleLossTest {
         assertThat(cluster.ledger(cluster.awaitLeader(0), 0).size())
                 .isEqualTo(cluster.history(0).size());
     }
-
-
-
-
-
-
 
     private void writeAndStop(boolean rebooted) {
         cluster.write(3);

@@ -1,6 +1,5 @@
 package io.idgraph.replication;
 
-import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.idgraph.platform.Network;
@@ -17,6 +16,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 
 /** Simulated nodes a, b, c and so on. Every group is founded on the first three, or on all if there are fewer. */
 final class TestCluster {
@@ -211,7 +211,9 @@ final class TestCluster {
     }
 
     void vouch() {
-        await("the disks being read", () -> running().stream().allMatch(node -> host(node).self() != null));
+        await(
+                "the disks being read",
+                () -> running().stream().allMatch(node -> host(node).self() != null));
         running().forEach(node -> host(node).vouch());
     }
 

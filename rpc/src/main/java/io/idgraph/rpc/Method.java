@@ -11,6 +11,7 @@ public enum Method {
     READ,
     PUBLISH,
     READ_HISTORY,
+    AWAIT_CHANGE,
     ASK_HOME,
     ASK_SLICE,
     PLAN_EPOCH,

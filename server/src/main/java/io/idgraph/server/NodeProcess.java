@@ -1,6 +1,5 @@
 package io.idgraph.server;
 
-import java.nio.file.Files;
 import io.idgraph.cluster.Node;
 import io.idgraph.control.Control;
 import io.idgraph.control.api.NodeInfo;
@@ -20,6 +19,7 @@ import io.idgraph.server.http.HttpListener;
 import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.concurrent.CompletableFuture;

@@ -123,8 +123,6 @@ public final class Drive {
         replaceFiles(copyOf(image.files, sameIdentities));
     }
 
-
-
     public List<String> fileNames() {
         return new ArrayList<>(files.keySet());
     }

@@ -16,8 +16,6 @@ final class Inode {
     private long changes;
     private int badPosition = -1;
 
-
-
     Inode(World world, long identity) {
         this.world = world;
         this.identity = identity;

@@ -78,10 +78,6 @@ final class SimulatedDisk implements Disk {
         return existing(name).identity();
     }
 
-
-
-
-
     @Override
     public void note(byte[] bytes) {
         if (!loop.isStopped()) {

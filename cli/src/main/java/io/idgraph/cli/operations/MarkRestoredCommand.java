@@ -1,14 +1,15 @@
 package io.idgraph.cli.operations;
 
+import io.idgraph.cli.terminal.Exit;
+import io.idgraph.cli.terminal.Terminal;
+import io.idgraph.server.NodeProcess;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
-import io.idgraph.cli.terminal.Exit;
-import java.io.IOException;
 import picocli.CommandLine.Mixin;
-import io.idgraph.server.NodeProcess;
 import picocli.CommandLine.Option;
-import java.nio.file.Path;
-import io.idgraph.cli.terminal.Terminal;
+
 @Command(
         name = "mark-restored",
         description = {

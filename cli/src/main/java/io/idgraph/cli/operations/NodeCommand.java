@@ -133,7 +133,9 @@ public final class NodeCommand implements Callable<Integer> {
     }
 
     private NodeSettings tuned(NodeSettings defaults) {
-        NodeSettings paced = (trustsDisk ? defaults.withTrustedDisk() : defaults).withSyncIntervalMillis(syncIntervalMillis).withLongestBeatMillis(beatMillis);
+        NodeSettings paced = (trustsDisk ? defaults.withTrustedDisk() : defaults)
+                .withSyncIntervalMillis(syncIntervalMillis)
+                .withLongestBeatMillis(beatMillis);
         NodeSettings settings = eventsKept == null ? paced : paced.withEventsKept(eventsKept);
         return rebuildAfterSeconds == null
                 ? settings

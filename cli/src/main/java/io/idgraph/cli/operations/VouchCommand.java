@@ -1,17 +1,18 @@
 package io.idgraph.cli.operations;
 
+import io.idgraph.cli.remote.Connection;
+import io.idgraph.cli.terminal.Exit;
+import io.idgraph.cli.terminal.Terminal;
+import io.idgraph.client.IdgraphClient;
+import io.idgraph.client.Stalls;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
-import io.idgraph.cli.remote.Connection;
-import java.time.Duration;
-import io.idgraph.cli.terminal.Exit;
-import java.io.IOException;
-import io.idgraph.client.IdgraphClient;
-import java.util.List;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
-import io.idgraph.client.Stalls;
-import io.idgraph.cli.terminal.Terminal;
+
 @Command(
         name = "vouch",
         description = {
@@ -35,8 +36,9 @@ public final class VouchCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, InterruptedException {
         IdgraphClient client = connection.client();
-        List<String> unreached =
-                client.vouch(nodes).silentNodes().stream().filter(nodes::contains).toList();
+        List<String> unreached = client.vouch(nodes).silentNodes().stream()
+                .filter(nodes::contains)
+                .toList();
         if (!unreached.isEmpty()) {
             terminal.remark("No answer from " + String.join(", ", unreached) + ", so that disk is not vouched for.");
         }

@@ -54,10 +54,16 @@ public interface IdentityService {
     CompletableFuture<@Nullable Placement> lookupPlacement(TenantEntry tenant);
 
     /** Up to {@code limit} entries. Empty only at the end. */
-    CompletableFuture<List<LogEntry>> log(TenantEntry tenant, long after, int limit);
+    CompletableFuture<HistoryPage<LogEntry>> log(TenantEntry tenant, long after, int limit);
 
-    /** Waits this much longer for a change if there is none. The limit never cuts a position in two. */
-    CompletableFuture<List<Change>> changes(TenantEntry tenant, long after, int limit, long waitMillis);
+    /** Empty only at the end. The limit never cuts a position in two. */
+    CompletableFuture<HistoryPage<Change>> changes(TenantEntry tenant, long after, int limit);
+
+    /**
+     * For a caller that has just found no changes. Gives a position beyond {@code seen} once there may be some, and
+     * {@code seen} if the time is over. If the caller then finds none again, it waits for that later position.
+     */
+    CompletableFuture<Long> awaitChange(TenantEntry tenant, long seen, long waitMillis);
 
     CompletableFuture<Export> export(TenantEntry tenant);
 

@@ -30,6 +30,7 @@ public final class Query<R> {
     private final Function<ByteReader, R> resultReader;
     private @Nullable List<Identifier> resolved;
     private boolean withMembers;
+    private boolean canBeLong = true;
 
     private Query(
             ByteWriter encoded,
@@ -49,12 +50,15 @@ public final class Query<R> {
                 new Query<>(encoded, ask -> ask.resolve(identifiers, members), Resolution::writeTo, Resolution::read);
         query.resolved = identifiers;
         query.withMembers = members;
+        query.canBeLong = members;
         return query;
     }
 
     public static Query<ProfileAnswer> profile(String id, boolean members) {
         var encoded = Kind.PROFILE.start().string(id).bool(members);
-        return new Query<>(encoded, ask -> ask.profile(id, members), ProfileAnswer::writeTo, ProfileAnswer::read);
+        var query = new Query<>(encoded, ask -> ask.profile(id, members), ProfileAnswer::writeTo, ProfileAnswer::read);
+        query.canBeLong = members;
+        return query;
     }
 
     public static Query<Explanation> explain(Identifier from, Identifier to) {
@@ -104,6 +108,11 @@ public final class Query<R> {
     /** The identifiers, if this only asks which profiles they are in. */
     public @Nullable List<Identifier> plainLookups() {
         return withMembers ? null : resolved;
+    }
+
+    /** Whether the answer can be far larger, or take far longer, than the question. */
+    public boolean canBeLong() {
+        return canBeLong;
     }
 
     /** Whether the answer needs no record at all. */

@@ -1,5 +1,6 @@
 package io.idgraph.cluster.gateway;
 
+import io.idgraph.cluster.api.HistoryPage;
 import io.idgraph.cluster.api.IdentityService;
 import io.idgraph.cluster.api.Query;
 import io.idgraph.cluster.api.Refusal;
@@ -41,6 +42,7 @@ public final class Gateway implements IdentityService {
     private final EventSender events;
     private final PolicyWriter policies;
     private final HistoryReader history;
+    private final ChangeWatch changeWatch;
     private final Refusals refusals;
     private final Readers readers;
     private final Map<Integer, String> fixedPhoneRegions = new ConcurrentHashMap<>();
@@ -63,6 +65,7 @@ public final class Gateway implements IdentityService {
                 loop, directory, router, requestIds, (tenant, deadline) -> describe(tenant, LATEST, deadline));
         readers = new Readers(loop, calls, directory, router, questions, shards);
         history = new HistoryReader(loop, router, groups);
+        changeWatch = new ChangeWatch(loop, router);
         refusals = new Refusals(loop, calls, directory);
     }
 
@@ -127,13 +130,18 @@ public final class Gateway implements IdentityService {
     }
 
     @Override
-    public CompletableFuture<List<LogEntry>> log(TenantEntry tenant, long after, int limit) {
+    public CompletableFuture<HistoryPage<LogEntry>> log(TenantEntry tenant, long after, int limit) {
         return history.log(tenant, after, limit);
     }
 
     @Override
-    public CompletableFuture<List<Change>> changes(TenantEntry tenant, long after, int limit, long waitMillis) {
-        return history.changes(tenant, readers.of(tenant).keys(), after, limit, loop.millis() + waitMillis);
+    public CompletableFuture<HistoryPage<Change>> changes(TenantEntry tenant, long after, int limit) {
+        return history.changes(tenant, readers.of(tenant).keys(), after, limit);
+    }
+
+    @Override
+    public CompletableFuture<Long> awaitChange(TenantEntry tenant, long seen, long waitMillis) {
+        return changeWatch.await(tenant, seen, waitMillis);
     }
 
     @Override

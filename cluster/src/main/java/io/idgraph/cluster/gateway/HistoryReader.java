@@ -1,5 +1,6 @@
 package io.idgraph.cluster.gateway;
 
+import io.idgraph.cluster.api.HistoryPage;
 import io.idgraph.cluster.history.HistoryRecord;
 import io.idgraph.cluster.history.HistoryRequest;
 import io.idgraph.cluster.history.LogEntry;
@@ -19,69 +20,47 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
-/** Reads a tenant's log and changes. They travel packed, and are unpacked here to spare the home. */
+/** Reads a tenant's log and changes. They travel packed, and stay so until they are looked at. */
 record HistoryReader(Loop loop, HomeRouter router, GroupCalls groups) {
-    private static final long WAIT_PER_CALL_MILLIS = 1_000;
-    private static final long POLL_PAUSE_MILLIS = 10;
-
-    CompletableFuture<List<LogEntry>> log(TenantEntry tenant, long after, int limit) {
-        return page(tenant, new HistoryRequest(false, after, limit), 0, loop.millis() + Gateway.CALL_MILLIS_MAX)
-                .thenApply(records -> records.stream()
-                        .flatMap(record -> LogEntry.decode(record).stream())
-                        .filter(entry -> entry.position() > after)
-                        .limit(limit)
-                        .toList());
+    CompletableFuture<HistoryPage<LogEntry>> log(TenantEntry tenant, long after, int limit) {
+        return page(tenant, new HistoryRequest(false, after, limit), loop.millis() + Gateway.CALL_MILLIS_MAX)
+                .thenApply(records -> new HistoryPage<>(
+                        bytesOf(records),
+                        () -> records.stream()
+                                .flatMap(record -> LogEntry.decode(record).stream())
+                                .filter(entry -> entry.position() > after)
+                                .limit(limit)
+                                .toList()));
     }
 
-    CompletableFuture<List<Change>> changes(TenantEntry tenant, Keys keys, long after, int limit, long waitUntil) {
-        var result = new CompletableFuture<List<Change>>();
+    CompletableFuture<HistoryPage<Change>> changes(TenantEntry tenant, Keys keys, long after, int limit) {
         var request = new HistoryRequest(true, after, (long) limit * Histories.BYTES_PER_CHANGE);
-        poll(tenant, keys, request, limit, waitUntil, result);
-        return result;
+        return changes(tenant, keys, request, limit, loop.millis() + Gateway.CALL_MILLIS_MAX);
     }
 
-    private void poll(
-            TenantEntry tenant,
-            Keys keys,
-            HistoryRequest request,
-            int limit,
-            long waitUntil,
-            CompletableFuture<List<Change>> result) {
-        long waitMillis = Math.clamp(waitUntil - loop.millis(), 0, WAIT_PER_CALL_MILLIS);
-        // Pages that are asked for after the wait has ended share one call's time.
-        long deadline = Math.min(loop.millis(), waitUntil) + Gateway.CALL_MILLIS_MAX;
-        page(tenant, request, waitMillis, deadline)
-                .thenAccept(records -> {
-                    var packed = new ByteWriter();
-                    records.forEach(record ->
-                            packed.raw(record.content().raw(record.content().remaining())));
-                    List<Change> changes =
-                            Changes.decode(keys, Changes.select(packed.toBytes(), request.after(), limit));
-                    // A record can reach past the position asked for and yet hold no later change.
-                    long seen = records.isEmpty()
-                            ? request.after()
-                            : records.getLast().lastPosition();
-                    if (changes.isEmpty() && (seen > request.after() || loop.millis() < waitUntil)) {
-                        loop.schedule(
-                                records.isEmpty() ? POLL_PAUSE_MILLIS : 0,
-                                () -> poll(tenant, keys, request.from(seen), limit, waitUntil, result));
-                    } else {
-                        result.complete(changes);
-                    }
-                })
-                .exceptionally(thrown -> {
-                    result.completeExceptionally(thrown);
-                    return null;
-                });
+    private CompletableFuture<HistoryPage<Change>> changes(
+            TenantEntry tenant, Keys keys, HistoryRequest request, int limit, long deadline) {
+        return page(tenant, request, deadline).thenCompose(records -> {
+            var packed = new ByteWriter(bytesOf(records));
+            for (HistoryRecord record : records) {
+                ByteReader content = record.content();
+                packed.raw(content.array(), content.position(), content.remaining());
+            }
+            byte[] selected = Changes.select(packed.array(), request.after(), limit);
+            // A record can reach past the position asked for and yet hold no later change.
+            return selected.length == 0 && !records.isEmpty()
+                    ? changes(tenant, keys, request.from(records.getLast().lastPosition()), limit, deadline)
+                    : CompletableFuture.completedFuture(
+                            new HistoryPage<>(selected.length, () -> Changes.decode(keys, selected)));
+        });
     }
 
-    private CompletableFuture<List<HistoryRecord>> page(
-            TenantEntry tenant, HistoryRequest request, long waitMillis, long deadline) {
-        return router.toLeader(
-                        tenant,
-                        Method.READ_HISTORY,
-                        (out, _) -> request.writeTo(out).varint(waitMillis),
-                        deadline)
+    private static int bytesOf(List<HistoryRecord> records) {
+        return records.stream().mapToInt(record -> record.content().remaining()).sum();
+    }
+
+    CompletableFuture<List<HistoryRecord>> page(TenantEntry tenant, HistoryRequest request, long deadline) {
+        return router.toLeader(tenant, Method.READ_HISTORY, (out, _) -> request.writeTo(out), deadline)
                 .thenCompose(reply -> {
                     FormerHome former = reply.optional(FormerHome::read);
                     return former != null
@@ -97,7 +76,7 @@ record HistoryReader(Loop loop, HomeRouter router, GroupCalls groups) {
         return groups.toLeader(former.shard(), Method.READ_FORMER_HISTORY, body, deadline)
                 .thenCompose(reply -> reply.hasMore()
                         ? CompletableFuture.completedFuture(records(reply))
-                        : page(tenant, request.from(former.throughPosition()), 0, deadline));
+                        : page(tenant, request.from(former.throughPosition()), deadline));
     }
 
     private static List<HistoryRecord> records(ByteReader reply) {

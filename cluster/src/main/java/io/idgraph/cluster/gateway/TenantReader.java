@@ -150,6 +150,7 @@ final class TenantReader {
 
     private <R> CompletableFuture<R> askSlices(Query<R> query, ReadPoint point, long deadline) {
         return Futures.attempt(() -> InquiryRunner.run(
-                query.open(point.planner(keys)), questions.forReader(router.lastKnown(tenant), point, deadline)));
+                query.open(point.planner(keys)),
+                questions.forReader(router.lastKnown(tenant), point, query.canBeLong(), deadline)));
     }
 }

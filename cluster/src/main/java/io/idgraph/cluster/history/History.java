@@ -5,6 +5,7 @@ import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import it.unimi.dsi.fastutil.ints.Int2LongAVLTreeMap;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Iterator;
@@ -14,12 +15,13 @@ import org.jspecify.annotations.Nullable;
 /** The newest records of all the tenants whose home is one shard: either their logs, or their changes. */
 public final class History {
     private static final int PAGE_BLOCKS_MAX = 16;
-    private static final int PAGE_BYTES_WANTED = 8 << 20;
+    private static final int PAGE_BYTES_WANTED = 1 << 20;
 
     private final ScratchFile scratch;
     private final long weightKept;
     private final Deque<Block> blocks = new ArrayDeque<>();
     private final Int2LongMap droppedThrough = new Int2LongAVLTreeMap();
+    private final Int2LongMap lastPositions = new Int2LongOpenHashMap();
     private long weight;
     private int openSnapshots;
 
@@ -36,7 +38,13 @@ public final class History {
             blocks.add(last);
         }
         last.add(record);
+        lastPositions.put(record.tenant(), record.lastPosition());
         weight += record.weight();
+    }
+
+    /** Where the tenant's newest record ends, or 0. */
+    public long lastPosition(int tenant) {
+        return Math.max(lastPositions.get(tenant), droppedThrough.get(tenant));
     }
 
     /** Whether everything after this position is still here. */

@@ -133,7 +133,7 @@ public final class Sequencer {
         var asker = home.isWhole()
                 ? SliceQuestions.inPlace(tenant, home)
                 : context.questions()
-                        .forReader(new Address(shard.id(), tenant.ref().id()), point, context.deadline());
+                        .forReader(new Address(shard.id(), tenant.ref().id()), point, false, context.deadline());
         return InquiryRunner.run(opener.apply(point.planner(tenant.keys())), asker);
     }
 

@@ -1,5 +1,6 @@
 package io.idgraph.cluster.read;
 
+import io.idgraph.cluster.admission.ReadMeter;
 import io.idgraph.cluster.shard.TenantReplica;
 import io.idgraph.cluster.slice.SliceQuestions;
 import io.idgraph.cluster.state.Address;
@@ -34,7 +35,7 @@ public final class ExportPins {
     private final Calls calls;
     private final Map<Long, Pinned> pinned = new LinkedHashMap<>();
 
-    public ExportPins(Loop loop, Calls calls, GroupCalls groups, SliceQuestions questions) {
+    public ExportPins(Loop loop, Calls calls, GroupCalls groups, SliceQuestions questions, ReadMeter meter) {
         this.loop = loop;
         this.groups = groups;
         this.calls = calls;
@@ -43,7 +44,11 @@ public final class ExportPins {
                 (_, in) -> questions
                         .sliceAtExactly(Address.read(in), in.varint())
                         .thenApply(tenant -> pinSlice(tenant).writeTo(new ByteWriter())));
-        calls.serve(Method.PULL_EXPORT, (_, in) -> CompletableFuture.completedFuture(pull(in.i64(), in.smallVarint())));
+        calls.serve(Method.PULL_EXPORT, (_, in) -> {
+            long id = in.i64();
+            int page = in.smallVarint();
+            return meter.runAfterRest(require(id).tenant, () -> pull(id, page));
+        });
         calls.serve(Method.CLOSE_EXPORT, (_, in) -> {
             release(in.i64());
             return CompletableFuture.completedFuture(new ByteWriter());
@@ -105,9 +110,9 @@ public final class ExportPins {
 
     /** The last page is kept, since its reply may have been lost. */
     private ByteWriter pull(long id, int page) {
-        Pinned source = pinned.get(id);
-        if (source == null || page > source.pagesRead || page < source.pagesRead - 1) {
-            throw new ServiceException(Failure.GONE, "the export was interrupted; start it again");
+        Pinned source = require(id);
+        if (page > source.pagesRead || page < source.pagesRead - 1) {
+            throw interrupted();
         }
         if (page == source.pagesRead) {
             try {
@@ -120,6 +125,18 @@ public final class ExportPins {
         }
         keepAlive(id, source);
         return source.lastPage;
+    }
+
+    private Pinned require(long id) {
+        Pinned source = pinned.get(id);
+        if (source == null) {
+            throw interrupted();
+        }
+        return source;
+    }
+
+    private static ServiceException interrupted() {
+        return new ServiceException(Failure.GONE, "the export was interrupted; start it again");
     }
 
     private void keepAlive(long id, Pinned source) {

@@ -1,5 +1,6 @@
 package io.idgraph.cluster.read;
 
+import io.idgraph.cluster.admission.ReadMeter;
 import io.idgraph.cluster.history.History;
 import io.idgraph.cluster.history.HistoryRequest;
 import io.idgraph.cluster.shard.Shard;
@@ -17,39 +18,48 @@ import java.util.concurrent.CompletableFuture;
 
 /** Serves pages of a tenant's log and changes, from its home or from a former one. */
 public final class HistoryReads {
-    private final Shards shards;
+    private static final long WAIT_MILLIS = 1_000;
 
-    public HistoryReads(Shards shards) {
+    private final Shards shards;
+    private final ReadMeter meter;
+
+    public HistoryReads(Shards shards, ReadMeter meter) {
         this.shards = shards;
+        this.meter = meter;
     }
 
     public void serve(Calls calls) {
-        calls.serve(Method.READ_HISTORY, (_, in) -> fromHome(Address.read(in), HistoryRequest.read(in), in.varint()));
+        calls.serve(Method.READ_HISTORY, (_, in) -> fromHome(Address.read(in), HistoryRequest.read(in)));
+        calls.serve(Method.AWAIT_CHANGE, (_, in) -> awaitChange(Address.read(in), in.varint()));
         calls.serve(
                 Method.READ_FORMER_HISTORY,
                 (_, in) -> fromFormerHome(Address.read(in), HistoryRequest.read(in), in.varint()));
     }
 
-    /** The reply names the former home that has these positions, or else is a page. */
-    private CompletableFuture<ByteWriter> fromHome(Address address, HistoryRequest request, long waitMillis) {
+    /** Replies with a position that no change lies beyond: at once if that is past {@code after}, and else in a while. */
+    private CompletableFuture<ByteWriter> awaitChange(Address address, long after) {
         Shard shard = shards.leader(address.shard());
         return shard.latest(address.tenant())
-                .thenCompose(tenant -> {
-                    HomeReplica home = tenant.ownership().require();
-                    home.requireNotLost(request.after());
-                    home.requireReached(request.after());
-                    return tenant.until(() -> hasNews(tenant, request.after()), waitMillis)
-                            .thenApply(_ -> tenant);
-                })
-                .thenApply(tenant -> {
-                    HomeReplica home = tenant.ownership().require();
-                    FormerHome former = home.formerHomes().stream()
-                            .filter(candidate -> candidate.throughPosition() > request.after())
-                            .findFirst()
-                            .orElse(null);
-                    var reply = new ByteWriter().optional(former, FormerHome::writeTo);
-                    return former != null ? reply : page(shard, address, request, Long.MAX_VALUE, reply);
-                });
+                .thenCompose(tenant -> tenant.until(
+                                () -> tenant.ownership().active() == null || endOfChanges(shard, tenant) > after,
+                                WAIT_MILLIS)
+                        .thenApply(_ -> new ByteWriter().varint(endOfChanges(shard, tenant))));
+    }
+
+    /** The reply names the former home that has these positions, or else is a page. */
+    private CompletableFuture<ByteWriter> fromHome(Address address, HistoryRequest request) {
+        Shard shard = shards.leader(address.shard());
+        return shard.latest(address.tenant()).thenApply(tenant -> {
+            HomeReplica home = tenant.ownership().require();
+            home.requireNotLost(request.after());
+            home.requireReached(request.after());
+            FormerHome former = home.formerHomes().stream()
+                    .filter(candidate -> candidate.throughPosition() > request.after())
+                    .findFirst()
+                    .orElse(null);
+            var reply = new ByteWriter().optional(former, FormerHome::writeTo);
+            return former != null ? reply : page(shard, address, request, Long.MAX_VALUE, reply);
+        });
     }
 
     private CompletableFuture<ByteWriter> fromFormerHome(Address address, HistoryRequest request, long through) {
@@ -64,19 +74,24 @@ public final class HistoryReads {
         });
     }
 
-    private static boolean hasNews(TenantReplica tenant, long after) {
-        return tenant.ownership().active() == null || tenant.ownership().hasReached(after + 1);
+    private static long endOfChanges(Shard shard, TenantReplica tenant) {
+        long end = shard.histories().changes().lastPosition(tenant.ref().id());
+        for (FormerHome former : tenant.ownership().require().formerHomes()) {
+            end = Math.max(end, former.throughPosition());
+        }
+        return end;
     }
 
-    private static ByteWriter page(
-            Shard shard, Address address, HistoryRequest request, long through, ByteWriter reply) {
+    private ByteWriter page(Shard shard, Address address, HistoryRequest request, long through, ByteWriter reply) {
         History history = request.changes()
                 ? shard.histories().changes()
                 : shard.histories().log();
         if (!history.keeps(address.tenant(), request.after())) {
             throw new ServiceException(Failure.GONE, "what follows position " + request.after() + " is no longer kept");
         }
-        history.page(address.tenant(), request.after(), through, request.weight(), reply);
-        return reply;
+        return meter.run(
+                address.tenant(),
+                () -> reply.add(
+                        out -> history.page(address.tenant(), request.after(), through, request.weight(), out)));
     }
 }

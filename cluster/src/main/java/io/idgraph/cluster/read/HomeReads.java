@@ -30,6 +30,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -128,7 +129,7 @@ public final class HomeReads {
         return older != null ? older : home.view();
     }
 
-    private static <R> CompletableFuture<ByteWriter> answerInPlace(
+    private <R> CompletableFuture<ByteWriter> answerInPlace(
             TenantReplica tenant, HomeReplica home, Query<R> query, ByteWriter reply) {
         List<Identifier> lookups = query.plainLookups();
         if (lookups != null) {
@@ -138,8 +139,13 @@ public final class HomeReads {
         }
         var inquiries = new ReadPlanner(
                 tenant.keys(), home.view().placement(), home.rules().position());
-        return InquiryRunner.run(query.open(inquiries), SliceQuestions.inPlace(tenant, home))
-                .thenApply(result -> query.writeResult(result, reply));
+        // In place every answer is at hand, so nothing is waited for.
+        Supplier<ByteWriter> answer = () -> query.writeResult(
+                InquiryRunner.run(query.open(inquiries), SliceQuestions.inPlace(tenant, home))
+                        .join(),
+                reply);
+        return CompletableFuture.completedFuture(
+                context.questions().metered(tenant.ref().id(), query.canBeLong(), answer));
     }
 
     private <R> CompletableFuture<ByteWriter> readExclusively(Address address, Query<R> query) {

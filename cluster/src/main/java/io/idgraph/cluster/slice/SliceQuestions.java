@@ -1,5 +1,6 @@
 package io.idgraph.cluster.slice;
 
+import io.idgraph.cluster.admission.ReadMeter;
 import io.idgraph.cluster.shard.Shard;
 import io.idgraph.cluster.shard.Shards;
 import io.idgraph.cluster.shard.TenantReplica;
@@ -11,6 +12,7 @@ import io.idgraph.cluster.state.SliceReplica;
 import io.idgraph.cluster.state.View;
 import io.idgraph.graph.epoch.EpochResponder;
 import io.idgraph.graph.placement.Placement;
+import io.idgraph.graph.query.AnswerTooLargeException;
 import io.idgraph.graph.query.ReadResponder;
 import io.idgraph.rpc.Calls;
 import io.idgraph.rpc.Failure;
@@ -20,15 +22,18 @@ import io.idgraph.rpc.ServiceException;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Both ends of the questions that readers and epoch planners put to slices and homes. */
 public final class SliceQuestions {
     private final Shards shards;
     private final GroupCalls groups;
+    private final ReadMeter meter;
     private final int localQuestionBytes;
 
-    public SliceQuestions(Shards shards, Calls calls, GroupCalls groups, int localQuestionBytes) {
+    public SliceQuestions(Shards shards, Calls calls, GroupCalls groups, ReadMeter meter, int localQuestionBytes) {
+        this.meter = meter;
         this.shards = shards;
         this.groups = groups;
         this.localQuestionBytes = localQuestionBytes;
@@ -43,22 +48,31 @@ public final class SliceQuestions {
                 shard == Placement.HOME ? read(home, question) : read(tenant.slice(), question));
     }
 
+    /** Runs a read that can be long within its tenant's share. */
+    public ByteWriter metered(int tenant, boolean canBeLong, Supplier<ByteWriter> read) {
+        return canBeLong ? meter.run(tenant, read) : read.get();
+    }
+
     /** Any replica will do that has what the read's starting point needs, and the one on this node is asked in place. */
-    public Asker forReader(Address home, ReadPoint point, long deadline) {
+    public Asker forReader(Address home, ReadPoint point, boolean canBeLong, long deadline) {
         View view = point.view();
         return (shard, question) -> {
             if (shard == Placement.HOME) {
-                ByteWriter request = home.request().varint(point.position()).bool(point.waits());
+                ByteWriter request = home.request()
+                        .varint(point.position())
+                        .bool(point.waits())
+                        .bool(canBeLong);
                 return groups.toAnyReplica(home.shard(), Method.ASK_HOME, request.blob(question), deadline)
                         .thenApply(Answer::read);
             }
             var address = new Address(shard, home.tenant());
             var need = new Need(view.epochOf(shard), view.epoch(), point.slicePositionMin());
-            TenantReplica here = question.length <= localQuestionBytes ? idleHere(address) : null;
+            TenantReplica here = !canBeLong && question.length <= localQuestionBytes ? idleHere(address) : null;
             if (here != null && need.isMetBy(here.slice())) {
                 return CompletableFuture.completedFuture(read(here.slice(), question));
             }
-            ByteWriter request = need.writeTo(address.request()).bool(point.waits());
+            ByteWriter request =
+                    need.writeTo(address.request()).bool(point.waits()).bool(canBeLong);
             return groups.toAnyReplica(shard, Method.ASK_SLICE, request.blob(question), deadline)
                     .thenApply(Answer::read);
         };
@@ -110,7 +124,10 @@ public final class SliceQuestions {
                 shards.replica(address.shard()).group().hurry();
                 throw new ServiceException(Failure.OVERTAKEN, "the slice is behind, or a range has moved");
             }
-            return read(tenant.slice(), in.blob()).encode();
+            return metered(
+                    tenant.ref().id(),
+                    in.bool(),
+                    () -> read(tenant.slice(), in.blob()).encode());
         });
     }
 
@@ -125,7 +142,8 @@ public final class SliceQuestions {
         }
         return shard.group()
                 .hurryFor(tenant.homeAtLeast(position))
-                .thenApply(home -> read(home, in.blob()).encode());
+                .thenApply(home -> metered(
+                        address.tenant(), in.bool(), () -> read(home, in.blob()).encode()));
     }
 
     private CompletableFuture<TenantReplica> sliceHaving(Address address, long epoch) {
@@ -135,11 +153,19 @@ public final class SliceQuestions {
     }
 
     private static Answer read(SliceReplica slice, byte[] question) {
-        return new Answer(slice.position(), ReadResponder.answer(slice.records(), question));
+        return new Answer(slice.position(), unlessTooLarge(() -> ReadResponder.answer(slice.records(), question)));
     }
 
     private static Answer read(HomeReplica home, byte[] question) {
-        return new Answer(home.rules().position(), ReadResponder.answer(home.rules(), question));
+        return new Answer(home.rules().position(), unlessTooLarge(() -> ReadResponder.answer(home.rules(), question)));
+    }
+
+    private static byte[] unlessTooLarge(Supplier<byte[]> answer) {
+        try {
+            return answer.get();
+        } catch (AnswerTooLargeException e) {
+            throw new ServiceException(Failure.TOO_LARGE, String.valueOf(e.getMessage()));
+        }
     }
 
     /** What a slice must have for a read: its own last epoch of a view, all its ranges in that view, and a position. */

@@ -96,7 +96,6 @@ public final class Heartbeats {
                     firstContact.complete(null);
                     replicas.foundGroups(copy.catalog());
                     replicas.obey(copy.catalog(), reply.list(LeaderTransfer::read));
-                    
                 }));
     }
 }

@@ -11,7 +11,6 @@ import io.idgraph.replication.Group;
 import io.idgraph.replication.Member;
 import io.idgraph.replication.Replicas;
 import java.util.List;
-import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.function.Supplier;
 
@@ -49,10 +48,6 @@ public final class LocalReplicas {
             }
         }
     }
-
-
-
-
 
     Report report(Catalog catalog, List<Problem> problems) {
         Member member = replicas.self();

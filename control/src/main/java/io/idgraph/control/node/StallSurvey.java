@@ -1,15 +1,15 @@
 package io.idgraph.control.node;
 
-import io.idgraph.platform.Problem;
-import io.idgraph.control.catalog.ShardEntry;
-import io.idgraph.rpc.Failure;
-import io.idgraph.replication.Member;
-import io.idgraph.rpc.ServiceException;
 import io.idgraph.control.api.StallReport;
+import io.idgraph.control.catalog.ShardEntry;
 import io.idgraph.control.message.Ask;
+import io.idgraph.platform.Problem;
+import io.idgraph.replication.Member;
 import io.idgraph.replication.Replicas;
 import io.idgraph.replication.Stall;
+import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.Futures;
+import io.idgraph.rpc.ServiceException;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import java.util.ArrayList;

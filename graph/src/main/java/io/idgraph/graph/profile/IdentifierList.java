@@ -145,7 +145,7 @@ public final class IdentifierList {
     }
 
     /** The bytes in use, holes included. */
-    int byteSize() {
+    public int byteSize() {
         return offsets[slots];
     }
 

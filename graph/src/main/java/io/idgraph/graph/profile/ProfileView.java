@@ -3,6 +3,7 @@ package io.idgraph.graph.profile;
 import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
+import io.idgraph.wire.LittleEndian;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -13,6 +14,8 @@ import org.jspecify.annotations.Nullable;
  */
 public record ProfileView(
         String id, long version, int size, @Nullable List<Identifier> members) {
+    private static final long OBJECT_BYTES = 128;
+
     /** Writes a profile for {@link #read}, without making an object of each member. */
     public static void write(ProfileIds ids, Profile profile, boolean withMembers, ByteWriter out) {
         out.string(ids.text(profile.id()))
@@ -20,16 +23,27 @@ public record ProfileView(
                 .varint(profile.size())
                 .bool(withMembers);
         if (withMembers) {
-            profile.writeMembers(out.varint(profile.size()));
+            int lengthAt = out.size();
+            profile.writeMembers(out.i32(0));
+            LittleEndian.putInt(out.array(), lengthAt, out.size() - lengthAt - Integer.BYTES);
         }
     }
 
+    /** The members share the reader's array. */
     public static ProfileView read(ByteReader in) {
-        return new ProfileView(
-                in.string(), in.varint(), in.smallVarint(), in.bool() ? in.list(Identifier::read) : null);
+        String id = in.string();
+        long version = in.varint();
+        int size = in.smallVarint();
+        return new ProfileView(id, version, size, in.bool() ? new PackedMembers(in, size) : null);
     }
 
+    /** For a view that was {@link #read}, or has no members. */
     public void writeTo(ByteWriter out) {
-        out.string(id).varint(version).varint(size).optional(members, (all, to) -> to.list(all, Identifier::writeTo));
+        out.string(id).varint(version).varint(size).optional((PackedMembers) members, PackedMembers::writeTo);
+    }
+
+    /** About how much memory the view holds. */
+    public long heldBytes() {
+        return OBJECT_BYTES + (members instanceof PackedMembers packed ? packed.byteSize() : 0);
     }
 }

@@ -17,7 +17,7 @@ final class Links {
 
     private Links() {}
 
-    static List<Link> shortestPath(Profile profile, int start, int goal) {
+    static List<Link> shortestPath(Profile profile, int start, int goal, int linksMax) {
         Neighbours neighbours = profile.edges().neighbours();
         // The search runs from the goal, so that its trail reads from the start.
         int[] towardsGoal = new int[profile.members().slots()];
@@ -37,6 +37,9 @@ final class Links {
         }
         List<Link> path = new ArrayList<>();
         for (int member = start; member != goal; member = towardsGoal[member]) {
+            if (path.size() == linksMax) {
+                throw new AnswerTooLargeException("the shortest chain has more than " + linksMax + " links");
+            }
             int next = towardsGoal[member];
             path.add(link(profile, member, next, profile.edges().find(member, next)));
         }

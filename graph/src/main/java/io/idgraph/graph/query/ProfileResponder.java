@@ -22,12 +22,17 @@ final class ProfileResponder {
     /** Above the largest size a profile may have, so one profile can always be listed. */
     static final int MEMBERS_LISTED_MAX = 300_000;
 
+    /** Every node that a reply passes holds it whole, and copies it in one step. */
+    static final int BYTES_LISTED_MAX = 16 << 20;
+
+    private static final int PATH_LINKS_MAX = 10_000;
     private static final int HELD_PAIRS_LISTED_MAX = 512;
     private static final Detail[] DETAILS = Detail.values();
 
     private final Slice slice;
     private @Nullable Unpacker unpacker;
     private int membersListed;
+    private long bytesListed;
 
     /** Not made until a profile is asked for. */
     private record Unpacker(ProfileReader reader, Profile spare) {}
@@ -87,8 +92,11 @@ final class ProfileResponder {
             case VIEW -> writeView(profile, false, out.bool(true));
             case VIEW_WITH_MEMBERS -> {
                 membersListed += profile.size();
-                out.bool(membersListed <= MEMBERS_LISTED_MAX);
-                if (membersListed <= MEMBERS_LISTED_MAX) {
+                IdentifierList members = profile.members();
+                bytesListed += (long) members.byteSize() * profile.size() / members.slots();
+                boolean fits = membersListed <= MEMBERS_LISTED_MAX && bytesListed <= BYTES_LISTED_MAX;
+                out.bool(fits);
+                if (fits) {
                     writeView(profile, true, out);
                 }
             }
@@ -96,7 +104,7 @@ final class ProfileResponder {
                 int goal = ownOnly(profile, profile.members().indexOf(Identifier.read(arguments)));
                 out.bool(goal != IdentifierList.ABSENT);
                 if (goal != IdentifierList.ABSENT) {
-                    out.list(Links.shortestPath(profile, member, goal), Link::writeTo);
+                    out.list(Links.shortestPath(profile, member, goal, PATH_LINKS_MAX), Link::writeTo);
                 }
             }
             case LINKS -> {

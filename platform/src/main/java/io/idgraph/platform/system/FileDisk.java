@@ -16,7 +16,6 @@ import java.nio.file.Files;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
-import java.nio.file.attribute.FileTime;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -95,10 +94,6 @@ public final class FileDisk implements Disk, AutoCloseable {
                 .to(NANOSECONDS);
         return born * 31 + inode;
     }
-
-
-
-
 
     @Override
     public void note(byte[] bytes) {

@@ -10,7 +10,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.nio.file.attribute.FileTime;
 import java.util.Arrays;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -117,8 +116,6 @@ class FileDiskTest {
         assertThat(disk.identity("b")).isEqualTo(identity);
         assertThat(disk.identity("c")).isNotEqualTo(identity);
     }
-
-
 
     @Test
     void servesOneNodeAtATime() throws IOException {

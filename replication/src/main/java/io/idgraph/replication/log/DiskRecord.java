@@ -2,6 +2,7 @@ package io.idgraph.replication.log;
 
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
+
 /** What the log says of the disk as a whole. */
 final class DiskRecord {
     long incarnation;

@@ -1,11 +1,11 @@
 package io.idgraph.replication.log;
 
-import io.idgraph.replication.model.Trust;
 import io.idgraph.replication.model.CommitPoint;
 import io.idgraph.replication.model.Entry;
 import io.idgraph.replication.model.EntryId;
 import io.idgraph.replication.model.Membership;
 import io.idgraph.replication.model.ReplicaState;
+import io.idgraph.replication.model.Trust;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import java.util.Objects;
@@ -58,10 +58,6 @@ public final class GroupStore {
         return trust;
     }
 
-
-
-
-
     /** A recent committed position that is on record. Raft restarts from here, whatever the checkpoints do. */
     public CommitPoint settled() {
         return settled;
@@ -105,8 +101,6 @@ public final class GroupStore {
                 : new ReplicaState(term, log.last(), members(), committed(), trust, isWhole, isLeader);
     }
 
-
-
     /** Gives every founder the same first entry. */
     public void found(Membership founders, Trust initialTrust) {
         StoredEntry first = new StoredEntry(1, Entry.of(0, founders));
@@ -135,7 +129,7 @@ public final class GroupStore {
                 settle();
             }
         }
-        }
+    }
 
     public void settle() {
         adopt(committed());

@@ -1,9 +1,9 @@
 package io.idgraph.replication.log;
 
-import io.idgraph.replication.model.Trust;
 import io.idgraph.platform.Disk;
 import io.idgraph.replication.model.Entry;
 import io.idgraph.replication.model.EntryId;
+import io.idgraph.replication.model.Trust;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.MalformedException;
 import java.io.IOException;

@@ -1,11 +1,11 @@
 package io.idgraph.replication.log;
 
-import io.idgraph.replication.model.Trust;
 import io.idgraph.platform.Disk;
 import io.idgraph.platform.Loop;
 import io.idgraph.platform.Platform;
 import io.idgraph.replication.Member;
 import io.idgraph.replication.ReplicationSettings;
+import io.idgraph.replication.model.Trust;
 import io.idgraph.wire.ByteWriter;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -14,7 +14,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import org.slf4j.Logger;
@@ -100,8 +99,6 @@ public final class NodeStore {
         return log;
     }
 
-
-
     public long incarnation() {
         return record.incarnation;
     }
@@ -132,16 +129,6 @@ public final class NodeStore {
     public boolean hasSpaceForCheckpoints() {
         return canWrite() && freeBytes >= RESERVES_KEPT_FROM_CHECKPOINTS * settings.reservedDiskBytes();
     }
-
-
-
-
-
-
-
-
-
-
 
     /** The log's size limit, lowered when the disk is short of space. */
     public long logBytesMax() {

@@ -1,10 +1,11 @@
 package io.idgraph.replication.log;
 
-import io.idgraph.wire.ByteReader;
 import io.idgraph.replication.model.CommitPoint;
 import io.idgraph.replication.model.EntryId;
 import io.idgraph.replication.model.Membership;
 import io.idgraph.replication.model.Trust;
+import io.idgraph.wire.ByteReader;
+
 /** Reads the records of file versions 1 and 2, and keeps what still has a meaning. */
 final class OldRecords {
     private static final Trust[] DOUBTS = {Trust.PROVEN, Trust.OLD, Trust.LOST};

@@ -69,9 +69,15 @@ public record Envelope(int group, Message message) {
                         .varint(m.previousIndex())
                         .varint(m.retryAfterIndex());
             case VoteRequest m ->
-                m.last().write(out.constant(Kind.VOTE_REQUEST).varint(m.term()).constant(m.ballot())).i64(m.startId());
+                m.last()
+                        .write(out.constant(Kind.VOTE_REQUEST).varint(m.term()).constant(m.ballot()))
+                        .i64(m.startId());
             case Vote m ->
-                out.constant(Kind.VOTE).varint(m.term()).bool(m.isTrial()).bool(m.granted()).i64(m.startId());
+                out.constant(Kind.VOTE)
+                        .varint(m.term())
+                        .bool(m.isTrial())
+                        .bool(m.granted())
+                        .i64(m.startId());
             case TakeOver m -> m.last().write(out.constant(Kind.TAKE_OVER).varint(m.term()));
             case Probe m -> {
                 out.constant(Kind.PROBE).varint(m.term()).varint(m.round());
@@ -103,7 +109,6 @@ public record Envelope(int group, Message message) {
                         .varint(m.offset())
                         .varint(m.nextOffset())
                         .blob(m.frame());
-
         }
         return out.toBytes();
     }
@@ -127,7 +132,8 @@ public record Envelope(int group, Message message) {
             case FORWARDED -> new Forwarded(in.string(), readAppend(in));
             case APPENDED -> new Appended(in.smallVarint(), in.varint(), index(in));
             case REFUSED -> new Refused(in.smallVarint(), index(in), index(in));
-            case VOTE_REQUEST -> new VoteRequest(in.smallVarint(), in.constant(Ballot.values()), EntryId.read(in), in.i64());
+            case VOTE_REQUEST ->
+                new VoteRequest(in.smallVarint(), in.constant(Ballot.values()), EntryId.read(in), in.i64());
             case VOTE -> new Vote(in.smallVarint(), in.bool(), in.bool(), in.i64());
             case TAKE_OVER -> new TakeOver(in.smallVarint(), EntryId.read(in));
             case PROBE -> new Probe(in.smallVarint(), in.varint(), readStamp(in), index(in));
@@ -140,7 +146,6 @@ public record Envelope(int group, Message message) {
             case PULLED -> new Pulled(readPull(in), EntryId.read(in), index(in), in.list(Entry::read));
             case FETCH -> new FetchCheckpoint(index(in), in.i64(), index(in));
             case CHUNK -> new CheckpointChunk(in.i64(), index(in), index(in), in.blob());
-
         };
     }
 

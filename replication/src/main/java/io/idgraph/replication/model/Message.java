@@ -88,6 +88,4 @@ public sealed interface Message {
     record FetchCheckpoint(long minIndex, long fileId, long offset) implements Message {}
 
     record CheckpointChunk(long fileId, long offset, long nextOffset, byte[] frame) implements Message {}
-
-
 }

@@ -2,6 +2,7 @@ package io.idgraph.replication.model;
 
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
+
 /**
  * What a replica says of itself in a roll call.
  *
@@ -10,7 +11,13 @@ import io.idgraph.wire.ByteWriter;
  * @param isWhole it can build its state machine up to {@code last} without help
  */
 public record ReplicaState(
-        int term, EntryId last, Membership members, CommitPoint committed, Trust trust, boolean isWhole, boolean isLeader) {
+        int term,
+        EntryId last,
+        Membership members,
+        CommitPoint committed,
+        Trust trust,
+        boolean isWhole,
+        boolean isLeader) {
     /** The end of what the group could go on from, were this replica the only one left. */
     public EntryId held() {
         return isWhole ? last : EntryId.NONE;

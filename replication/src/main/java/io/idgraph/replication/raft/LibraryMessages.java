@@ -42,12 +42,14 @@ final class LibraryMessages {
             case AppendEntriesSuccessResponse m ->
                 new Message.Appended(term, m.getFlowControlSequenceNumber(), m.getLastLogIndex());
             case PreVoteRequest m ->
-                new Message.VoteRequest(term, Ballot.TRIAL, new EntryId(m.getLastLogTerm(), m.getLastLogIndex()), startId);
+                new Message.VoteRequest(
+                        term, Ballot.TRIAL, new EntryId(m.getLastLogTerm(), m.getLastLogIndex()), startId);
             case VoteRequest m ->
                 new Message.VoteRequest(
                         term,
                         m.isSticky() ? Ballot.ORDINARY : Ballot.HANDOVER,
-                        new EntryId(m.getLastLogTerm(), m.getLastLogIndex()), startId);
+                        new EntryId(m.getLastLogTerm(), m.getLastLogIndex()),
+                        startId);
             case PreVoteResponse m -> new Message.Vote(term, true, m.isGranted(), startId);
             case VoteResponse m -> new Message.Vote(term, false, m.isGranted(), startId);
 

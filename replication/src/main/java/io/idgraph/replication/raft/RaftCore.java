@@ -238,7 +238,8 @@ public final class RaftCore {
             // Its own request is still waiting for the disk. Encouraging a rival now would split the vote.
             case Message.VoteRequest m when m.ballot() == Message.Ballot.TRIAL && unsentBallots > 0 -> false;
             // MicroRaft repeats a vote without looking at the log, which may have gone back since.
-            case Message.VoteRequest m when m.ballot() != Message.Ballot.TRIAL && m.term() == state.term() ->
+            case Message.VoteRequest m
+            when m.ballot() != Message.Ballot.TRIAL && m.term() == state.term() ->
                 !m.last().isBefore(store.log().last());
             case Message.VoteRequest _ -> true;
             case Message.Vote m -> m.startId() == startId && (!m.isTrial() || mayStand());

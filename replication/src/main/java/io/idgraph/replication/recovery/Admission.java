@@ -1,21 +1,22 @@
 package io.idgraph.replication.recovery;
 
-import io.idgraph.replication.model.Message.Answer;
-import io.idgraph.replication.model.Message.Call;
+import io.idgraph.replication.log.GroupStore;
 import io.idgraph.replication.model.CommitPoint;
 import io.idgraph.replication.model.EntryId;
-import io.idgraph.replication.log.GroupStore;
-import java.util.List;
-import java.util.Locale;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import java.util.Map;
-import io.idgraph.replication.node.NodeContext;
-import org.jspecify.annotations.Nullable;
+import io.idgraph.replication.model.Message.Answer;
+import io.idgraph.replication.model.Message.Call;
 import io.idgraph.replication.model.Message.Pulled;
 import io.idgraph.replication.model.ReplicaState;
-import java.util.TreeMap;
 import io.idgraph.replication.model.Trust;
+import io.idgraph.replication.node.NodeContext;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /**
  * The rule for disks that may have gone back. A replica that is not {@linkplain Trust#PROVEN proven} runs no Raft, so
  * it counts for no vote, commit or leadership check and serves no read, until its roll call is complete, it has taken
@@ -211,7 +212,9 @@ public final class Admission {
 
     private void admit() {
         LOG.info(
-                "Group {} takes this node in at index {}", store.id(), store.log().lastIndex());
+                "Group {} takes this node in at index {}",
+                store.id(),
+                store.log().lastIndex());
         copy = null;
         if (contact.recentLeader() == null) {
             contact.expectLeader();
@@ -226,7 +229,8 @@ public final class Admission {
 
     private void fetchIfStranded() {
         if ((isProven() || copy != null) && owner.applied().isStranded()) {
-            String source = leaderOrAnyOf(rollCall.sourcesSince(context.now() - context.settings().silenceMillis()));
+            String source = leaderOrAnyOf(
+                    rollCall.sourcesSince(context.now() - context.settings().silenceMillis()));
             if (source != null) {
                 owner.checkpoints().fetchFrom(source, 0);
             }

@@ -1,7 +1,8 @@
 package io.idgraph.replication.recovery;
 
-import org.jspecify.annotations.Nullable;
 import io.idgraph.replication.StateMachine;
+import org.jspecify.annotations.Nullable;
+
 /** A replica's state machine, and how far it has followed the log. */
 public interface AppliedState {
     /** Null until it is fully restored. */

@@ -1,6 +1,7 @@
 package io.idgraph.replication.recovery;
 
 import org.jspecify.annotations.Nullable;
+
 /** How lately a replica has heard from its group, counted in heartbeats so that a pause is no silence. */
 final class LeaderContact {
     private static final int RECENT_HEARTBEATS = 2;

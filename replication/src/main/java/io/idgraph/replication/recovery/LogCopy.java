@@ -1,17 +1,18 @@
 package io.idgraph.replication.recovery;
 
-import io.idgraph.replication.model.Entry;
-import io.idgraph.replication.model.EntryId;
 import io.idgraph.replication.log.GroupLog;
 import io.idgraph.replication.log.GroupStore;
-import java.util.List;
-import io.idgraph.replication.node.NodeContext;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
+import io.idgraph.replication.log.StoredEntry;
+import io.idgraph.replication.model.Entry;
+import io.idgraph.replication.model.EntryId;
 import io.idgraph.replication.model.Message.Pull;
 import io.idgraph.replication.model.Message.Pulled;
-import io.idgraph.replication.log.StoredEntry;
+import io.idgraph.replication.node.NodeContext;
+import java.util.List;
+import java.util.Objects;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Brings an unproven replica's log up to the best that its roll call found. It copies from any replica whose log
  * reaches that target, since there may be no leader until this one can vote. Every such log has all committed entries,
@@ -84,7 +85,10 @@ public final class LogCopy {
     }
 
     void take(String node, Pulled answer) {
-        boolean isAwaited = store.hasLog() && !isDone() && node.equals(source) && answer.pull().equals(nextPull());
+        boolean isAwaited = store.hasLog()
+                && !isDone()
+                && node.equals(source)
+                && answer.pull().equals(nextPull());
         if (!isAwaited || !context.store().canWrite()) {
             return;
         }

@@ -2,6 +2,7 @@ package io.idgraph.replication.recovery;
 
 import io.idgraph.replication.checkpoint.Checkpoints;
 import java.io.IOException;
+
 /** What recovery needs from its replica. */
 public interface RecoveryOwner {
     AppliedState applied();

@@ -27,7 +27,8 @@ final class Reopening {
     private final int seconds;
     private final CommitPoint position;
 
-    Reopening(NodeContext context, GroupStore store, AppliedState applier, Checkpoints checkpoints, Survivors survivors) {
+    Reopening(
+            NodeContext context, GroupStore store, AppliedState applier, Checkpoints checkpoints, Survivors survivors) {
         this.store = store;
         this.applier = applier;
         this.checkpoints = checkpoints;

@@ -1,13 +1,14 @@
 package io.idgraph.replication.recovery;
 
-import java.util.Collection;
+import io.idgraph.replication.Stall;
 import io.idgraph.replication.log.GroupStore;
+import io.idgraph.replication.model.Trust;
+import io.idgraph.replication.node.NodeContext;
+import java.util.Collection;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import io.idgraph.replication.node.NodeContext;
-import org.jspecify.annotations.Nullable;
-import io.idgraph.replication.Stall;
-import io.idgraph.replication.model.Trust;
+
 /**
  * Says why a group has stalled, and {@linkplain Reopening reopens} it from this replica if it has lost too much: on an
  * operator's word, or when every disk is a copy. The replica speaks to nobody meanwhile.

@@ -1,17 +1,18 @@
 package io.idgraph.replication.recovery;
 
+import io.idgraph.replication.model.EntryId;
 import io.idgraph.replication.model.Message.Answer;
 import io.idgraph.replication.model.Message.Call;
-import io.idgraph.replication.model.EntryId;
+import io.idgraph.replication.model.ReplicaState;
+import io.idgraph.replication.node.NodeContext;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import io.idgraph.replication.node.NodeContext;
-import org.jspecify.annotations.Nullable;
-import io.idgraph.replication.model.ReplicaState;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
 /** One replica's questions to its peers, and their answers. Those count only if given since it may last have forgotten. */
 final class RollCall {
     private record Heard(ReplicaState state, long atMillis) {}

@@ -1,16 +1,17 @@
 package io.idgraph.replication.recovery;
 
-import java.util.Collections;
 import io.idgraph.replication.model.CommitPoint;
-import java.util.Comparator;
 import io.idgraph.replication.model.EntryId;
-import java.util.List;
 import io.idgraph.replication.model.Membership;
+import io.idgraph.replication.model.ReplicaState;
+import io.idgraph.replication.model.Trust;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
 import java.util.NavigableMap;
 import java.util.function.Predicate;
-import io.idgraph.replication.model.ReplicaState;
 import java.util.stream.Stream;
-import io.idgraph.replication.model.Trust;
+
 /**
  * What some of a group's replicas have said of themselves, and what follows from it. The members are those of two
  * lists, since a leader may be elected under either: the last in the best log, and the last known to be committed.

@@ -1,16 +1,17 @@
 package io.idgraph.replication.recovery;
 
+import io.idgraph.replication.Stall;
+import io.idgraph.replication.model.EntryId;
+import io.idgraph.replication.model.Membership;
+import io.idgraph.replication.model.ReplicaState;
+import io.idgraph.replication.model.Trust;
 import java.util.Collection;
 import java.util.Comparator;
-import io.idgraph.replication.model.EntryId;
 import java.util.List;
 import java.util.Map;
-import io.idgraph.replication.model.Membership;
-import org.jspecify.annotations.Nullable;
-import io.idgraph.replication.model.ReplicaState;
-import io.idgraph.replication.Stall;
 import java.util.stream.Stream;
-import io.idgraph.replication.model.Trust;
+import org.jspecify.annotations.Nullable;
+
 /** The replicas of a leaderless group that are answering: whether they can go on by themselves, and from whose log. */
 record Survivors(Roster present) {
     /** The one with the best log. Every survivor comes to the same answer. */
@@ -32,7 +33,8 @@ record Survivors(Roster present) {
     }
 
     Stall stall(int group, String best, Stall.Cause cause) {
-        return new Stall(group, cause, best, present.absent(), forgetful(), present.membersThatAre(Trust.UNPROVEN::equals));
+        return new Stall(
+                group, cause, best, present.absent(), forgetful(), present.membersThatAre(Trust.UNPROVEN::equals));
     }
 
     /** No accident does this: somebody has restored the whole group, or moved it. */
@@ -71,6 +73,7 @@ record Survivors(Roster present) {
     }
 
     private boolean isHeld(EntryId entry) {
-        return present.states().values().stream().anyMatch(state -> !state.held().isBefore(entry));
+        return present.states().values().stream()
+                .anyMatch(state -> !state.held().isBefore(entry));
     }
 }

@@ -1,6 +1,5 @@
 package io.idgraph.replication.replica;
 
-import io.idgraph.replication.recovery.AppliedState;
 import io.idgraph.replication.StateMachine;
 import io.idgraph.replication.checkpoint.CheckpointReader;
 import io.idgraph.replication.log.CorruptFileException;
@@ -11,6 +10,7 @@ import io.idgraph.replication.model.Entry;
 import io.idgraph.replication.model.EntryId;
 import io.idgraph.replication.model.Membership;
 import io.idgraph.replication.node.NodeContext;
+import io.idgraph.replication.recovery.AppliedState;
 import io.idgraph.wire.ByteReader;
 import java.io.IOException;
 import java.util.Objects;

@@ -69,7 +69,8 @@ final class Reconciler {
         List<String> others = members.without(leader).voters();
         for (String voter : others) {
             boolean restAreWell = others.stream().allMatch(node -> node.equals(voter) || isCaughtUp.test(node));
-            if (!wanted.contains(voter) && (restAreWell || (hasFailed.test(voter) && others.size() == Membership.VOTERS))) {
+            if (!wanted.contains(voter)
+                    && (restAreWell || (hasFailed.test(voter) && others.size() == Membership.VOTERS))) {
                 return new Change(members.without(voter));
             }
         }

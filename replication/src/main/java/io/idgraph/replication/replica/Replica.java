@@ -1,28 +1,26 @@
 package io.idgraph.replication.replica;
 
-import io.idgraph.replication.recovery.Admission;
-import io.idgraph.replication.recovery.AppliedState;
-import java.util.List;
-import io.idgraph.replication.recovery.LogCopy;
-import io.idgraph.replication.recovery.RecoveryOwner;
-import io.idgraph.replication.recovery.Rescue;
-import io.idgraph.replication.Stall;
-import io.idgraph.replication.model.Trust;
 import io.idgraph.replication.Group;
+import io.idgraph.replication.Stall;
 import io.idgraph.replication.StateMachine;
-import io.idgraph.replication.checkpoint.CheckpointFiles;
 import io.idgraph.replication.checkpoint.CheckpointOwner;
 import io.idgraph.replication.checkpoint.Checkpoints;
 import io.idgraph.replication.log.CorruptFileException;
 import io.idgraph.replication.log.GroupStore;
 import io.idgraph.replication.model.CommitPoint;
-import io.idgraph.replication.model.EntryId;
 import io.idgraph.replication.model.Membership;
 import io.idgraph.replication.model.Message;
+import io.idgraph.replication.model.Trust;
 import io.idgraph.replication.node.NodeContext;
 import io.idgraph.replication.raft.RaftCore;
 import io.idgraph.replication.raft.RaftOwner;
+import io.idgraph.replication.recovery.Admission;
+import io.idgraph.replication.recovery.AppliedState;
+import io.idgraph.replication.recovery.LogCopy;
+import io.idgraph.replication.recovery.RecoveryOwner;
+import io.idgraph.replication.recovery.Rescue;
 import java.io.IOException;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -77,8 +75,6 @@ final class Replica implements RaftOwner, CheckpointOwner, RecoveryOwner {
     Rescue rescue() {
         return rescue;
     }
-
-
 
     boolean mayAnswer() {
         return raft != null && applier.appliedIndex() >= Math.max(1, answerFromIndex);
@@ -166,7 +162,6 @@ final class Replica implements RaftOwner, CheckpointOwner, RecoveryOwner {
             case Message.Pulled m -> admission.pulled(from, m);
             case Message.FetchCheckpoint m -> checkpoints.serve(from, m);
             case Message.CheckpointChunk m -> checkpoints.received(from, m);
-
         }
     }
 
@@ -224,8 +219,6 @@ final class Replica implements RaftOwner, CheckpointOwner, RecoveryOwner {
             raft.askToHurry();
         }
     }
-
-
 
     @Override
     public boolean isRaftLeader() {
@@ -290,10 +283,6 @@ final class Replica implements RaftOwner, CheckpointOwner, RecoveryOwner {
         admission.checkpointInstalled();
     }
 
-
-
-
-
     void entryApplied(long index, @Nullable Object result) {
         if (leadership != null) {
             leadership.applied(index, result);
@@ -342,10 +331,6 @@ final class Replica implements RaftOwner, CheckpointOwner, RecoveryOwner {
                         mayAnswer(),
                         context.store().canWrite()));
     }
-
-
-
-
 
     private void loseEntry(long index) {
         if (index > store.log().baseIndex() && index <= store.log().lastIndex()) {

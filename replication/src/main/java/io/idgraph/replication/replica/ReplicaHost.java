@@ -1,14 +1,12 @@
 package io.idgraph.replication.replica;
 
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import io.idgraph.replication.Replicas.StateMachineFactory;
 import io.idgraph.platform.Disk;
 import io.idgraph.platform.Network;
 import io.idgraph.platform.Platform;
 import io.idgraph.replication.Group;
 import io.idgraph.replication.Member;
 import io.idgraph.replication.Replicas;
+import io.idgraph.replication.Replicas.StateMachineFactory;
 import io.idgraph.replication.ReplicationSettings;
 import io.idgraph.replication.Stall;
 import io.idgraph.replication.checkpoint.CheckpointFiles;
@@ -29,8 +27,6 @@ import org.jspecify.annotations.Nullable;
 /** All of one node's replicas: routes their messages, gives them a heartbeat, and lets them checkpoint in turn. */
 public final class ReplicaHost implements Replicas {
 
-
-
     private final NodeContext context;
     private final NodeStore store;
     private final Map<Integer, Replica> replicas = new TreeMap<>();
@@ -39,7 +35,7 @@ public final class ReplicaHost implements Replicas {
     public ReplicaHost(Platform platform, ReplicationSettings settings, StateMachineFactory machines) {
         this.context = new NodeContext(platform, settings, machines);
         this.store = context.store();
-        }
+    }
 
     /** Gives an empty disk the founder's incarnation. Fails on a disk that has been used. */
     public static CompletableFuture<Void> format(Disk disk) {
@@ -61,7 +57,6 @@ public final class ReplicaHost implements Replicas {
             network.listen(Network.Lane.REPLICATION, (from, bytes) -> receive(from, Envelope.decode(bytes)));
             network.onUnreachable(node -> all().forEach(replica -> replica.suspect(node)));
             context.loop().every(context.settings().heartbeatMillis(), this::heartbeat);
-
         });
     }
 
@@ -94,10 +89,6 @@ public final class ReplicaHost implements Replicas {
             replica(id).found(new Membership(nodes, List.of()));
         }
     }
-
-
-
-
 
     @Override
     public List<Stall> stalls() {
@@ -140,8 +131,6 @@ public final class ReplicaHost implements Replicas {
         store.tidy(group -> replica(group.id()).checkpoints().keepAfterIndex());
         startMostUrgentCheckpoint();
     }
-
-
 
     private void startMostUrgentCheckpoint() {
         Checkpoints chosen = null;

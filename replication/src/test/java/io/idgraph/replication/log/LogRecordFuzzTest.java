@@ -1,6 +1,5 @@
 package io.idgraph.replication.log;
 
-import io.idgraph.replication.model.Trust;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.idgraph.platform.Disk;
@@ -9,6 +8,7 @@ import io.idgraph.replication.ReplicationSettings;
 import io.idgraph.replication.model.Entry;
 import io.idgraph.replication.model.EntryId;
 import io.idgraph.replication.model.Membership;
+import io.idgraph.replication.model.Trust;
 import io.idgraph.simulated.Mutator;
 import io.idgraph.simulated.World;
 import io.idgraph.wire.ByteWriter;
@@ -41,7 +41,14 @@ class LogRecordFuzzTest {
     private static byte[] everyKindOfRecord() {
         var out = new ByteWriter();
         new DiskRecord(1).write(out);
-        out.constant(RecordKind.OLD_DISK).i64(1).zigzag(2).bool(true).varint(0).zigzag(5).varint(0).varint(0);
+        out.constant(RecordKind.OLD_DISK)
+                .i64(1)
+                .zigzag(2)
+                .bool(true)
+                .varint(0)
+                .zigzag(5)
+                .varint(0)
+                .varint(0);
         out.constant(RecordKind.OLD_WITNESSES).strings(NODES).bool(true);
         var members = new Membership(NODES, List.of("d"));
         Platform platform = new World(1).addMachine("a").start();

@@ -1,16 +1,18 @@
 package io.idgraph.replication.recovery;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import io.idgraph.replication.model.CommitPoint;
 import io.idgraph.replication.model.EntryId;
+import io.idgraph.replication.model.Membership;
+import io.idgraph.replication.model.ReplicaState;
+import io.idgraph.replication.model.Trust;
 import java.util.List;
 import java.util.Map;
-import io.idgraph.replication.model.Membership;
 import java.util.NavigableMap;
-import io.idgraph.replication.model.ReplicaState;
-import org.junit.jupiter.api.Test;
 import java.util.TreeMap;
-import io.idgraph.replication.model.Trust;
+import org.junit.jupiter.api.Test;
+
 class RosterTest {
     private static final Membership ABC = new Membership(List.of("a", "b", "c"), List.of());
     private static final Membership LEARNING = ABC.withLearner("d");

@@ -53,7 +53,7 @@ public final class Api implements Application {
         routes = Stream.of(
                         new IntakeCalls(tenants, authenticator, metrics).routes(),
                         new ProfileCalls(tenants).routes(),
-                        new FeedCalls(tenants).routes(),
+                        new FeedCalls(tenants, readShares).routes(),
                         new TenantCalls(tenants).routes(),
                         new KeyCalls(backend.administration(), authenticator).routes(),
                         new OperatorCalls(backend, metrics).routes(),

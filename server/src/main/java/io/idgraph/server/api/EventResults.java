@@ -6,12 +6,14 @@ import io.idgraph.graph.event.EventCursor;
 import io.idgraph.graph.event.Op;
 import io.idgraph.graph.result.Outcomes;
 import io.idgraph.graph.result.Status;
+import io.idgraph.server.http.BodySink;
 import io.idgraph.server.http.JsonFields;
 import io.idgraph.server.http.Response;
 import io.idgraph.server.intake.Remark;
 import io.idgraph.server.intake.Submission;
 import io.idgraph.wire.ByteWriter;
 import io.netty.handler.codec.http.HttpHeaderValues;
+import java.io.IOException;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.Objects;
@@ -30,7 +32,6 @@ final class EventResults {
     private final Submission submission;
     private final @Nullable Outcomes outcomes;
     private final boolean discreet;
-    private final ByteWriter out;
 
     /**
      * Prepares an answer.
@@ -42,10 +43,16 @@ final class EventResults {
         this.submission = submission;
         this.outcomes = outcomes;
         this.discreet = discreet;
-        this.out = new ByteWriter(64 + USUAL_RESULT_BYTES * submission.eventCount());
     }
 
     Response toResponse() {
+        // The outcomes are no larger than the batch.
+        return Response.written(HttpHeaderValues.APPLICATION_JSON, 2 * submission.bytes(), this::write);
+    }
+
+    private void write(BodySink sink) throws IOException {
+        ByteWriter out = sink.bytes();
+        out.reserve(64 + USUAL_RESULT_BYTES * submission.eventCount());
         out.raw(START);
         Iterator<Remark> remarks = submission.remarks().iterator();
         Remark next = remarks.hasNext() ? remarks.next() : null;
@@ -61,27 +68,30 @@ final class EventResults {
                 next = remarks.hasNext() ? remarks.next() : null;
             }
             if (remark != null && remark.refusal() != null) {
-                writeRefused(remark);
+                writeRefused(remark, out);
                 saved += remark.refusal().isLogged() ? 1 : 0;
             } else {
                 writeSaved(
                         Objects.requireNonNull(outcomes),
                         saved++,
                         remark,
-                        ops != null && ops.next() && ops.op() == Op.UNLINK);
+                        ops != null && ops.next() && ops.op() == Op.UNLINK,
+                        sink);
             }
         }
-        return Response.of(HttpHeaderValues.APPLICATION_JSON, out.raw(END));
+        out.raw(END);
     }
 
-    private void writeRefused(Remark remark) {
-        append(json -> {
+    private static void writeRefused(Remark remark, ByteWriter out) {
+        append(out, json -> {
             json.writeStringField("status", "refused");
             JsonParts.remark(json, remark);
         });
     }
 
-    private void writeSaved(Outcomes all, int event, @Nullable Remark remark, boolean isUnlink) {
+    private void writeSaved(Outcomes all, int event, @Nullable Remark remark, boolean isUnlink, BodySink sink)
+            throws IOException {
+        ByteWriter out = sink.bytes();
         Status status = all.status(event);
         boolean showStatus = status == Status.HELD || !discreet;
         boolean showHeld = status == Status.HELD && !discreet;
@@ -90,7 +100,7 @@ final class EventResults {
             JsonParts.number(out, all.position(event)).u8('}');
             return;
         }
-        append(json -> {
+        append(out, json -> {
             json.writeStringField("status", showStatus ? status.text() : SAVED);
             json.writeNumberField("position", all.position(event));
             if (showHeld) {
@@ -103,9 +113,13 @@ final class EventResults {
                 JsonParts.remark(json, remark);
             }
         });
+        if (showHeld) {
+            // Only the pairs can make an answer many times its request.
+            sink.passOnIfFull();
+        }
     }
 
-    private void append(JsonFields fields) {
+    private static void append(ByteWriter out, JsonFields fields) {
         fields.appendTo(out);
     }
 

@@ -1,6 +1,10 @@
 package io.idgraph.server.api;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import com.fasterxml.jackson.core.JsonGenerator;
+import io.idgraph.cluster.api.HistoryPage;
+import io.idgraph.cluster.api.IdentityService;
 import io.idgraph.cluster.history.LogEntry;
 import io.idgraph.graph.event.Event;
 import io.idgraph.graph.event.Flags;
@@ -8,15 +12,24 @@ import io.idgraph.graph.result.Change;
 import io.idgraph.server.http.JsonFields;
 import io.idgraph.server.http.Response;
 import io.idgraph.wire.ByteWriter;
+import io.netty.handler.codec.http.HttpHeaderValues;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** The calls with which a consumer keeps a copy: the log, the changes and the export. */
-record FeedCalls(Tenants tenants) {
+record FeedCalls(Tenants tenants, ReadShares shares) {
     private static final int DEFAULT_PAGE = 1000;
     private static final int PAGE_MAX = 10_000;
     private static final long WAIT_SECONDS_MAX = 30;
+
+    /** A page of this size is unpacked in a fraction of a millisecond. */
+    private static final int SHORT_PAGE_BYTES = 16 << 10;
+
+    /** What unpacking adds. It is for each identifier, so the long ones that fill a large page add less. */
+    private static final int UNPACKED_PER_BYTE = 4;
+
+    private static final long UNPACKED_BYTES_MAX = 12 << 20;
 
     List<Route> routes() {
         return List.of(
@@ -29,17 +42,46 @@ record FeedCalls(Tenants tenants) {
         long after = call.number("after", 0, 0);
         int limit = call.limit(DEFAULT_PAGE, PAGE_MAX);
         return tenants.onLoop(call, tenant -> tenants.service().log(tenant, after, limit))
-                .thenApply(entries ->
-                        Response.json(json -> JsonParts.objects(json, "events", entries, entry -> write(json, entry))));
+                .thenApply(page ->
+                        answer(page, json -> JsonParts.objects(json, "events", page, entry -> write(json, entry))));
     }
 
     private CompletableFuture<Response> changes(Call call) {
         long after = call.number("after", 0, 0);
         int limit = call.limit(DEFAULT_PAGE, PAGE_MAX);
         long waitMillis = 1000 * Math.min(call.number("wait", 0, 0), WAIT_SECONDS_MAX);
-        return tenants.onLoop(call, waitMillis, tenant -> tenants.service().changes(tenant, after, limit, waitMillis))
-                .thenApply(changes -> Response.json(
-                        json -> JsonParts.objects(json, "changes", changes, change -> write(json, change))));
+        return ReadShares.ifRoom(
+                call.request(),
+                poll(call, after, limit, after, waitMillis)
+                        .thenApply(page -> answer(
+                                page,
+                                json -> JsonParts.objects(json, "changes", page, change -> write(json, change)))));
+    }
+
+    /** A poll holds no turn while it waits, and takes a new one when it is woken. */
+    private CompletableFuture<HistoryPage<Change>> poll(Call call, long after, int limit, long seen, long waitMillis) {
+        IdentityService service = tenants.service();
+        return shares.step(
+                        call.request(),
+                        call.tenant(),
+                        () -> tenants.onLoop(call, waitMillis, tenant -> service.changes(tenant, after, limit)))
+                .thenCompose(page -> {
+                    long left = waitMillis - call.request().ageMillis();
+                    if (!page.isEmpty() || left <= 0) {
+                        return completedFuture(page);
+                    }
+                    return tenants.onLoop(call, waitMillis, tenant -> service.awaitChange(tenant, seen, left))
+                            .thenCompose(end ->
+                                    end > seen ? poll(call, after, limit, end, waitMillis) : completedFuture(page));
+                });
+    }
+
+    private static Response answer(HistoryPage<?> page, JsonFields fields) {
+        long packed = page.packedBytes();
+        long heldBytes = 2 * packed + Math.min(UNPACKED_PER_BYTE * packed, UNPACKED_BYTES_MAX);
+        return packed <= SHORT_PAGE_BYTES
+                ? Response.json(heldBytes, fields)
+                : Response.streamed(HttpHeaderValues.APPLICATION_JSON, heldBytes, fields::writeLine);
     }
 
     private CompletableFuture<Response> export(Call call) {

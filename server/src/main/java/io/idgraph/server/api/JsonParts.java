@@ -19,8 +19,7 @@ import org.jspecify.annotations.Nullable;
 final class JsonParts {
     private static final int LONG_CHARS_MAX = 20;
 
-    private static final int PROFILE_BYTES = 128;
-    private static final int MEMBER_BYTES = 64;
+    private static final int LINK_BYTES = 160;
 
     private JsonParts() {}
 
@@ -41,9 +40,16 @@ final class JsonParts {
         Set<ProfileView> seen = Collections.newSetFromMap(new IdentityHashMap<>());
         long bytes = 0;
         for (ProfileView profile : profiles) {
-            bytes += profile != null && seen.add(profile) ? PROFILE_BYTES + (long) MEMBER_BYTES * profile.size() : 0;
+            bytes += profile != null && seen.add(profile) ? profile.heldBytes() : 0;
         }
         return bytes;
+    }
+
+    /** About the memory of these links, and of a path along them. */
+    static long linkBytes(List<Link> links) {
+        return links.stream()
+                .mapToLong(link -> LINK_BYTES + 3L * link.b().packed().length)
+                .sum();
     }
 
     /** An array of objects. */

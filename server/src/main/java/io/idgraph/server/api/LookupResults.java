@@ -6,10 +6,12 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import io.idgraph.graph.answer.Resolution;
 import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.profile.ProfileView;
+import io.idgraph.server.http.BodySink;
 import io.idgraph.server.http.JsonFields;
 import io.idgraph.server.http.Response;
 import io.idgraph.wire.ByteWriter;
 import io.netty.handler.codec.http.HttpHeaderValues;
+import java.io.IOException;
 import java.util.Iterator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -29,20 +31,25 @@ final class LookupResults {
     private LookupResults() {}
 
     /** {@code found} has a profile or null for each identifier asked that is not null. */
-    static Response of(List<@Nullable Identifier> asked, Resolution found) {
-        ByteWriter out = new ByteWriter(64 + USUAL_PROFILE_BYTES * asked.size());
-        number(out.raw(START), found.asOf()).raw(PROFILES);
-        Iterator<@Nullable ProfileView> profiles = found.profiles().iterator();
-        for (int i = 0; i < asked.size(); i++) {
-            if (i > 0) {
-                out.u8(',');
+    static Response of(List<@Nullable Identifier> asked, Resolution found, boolean withMembers) {
+        long heldBytes = withMembers ? JsonParts.heldBytes(found.profiles()) : 0;
+        return Response.written(HttpHeaderValues.APPLICATION_JSON, heldBytes, sink -> {
+            ByteWriter out = sink.bytes();
+            out.reserve(64 + USUAL_PROFILE_BYTES * asked.size());
+            number(out.raw(START), found.asOf()).raw(PROFILES);
+            Iterator<@Nullable ProfileView> profiles = found.profiles().iterator();
+            for (int i = 0; i < asked.size(); i++) {
+                if (i > 0) {
+                    out.u8(',');
+                }
+                write(asked.get(i) == null ? null : profiles.next(), found.asOf(), sink);
             }
-            write(asked.get(i) == null ? null : profiles.next(), found.asOf(), out);
-        }
-        return Response.of(HttpHeaderValues.APPLICATION_JSON, out.raw(END));
+            out.raw(END);
+        });
     }
 
-    private static void write(@Nullable ProfileView profile, long asOf, ByteWriter out) {
+    private static void write(@Nullable ProfileView profile, long asOf, BodySink sink) throws IOException {
+        ByteWriter out = sink.bytes();
         if (profile == null) {
             out.raw(UNKNOWN);
         } else if (profile.members() == null) {
@@ -51,7 +58,7 @@ final class LookupResults {
             number(out.raw(AS_OF), asOf).u8('}');
         } else {
             JsonFields fields = json -> JsonParts.profile(json, profile, asOf);
-            fields.appendTo(out);
+            fields.writeTo(sink);
         }
     }
 

@@ -56,7 +56,8 @@ record ProfileCalls(Tenants tenants) {
                             found.profiles().isEmpty() ? null : found.profiles().getFirst();
                     return profile == null
                             ? unknownIdentifier(found.asOf())
-                            : Response.json(json -> JsonParts.profile(json, profile, found.asOf()));
+                            : Response.json(
+                                    profile.heldBytes(), json -> JsonParts.profile(json, profile, found.asOf()));
                 });
     }
 
@@ -72,7 +73,7 @@ record ProfileCalls(Tenants tenants) {
         Query<Resolution> query = Query.resolve(valid, call.members(asked.members()));
         long atLeast = asked.atLeast().orElse(IdentityService.LATEST);
         return call.onLoop(() -> tenants.service().read(tenant.entry(), query, atLeast))
-                .thenApply(found -> LookupResults.of(asked.identifiers(), found));
+                .thenApply(found -> LookupResults.of(asked.identifiers(), found, asked.members()));
     }
 
     private CompletableFuture<Response> profile(Call call) {
@@ -82,7 +83,7 @@ record ProfileCalls(Tenants tenants) {
                     if (profile == null) {
                         return unknown("unknown_profile", "no profile has, or ever had, this ID", found.asOf());
                     }
-                    return Response.json(json -> {
+                    return Response.json(profile.heldBytes(), json -> {
                         JsonParts.profile(json, profile, found.asOf());
                         if (found.redirectedFrom() != null) {
                             json.writeStringField("redirected_from", found.redirectedFrom());
@@ -93,7 +94,7 @@ record ProfileCalls(Tenants tenants) {
 
     private CompletableFuture<Response> explain(Call call, Tenant tenant) {
         return read(call, Query.explain(identifier(call, tenant, "from"), identifier(call, tenant, "to")))
-                .thenApply(found -> Response.json(json -> {
+                .thenApply(found -> Response.json(JsonParts.linkBytes(found.links()), json -> {
                     json.writeNumberField("as_of", found.asOf());
                     JsonParts.texts(json, "path", found.path());
                     JsonParts.links(json, found.links());

@@ -19,14 +19,18 @@ public interface JsonFields {
 
     void write(JsonGenerator json) throws IOException;
 
-    /** Writes the whole object, and a newline. */
-    default void writeLine(OutputStream out) throws IOException {
+    /** Writes the whole object, braces included. */
+    default void writeTo(OutputStream out) throws IOException {
         try (JsonGenerator json = FACTORY.createGenerator(out)) {
             json.writeStartObject();
             write(json);
             json.writeEndObject();
-            json.writeRaw('\n');
         }
+    }
+
+    default void writeLine(OutputStream out) throws IOException {
+        writeTo(out);
+        out.write('\n');
     }
 
     /** Appends the whole object, braces included. */

@@ -42,16 +42,18 @@ public record Response(
      * @param heldBytes the memory of what the writer reads, which is kept until the client has had it all
      */
     public static Response written(CharSequence contentType, long heldBytes, BodySink.Writer writer) {
-        ByteWriter whole = heldBytes <= WHOLE_BYTES_MAX ? writeIfShort(writer) : null;
-        return whole != null
-                ? of(contentType, whole)
-                : of(contentType, new ByteWriter(0))
-                        .followedBy(new LongBody(heldBytes < 0 ? USUAL_HELD_BYTES_MAX : heldBytes, writer));
+        ByteWriter whole = writeIfShort(writer);
+        return whole != null ? of(contentType, whole) : streamed(contentType, heldBytes, writer);
+    }
+
+    /** For an answer that is known to be long, or slow to begin. */
+    public static Response streamed(CharSequence contentType, long heldBytes, BodySink.Writer writer) {
+        return of(contentType, new ByteWriter(0)).followedBy(new LongBody(heldBytes, writer));
     }
 
     /** For fields that are made of no more than a page of pairs. They may be written twice, and on another thread. */
     public static Response json(JsonFields fields) {
-        return json(-1, fields);
+        return json(USUAL_HELD_BYTES_MAX, fields);
     }
 
     /** See {@link #written}. */

@@ -1,17 +1,17 @@
 package io.idgraph.simulator.faults;
 
-import java.util.ArrayList;
-import java.util.function.BiPredicate;
-import io.idgraph.replication.model.Envelope;
 import io.idgraph.platform.Network.Lane;
+import io.idgraph.replication.model.Envelope;
 import io.idgraph.rpc.Method;
 import io.idgraph.simulated.Message;
 import io.idgraph.simulated.World;
 import io.idgraph.simulator.run.SimulatedNode;
 import io.idgraph.wire.ByteReader;
+import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**

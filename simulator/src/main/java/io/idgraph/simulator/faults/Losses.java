@@ -1,8 +1,8 @@
 package io.idgraph.simulator.faults;
 
 import io.idgraph.replication.Stall;
-import io.idgraph.replication.model.Message;
 import io.idgraph.replication.model.Entry;
+import io.idgraph.replication.model.Message;
 import io.idgraph.simulated.Drive;
 import io.idgraph.simulated.World;
 import io.idgraph.simulator.run.Cluster;
@@ -70,9 +70,7 @@ final class Losses {
         later(MOVE_WAIT_MILLIS, () -> {});
         ambushes.onReplication(MOVE_WAIT_MILLIS, (_, envelope) -> changesMembers(envelope.message()), () -> {
             observer.count("a disk went back during a move", 1);
-            later(
-                    shortWhile(),
-                    () -> restartWith(node, "the old copy", drive -> drive.restore(image, true)));
+            later(shortWhile(), () -> restartWith(node, "the old copy", drive -> drive.restore(image, true)));
         });
     }
 
@@ -151,7 +149,8 @@ final class Losses {
                     .thenAccept(report -> report.stalls().stream()
                             .filter(Stall::isReopening)
                             .forEach(stall -> observer.count(
-                                    "reopened by the operator, " + (stall.absent().isEmpty() ? "all present" : "one gone"),
+                                    "reopened by the operator, "
+                                            + (stall.absent().isEmpty() ? "all present" : "one gone"),
                                     1)));
         }
     }

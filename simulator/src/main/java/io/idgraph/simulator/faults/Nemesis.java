@@ -14,8 +14,6 @@ import java.util.function.Consumer;
 public final class Nemesis {
     private static final int NODES_MAX = 7;
 
-
-
     private static final long OUTAGE_MILLIS_MAX = 15_000;
 
     private final World world;

@@ -155,6 +155,8 @@ public final class Client {
     /** After a leap, most numbers below the tenant's position are no position that it ever had. */
     private long knownPosition() {
         var log = tenant.history().log();
-        return log.isEmpty() || world.chance(0.3) ? (world.chance(0.5) ? 0 : tenant.position()) : world.pick(log).position();
+        return log.isEmpty() || world.chance(0.3)
+                ? (world.chance(0.5) ? 0 : tenant.position())
+                : world.pick(log).position();
     }
 }

@@ -131,7 +131,7 @@ public final class Tenant {
     }
 
     public CompletableFuture<Boolean> changes(SimulatedNode via, long after, int limit) {
-        return ask(via, "changes", (service, entry) -> service.changes(entry, after, limit, 0), (_, changes) -> {
+        return ask(via, "changes", (service, entry) -> service.changes(entry, after, limit), (_, changes) -> {
             history.add(new ChangePage(
                     after, changes.stream().map(Translation::change).toList()));
         });
