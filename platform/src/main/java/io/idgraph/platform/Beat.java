@@ -68,6 +68,8 @@ public final class Beat {
     /** Until this is called there is no beat. */
     public void start(Settings chosen) {
         settings = chosen;
+        windowStart = loop.millis();
+        lastBeatAt = windowStart;
     }
 
     public void countWrites(int batches) {

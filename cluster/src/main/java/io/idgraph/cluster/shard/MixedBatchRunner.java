@@ -7,6 +7,7 @@ import io.idgraph.cluster.request.RequestLedger;
 import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.result.Outcomes;
 import io.idgraph.rpc.Failure;
+import io.idgraph.rpc.Futures;
 import io.idgraph.rpc.ServiceException;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
@@ -48,9 +49,10 @@ final class MixedBatchRunner {
                             ? null
                             : tenant.accept(Command.ofEvents(tenant.ref(), events), logFreshAt));
         }
-        var results = new CompletableFuture<byte[]>();
-        running.put(id, results);
-        gather(id, parts, results);
+        CompletableFuture<byte[]> results = Futures.allEnded(parts).thenApply(_ -> finish(id, parts));
+        if (!results.isDone()) {
+            running.put(id, results);
+        }
         return results;
     }
 
@@ -71,21 +73,13 @@ final class MixedBatchRunner {
                 id, ServiceException.failed(Failure.CONFLICT, "the events may be saved, but their results were lost"));
     }
 
-    /** Waits for the last part that has not run. Tenants mostly run in order, so one wait is usual. */
-    private void gather(
-            RequestId id, List<@Nullable CompletableFuture<List<Outcomes>>> parts, CompletableFuture<byte[]> results) {
-        for (CompletableFuture<List<Outcomes>> part : parts.reversed()) {
-            if (part != null && !part.isDone()) {
-                part.whenComplete((_, _) -> gather(id, parts, results));
-                return;
-            }
-        }
+    private byte[] finish(RequestId id, List<@Nullable CompletableFuture<List<Outcomes>>> parts) {
         var out = new ByteWriter(parts.size() * USUAL_RESULT_BYTES);
         parts.forEach(part -> writeResult(part, out));
         byte[] bytes = out.toBytes();
         running.remove(id);
         ledger.addResult(id, bytes);
-        results.complete(bytes);
+        return bytes;
     }
 
     private static void writeResult(@Nullable CompletableFuture<List<Outcomes>> part, ByteWriter out) {

@@ -5,6 +5,7 @@ import io.idgraph.control.api.Administration;
 import io.idgraph.graph.identifier.InvalidIdentifierException;
 import io.idgraph.rpc.ServiceException;
 import io.idgraph.server.http.Application;
+import io.idgraph.server.http.Application.Admission;
 import io.idgraph.server.http.HttpError;
 import io.idgraph.server.http.Request;
 import io.idgraph.server.http.Response;
@@ -50,8 +51,10 @@ public final class Api implements Application {
         this.metrics = metrics;
         authenticator = new Authenticator(backend.adminKey(), backend.administration());
         Tenants tenants = new Tenants(backend.service(), backend.administration());
+        var intake = new EventIntake(backend.service(), metrics);
         routes = Stream.of(
-                        new IntakeCalls(tenants, authenticator, metrics).routes(),
+                        new IntakeCalls(tenants, authenticator, metrics, intake).routes(),
+                        new MixedEventCalls(tenants, intake).routes(),
                         new ProfileCalls(tenants).routes(),
                         new FeedCalls(tenants, readShares).routes(),
                         new TenantCalls(tenants).routes(),
@@ -141,7 +144,7 @@ public final class Api implements Application {
                 : null;
     }
 
-    private static HttpError errorOf(Throwable thrown) {
+    static HttpError errorOf(Throwable thrown) {
         return switch (thrown) {
             case CompletionException wrapper when wrapper.getCause() != null -> errorOf(wrapper.getCause());
             case HttpError error -> error;

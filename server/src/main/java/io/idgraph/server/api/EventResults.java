@@ -9,13 +9,15 @@ import io.idgraph.graph.result.Status;
 import io.idgraph.server.http.BodySink;
 import io.idgraph.server.http.JsonFields;
 import io.idgraph.server.http.Response;
+import io.idgraph.server.intake.RefusalReason;
 import io.idgraph.server.intake.Remark;
 import io.idgraph.server.intake.Submission;
 import io.idgraph.wire.ByteWriter;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import java.io.IOException;
 import java.util.Arrays;
-import java.util.Iterator;
+import java.util.List;
+import java.util.Locale;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -23,63 +25,124 @@ import org.jspecify.annotations.Nullable;
 final class EventResults {
     private static final String SAVED = "saved";
     private static final byte[] START = "{\"results\":[".getBytes(US_ASCII);
-    private static final byte[] END = "]}\n".getBytes(US_ASCII);
+    private static final byte[] END = "}\n".getBytes(US_ASCII);
+    private static final byte[] RETRY_COUNT = ",\"retry\":".getBytes(US_ASCII);
     private static final byte[] SAVED_OPENING = opening(SAVED);
     private static final byte[][] OPENINGS =
             Arrays.stream(Status.values()).map(status -> opening(status.text())).toArray(byte[][]::new);
+    private static final byte[][] RETRIES =
+            Arrays.stream(Retry.values()).map(Retry::result).toArray(byte[][]::new);
     private static final int USUAL_RESULT_BYTES = 44;
 
-    private final Submission submission;
-    private final @Nullable Outcomes outcomes;
+    private final List<Part> parts;
+    private final int @Nullable [] partOfEvent;
     private final boolean discreet;
+
+    /** Why a tenant's valid events must be sent again. */
+    enum Retry {
+        OVERLOADED,
+        UNAVAILABLE;
+
+        private byte[] result() {
+            return ("{\"status\":\"retry\",\"reason\":\"" + name().toLowerCase(Locale.ROOT) + "\"}").getBytes(US_ASCII);
+        }
+    }
+
+    /**
+     * What became of one tenant's events.
+     *
+     * @param outcomes null if every event was refused or must be sent again
+     */
+    record Part(
+            Submission submission,
+            @Nullable Outcomes outcomes,
+            @Nullable Retry retry) {}
 
     /**
      * Prepares an answer.
      *
-     * @param outcomes null if every event was refused
+     * @param partOfEvent null for a call that names its one tenant, whose answer has no count of retries
      * @param discreet whether to tell no more of a saved event than whether it was held, as to a write key
      */
-    EventResults(Submission submission, @Nullable Outcomes outcomes, boolean discreet) {
-        this.submission = submission;
-        this.outcomes = outcomes;
+    EventResults(List<Part> parts, int @Nullable [] partOfEvent, boolean discreet) {
+        this.parts = parts;
+        this.partOfEvent = partOfEvent;
         this.discreet = discreet;
     }
 
     Response toResponse() {
         // The outcomes are no larger than the batch.
-        return Response.written(HttpHeaderValues.APPLICATION_JSON, 2 * submission.bytes(), this::write);
+        long heldBytes = 0;
+        for (Part part : parts) {
+            heldBytes += 2 * part.submission.bytes();
+        }
+        return Response.written(HttpHeaderValues.APPLICATION_JSON, heldBytes, this::write);
     }
 
     private void write(BodySink sink) throws IOException {
+        int events = partOfEvent != null
+                ? partOfEvent.length
+                : parts.getFirst().submission.eventCount();
+        Cursor[] cursors = new Cursor[parts.size()];
+        Arrays.setAll(cursors, part -> new Cursor(parts.get(part)));
         ByteWriter out = sink.bytes();
-        out.reserve(64 + USUAL_RESULT_BYTES * submission.eventCount());
+        out.reserve(64 + USUAL_RESULT_BYTES * events);
         out.raw(START);
-        Iterator<Remark> remarks = submission.remarks().iterator();
-        Remark next = remarks.hasNext() ? remarks.next() : null;
-        // Only an unlink's result depends on its op, so a batch of links is not walked again.
-        EventCursor ops = submission.hasUnlinks() ? submission.batch().cursor() : null;
-        int saved = 0;
-        for (int index = 0; index < submission.eventCount(); index++) {
-            if (index > 0) {
+        int retries = 0;
+        for (int event = 0; event < events; event++) {
+            if (event > 0) {
                 out.u8(',');
             }
-            Remark remark = next != null && next.index() == index ? next : null;
-            if (remark != null) {
-                next = remarks.hasNext() ? remarks.next() : null;
-            }
-            if (remark != null && remark.refusal() != null) {
-                writeRefused(remark, out);
-                saved += remark.refusal().isLogged() ? 1 : 0;
-            } else {
-                writeSaved(
-                        Objects.requireNonNull(outcomes),
-                        saved++,
-                        remark,
-                        ops != null && ops.next() && ops.op() == Op.UNLINK,
-                        sink);
-            }
+            retries += cursors[partOfEvent == null ? 0 : partOfEvent[event]].writeNext(sink) ? 0 : 1;
+        }
+        out.u8(']');
+        if (partOfEvent != null) {
+            JsonParts.number(out.raw(RETRY_COUNT), retries);
         }
         out.raw(END);
+    }
+
+    /** Walks one tenant's events. */
+    private final class Cursor {
+        private final Part part;
+
+        /** Only an unlink's result depends on its op, so a batch of links is not walked again. */
+        private final @Nullable EventCursor ops;
+
+        private int index;
+        private int remarksUsed;
+        private int saved;
+
+        Cursor(Part part) {
+            this.part = part;
+            ops = part.submission.hasUnlinks() ? part.submission.batch().cursor() : null;
+        }
+
+        /** Returns false if the event must be sent again. */
+        boolean writeNext(BodySink sink) throws IOException {
+            Remark remark = takeRemark();
+            RefusalReason refusal = remark == null ? null : remark.refusal();
+            boolean isInBatch = refusal == null || refusal.isLogged();
+            boolean isUnlink = isInBatch && ops != null && ops.next() && ops.op() == Op.UNLINK;
+            if (remark != null && refusal != null) {
+                writeRefused(remark, sink.bytes());
+            } else if (part.retry != null) {
+                sink.bytes().raw(RETRIES[part.retry.ordinal()]);
+                return false;
+            } else {
+                writeSaved(Objects.requireNonNull(part.outcomes), saved, remark, isUnlink, sink);
+            }
+            saved += isInBatch ? 1 : 0;
+            return true;
+        }
+
+        private @Nullable Remark takeRemark() {
+            List<Remark> remarks = part.submission.remarks();
+            int event = index++;
+            return remarksUsed < remarks.size() && remarks.get(remarksUsed).index() == event
+                    ? remarks.get(remarksUsed++)
+                    : null;
+        }
     }
 
     private static void writeRefused(Remark remark, ByteWriter out) {

@@ -5,8 +5,6 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.idgraph.cluster.api.IdentityService;
 import io.idgraph.cluster.api.Refusal;
-import io.idgraph.control.api.KeyScope;
-import io.idgraph.control.api.TenantEntry;
 import io.idgraph.graph.result.Outcomes;
 import io.idgraph.graph.result.Status;
 import io.idgraph.server.http.RequestBody;
@@ -22,7 +20,6 @@ import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Function;
@@ -34,9 +31,6 @@ final class IntakeCalls {
     /** Some Segment SDKs put the key at the end of the body. Their batches stop at 500 KiB. */
     static final int KEYLESS_BYTES_MAX = 1 << 20;
 
-    private static final int BODY_BYTES_MAX = 8 << 20;
-    private static final int LONG_BODY_BYTES = 256 << 10;
-    private static final long LONG_BODY_WAIT_MILLIS = 500;
     private static final List<String> SEGMENT_BATCH_PATHS = List.of("batch", "import");
 
     private final Tenants tenants;
@@ -44,9 +38,10 @@ final class IntakeCalls {
     private final Authenticator authenticator;
     private final Metrics metrics;
     private final WriteShedder shedder = new WriteShedder();
-    private final LongParses longParses = new LongParses(LONG_BODY_WAIT_MILLIS);
+    private final EventIntake intake;
 
-    IntakeCalls(Tenants tenants, Authenticator authenticator, Metrics metrics) {
+    IntakeCalls(Tenants tenants, Authenticator authenticator, Metrics metrics, EventIntake intake) {
+        this.intake = intake;
         this.tenants = tenants;
         this.service = tenants.service();
         this.authenticator = authenticator;
@@ -63,7 +58,7 @@ final class IntakeCalls {
         for (SegmentCall type : EnumSet.complementOf(EnumSet.of(SegmentCall.UNKNOWN))) {
             routes.add(sdkRoute(type.name().toLowerCase(Locale.ROOT), (parser, _) -> parser.segmentEvent(type)));
         }
-        routes.replaceAll(route -> route.asQuick().withBodyUpTo(BODY_BYTES_MAX));
+        routes.replaceAll(route -> route.asQuick().withBodyUpTo(EventIntake.BODY_BYTES_MAX));
         return routes;
     }
 
@@ -76,14 +71,13 @@ final class IntakeCalls {
     }
 
     private CompletableFuture<Response> events(Call call) {
-        String format = Objects.requireNonNullElse(call.text("format"), "native");
-        JsonBody.require(format.equals("native") || format.equals("segment"), "format must be native or segment");
-        boolean writeKey = Objects.requireNonNull(call.caller()).scope() == KeyScope.WRITE;
+        String format = EventIntake.formatOf(call);
+        boolean writeKey = EventIntake.hasWriteKey(call);
         return save(
                 call,
                 format,
                 parser -> format.equals("native") ? parser.nativeEvents(writeKey) : parser.segmentEvents(),
-                (submission, outcomes) -> new EventResults(submission, outcomes, writeKey).toResponse());
+                saved -> new EventResults(List.of(saved), null, writeKey).toResponse());
     }
 
     private CompletableFuture<Response> segment(Call call, BiFunction<EventParser, SegmentEnvelope, Submission> parse) {
@@ -132,7 +126,9 @@ final class IntakeCalls {
     }
 
     /** The SDKs look at the status alone, but Segment's Java SDK sends the batch again unless it gets an object. */
-    private static Response segmentAnswer(Submission submission, @Nullable Outcomes outcomes) {
+    private static Response segmentAnswer(EventResults.Part saved) {
+        Submission submission = saved.submission();
+        Outcomes outcomes = saved.outcomes();
         long refused = submission.remarks().stream()
                 .filter(remark -> remark.refusal() != null)
                 .count();
@@ -160,17 +156,10 @@ final class IntakeCalls {
         return tenants.withRegion(call, tenant -> {
             long now = System.currentTimeMillis();
             var parser = new EventParser(body.array(), body.length(), tenant.regionOrNull(), now);
-            CompletableFuture<Submission> parsed = body.length() < LONG_BODY_BYTES
-                    ? completedFuture(parse.apply(parser))
-                    : call.request().onOwnThread(longParses.run(call.tenant(), () -> parse.apply(parser)));
-            return parsed.thenCompose(sent -> write(call, tenant, sent).thenApply(outcomes -> {
-                Submission submission = outcomes == null ? sent : sent.after(outcomes);
-                if (!submission.remarks().isEmpty()) {
-                    metrics.remarked(submission.remarks());
-                    note(call, tenant.entry(), RefusalNotes.of(submission.remarks(), source, now));
-                }
-                return answer.of(submission, outcomes);
-            }));
+            return intake.parse(call, body.length(), () -> parse.apply(parser))
+                    .thenCompose(sent -> write(call, tenant, sent)
+                            .thenApply(outcomes ->
+                                    answer.of(intake.saved(call, tenant.entry(), sent, outcomes, source, now))));
         });
     }
 
@@ -179,21 +168,10 @@ final class IntakeCalls {
         if (submission.batch().count() == 0) {
             return completedFuture(null);
         }
-        return call.onLoop(() -> service.write(tenant.entry(), tenant.phoneRegion(), submission.batch()))
-                .thenApply(outcomes -> {
-                    metrics.saved(outcomes);
-                    return outcomes;
-                });
-    }
-
-    private void note(Call call, TenantEntry tenant, List<Refusal> notes) {
-        if (!notes.isEmpty()) {
-            call.tellLoop(() -> notes.forEach(note -> service.noteRefusal(tenant, note)));
-        }
+        return call.onLoop(() -> service.write(tenant.entry(), tenant.phoneRegion(), submission.batch()));
     }
 
     private interface Answer {
-        /** The outcomes are null if every event was refused. */
-        Response of(Submission submission, @Nullable Outcomes outcomes);
+        Response of(EventResults.Part saved);
     }
 }

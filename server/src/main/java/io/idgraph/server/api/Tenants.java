@@ -40,13 +40,26 @@ record Tenants(IdentityService service, Administration administration) {
 
     /** For calls that take identifiers. The work runs on the request's thread. */
     CompletableFuture<Response> withRegion(Call call, Function<Tenant, CompletableFuture<Response>> work) {
-        TenantEntry known = administration.cachedTenant(call.tenant());
-        String fixedRegion = known == null ? null : service.fixedPhoneRegion(known);
-        if (known != null && fixedRegion != null) {
-            return call.request().within(ALL_STEPS_MILLIS, work.apply(new Tenant(known, fixedRegion)));
-        }
-        CompletableFuture<Tenant> found =
-                onLoop(call, entry -> service.phoneRegion(entry).thenApply(region -> new Tenant(entry, region)));
-        return call.request().within(ALL_STEPS_MILLIS, found.thenCompose(work));
+        Tenant known = known(call.tenant());
+        return call.request()
+                .within(
+                        ALL_STEPS_MILLIS,
+                        known != null
+                                ? work.apply(known)
+                                : find(call, call.tenant()).thenCompose(work));
+    }
+
+    /** Null unless this node knows the tenant, and that its region can no longer change. Any thread. */
+    @Nullable
+    Tenant known(String name) {
+        TenantEntry entry = administration.cachedTenant(name);
+        String fixedRegion = entry == null ? null : service.fixedPhoneRegion(entry);
+        return entry == null || fixedRegion == null ? null : new Tenant(entry, fixedRegion);
+    }
+
+    /** Completes on the request's thread. */
+    CompletableFuture<Tenant> find(Call call, String name) {
+        return call.onLoop(() -> service.tenant(name)
+                .thenCompose(entry -> service.phoneRegion(entry).thenApply(region -> new Tenant(entry, region))));
     }
 }

@@ -43,6 +43,10 @@ public final class HttpError extends RuntimeException {
         return new HttpError(503, "unavailable", message);
     }
 
+    public int status() {
+        return status;
+    }
+
     public Response toResponse() {
         return toResponse(_ -> {});
     }

@@ -1,5 +1,6 @@
 package io.idgraph.server.intake;
 
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,62 +22,73 @@ public final class EventParser {
 
     /** Reads a JSON array or JSON Lines of idgraph's own events. */
     public Submission nativeEvents(boolean linksOnly) {
-        return arrayOrLines(new NativeFormat(linksOnly));
+        return arrayOrLines(() -> single(new NativeFormat(linksOnly))).events().build();
     }
 
     /** Reads a JSON array or JSON Lines of Segment events. */
     public Submission segmentEvents() {
-        return arrayOrLines(new SegmentFormat(null, SegmentCall.UNKNOWN));
+        return arrayOrLines(() -> single(new SegmentFormat(null, SegmentCall.UNKNOWN)))
+                .events()
+                .build();
+    }
+
+    /** Reads a JSON array or JSON Lines of events that each name their tenant, whose region then counts. */
+    public <T> MixedSubmission<T> mixedEvents(
+            MixedSubmission.Tenants<T> tenants, boolean isSegment, boolean linksOnly) {
+        EventFormat format = isSegment ? new SegmentFormat(null, SegmentCall.UNKNOWN) : new NativeFormat(linksOnly);
+        return arrayOrLines(() -> new TenantSorter<>(tenants, format, nowMillis))
+                .build();
     }
 
     /** Reads the batch of a Segment envelope, which must have been made of this same body. */
     public Submission segmentBatch(SegmentEnvelope envelope) {
-        Pass pass = new Pass(new SegmentFormat(envelope, SegmentCall.UNKNOWN));
+        Pass pass = new Pass(single(new SegmentFormat(envelope, SegmentCall.UNKNOWN)));
         pass.json.seek(envelope.batchPosition());
         pass.readArray();
-        return pass.events.build();
+        return pass.sorter.events().build();
     }
 
     /** Reads a body that is one Segment event, whose type the caller knows. */
     public Submission segmentEvent(SegmentCall call) {
-        Pass pass = new Pass(new SegmentFormat(null, call));
+        Pass pass = new Pass(single(new SegmentFormat(null, call)));
         pass.readValue(true);
-        return pass.events.build();
+        return pass.sorter.events().build();
     }
 
-    private Submission arrayOrLines(EventFormat format) {
-        Pass pass = new Pass(format);
+    private EventSorter single(EventFormat format) {
+        return new EventSorter.Single(new SubmissionBuilder(phoneRegion, nowMillis, length), format);
+    }
+
+    private <S extends EventSorter> S arrayOrLines(Supplier<S> sorters) {
+        S sorter = sorters.get();
+        Pass pass = new Pass(sorter);
         if (pass.json.peek() == '[') {
             pass.readArray();
             pass.json.expectEnd();
-            return pass.events.build();
+            return sorter;
         }
         try {
             pass.readObjects();
-            return pass.events.build();
+            return sorter;
         } catch (MalformedJsonException firstError) {
-            Pass careful = new Pass(format);
+            S ofLines = sorters.get();
+            Pass careful = new Pass(ofLines);
             careful.readLines();
-            Submission lines = careful.events.build();
-            if (lines.remarks().stream().filter(EventParser::isUnreadable).count() == lines.eventCount()) {
+            if (!careful.hasReadAnEvent) {
                 throw firstError;
             }
-            return lines;
+            return ofLines;
         }
-    }
-
-    private static boolean isUnreadable(Remark remark) {
-        return remark.refusal() == RefusalReason.MALFORMED_JSON || remark.refusal() == RefusalReason.NOT_AN_OBJECT;
     }
 
     /** One walk through the body. */
     private final class Pass {
         private final JsonScanner json = new JsonScanner(body, length);
-        private final SubmissionBuilder events = new SubmissionBuilder(phoneRegion, nowMillis, length);
-        private final EventFormat format;
+        private final EventSorter sorter;
+        private boolean hasReadAnEvent;
 
-        Pass(EventFormat format) {
-            this.format = format;
+        Pass(EventSorter sorter) {
+            this.sorter = sorter;
         }
 
         void readArray() {
@@ -88,9 +100,8 @@ public final class EventParser {
         /** The usual case pays no heed to lines, which also lets an event be spread over several. */
         void readObjects() {
             while (json.peek() != JsonScanner.END) {
-                events.begin();
-                format.scan(json, events);
-                format.finish(json, events);
+                begin();
+                readObject(false);
             }
         }
 
@@ -108,24 +119,34 @@ public final class EventParser {
                         readValue(true);
                     }
                 } catch (MalformedJsonException e) {
-                    events.refuse(RefusalReason.MALFORMED_JSON);
+                    sorter.refuseUnreadable(RefusalReason.MALFORMED_JSON);
                 }
                 start = end + 1;
             }
         }
 
         void readValue(boolean mustBeLast) {
-            events.begin();
-            if (json.peek() != '{') {
+            begin();
+            if (json.peek() == '{') {
+                readObject(mustBeLast);
+            } else {
                 json.skipValue();
-                events.refuse(RefusalReason.NOT_AN_OBJECT);
-                return;
+                sorter.refuseUnreadable(RefusalReason.NOT_AN_OBJECT);
             }
-            format.scan(json, events);
+        }
+
+        private void begin() {
+            sorter.sort(json);
+            sorter.events().begin();
+        }
+
+        private void readObject(boolean mustBeLast) {
+            sorter.format().scan(json, sorter.events());
             if (mustBeLast) {
                 json.expectEnd();
             }
-            format.finish(json, events);
+            sorter.format().finish(json, sorter.events());
+            hasReadAnEvent = true;
         }
     }
 }

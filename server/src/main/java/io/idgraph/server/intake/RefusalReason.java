@@ -6,6 +6,7 @@ import java.util.Locale;
 public enum RefusalReason {
     MALFORMED_JSON("the line is not JSON"),
     NOT_AN_OBJECT("an event is a JSON object"),
+    UNKNOWN_TENANT("the event's tenant is missing, does not exist, or is not this key's"),
     UNKNOWN_OP("op is one of link, unlink, release, retry, block and unblock"),
     FORBIDDEN_OP("a write key may only send links"),
     MISSING_ID("every op but link needs an id"),
@@ -22,7 +23,7 @@ public enum RefusalReason {
     TOO_FEW_IDENTIFIERS("this op needs two different identifiers"),
     TOO_MANY_IDENTIFIERS("an event has at most 16 identifiers"),
     MALFORMED_REQUEST("an SDK's whole request could not be read"),
-    REQUEST_TOO_LARGE("an SDK's whole request was too large");
+    REQUEST_TOO_LARGE("an SDK's whole request, or one tenant's part of a request, was too large");
 
     private final String code = name().toLowerCase(Locale.ROOT);
     private final String explanation;

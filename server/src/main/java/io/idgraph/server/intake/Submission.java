@@ -6,6 +6,7 @@ import io.idgraph.graph.result.Status;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 
 /**
  * One request's events, parsed.
@@ -32,6 +33,20 @@ public record Submission(
             bytes += bytesOf(doubt.ifStale());
         }
         return bytes;
+    }
+
+    public static Submission refusing(int eventCount, RefusalReason reason) {
+        List<Remark> remarks = IntStream.range(0, eventCount)
+                .mapToObj(index -> new Remark(index, null, reason, List.of()))
+                .toList();
+        return new Submission(EventBatch.of(List.of()), eventCount, false, remarks, List.of());
+    }
+
+    /** For events that were read without their tenant's region, and will not be saved. */
+    public Submission withoutRemarksOnSpelling() {
+        List<Remark> certain =
+                remarks.stream().filter(remark -> remark.ignored().isEmpty()).toList();
+        return new Submission(batch, eventCount, hasUnlinks, certain, List.of());
     }
 
     /** Adds the remarks that the batch's outcomes call for. */

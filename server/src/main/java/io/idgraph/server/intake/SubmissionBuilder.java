@@ -34,6 +34,9 @@ final class SubmissionBuilder {
     static final long AHEAD_MILLIS_MAX = Duration.ofHours(24).toMillis();
     private static final int ECHO_BYTES_MAX = 600;
 
+    /** Most tenants have an event or two in a mixed body. */
+    private static final int SIBLING_BYTES = 160;
+
     private final Normaliser normaliser;
     private final long nowMillis;
     private final EventBatch.Builder batch;
@@ -45,9 +48,9 @@ final class SubmissionBuilder {
     private long weight;
     private boolean hasUnlinks;
 
-    private final IdentifierSet identifiers = new IdentifierSet();
-    private final List<Remark.Ignored> ignored = new ArrayList<>();
-    private final ByteWriter id = new ByteWriter();
+    private final IdentifierSet identifiers;
+    private final List<Remark.Ignored> ignored;
+    private final ByteWriter id;
     private final Set<Identifier> unfitForLinks = new HashSet<>();
     private boolean hasInvalid;
     private boolean idInvalid;
@@ -58,12 +61,33 @@ final class SubmissionBuilder {
         this.batch = new EventBatch.Builder(64 + bodyBytes / 8 * 3);
         this.normaliser = new Normaliser(phoneRegion);
         this.nowMillis = nowMillis;
+        identifiers = new IdentifierSet();
+        ignored = new ArrayList<>();
+        id = new ByteWriter();
+    }
+
+    private SubmissionBuilder(SubmissionBuilder other) {
+        batch = new EventBatch.Builder(SIBLING_BYTES);
+        normaliser = other.normaliser;
+        nowMillis = other.nowMillis;
+        identifiers = other.identifiers;
+        ignored = other.ignored;
+        id = other.id;
+    }
+
+    /** For another tenant of the same region and body. They share working space, so their events must not overlap. */
+    SubmissionBuilder sibling() {
+        return new SubmissionBuilder(this);
+    }
+
+    static void requireRoomAfter(int events) {
+        if (events >= EVENTS_MAX) {
+            throw new RequestTooLargeException("a request has at most " + EVENTS_MAX + " events");
+        }
     }
 
     void begin() {
-        if (eventCount == EVENTS_MAX) {
-            throw new RequestTooLargeException("a request has at most " + EVENTS_MAX + " events");
-        }
+        requireRoomAfter(eventCount);
         clearIdentifiers();
         id.resize(0);
         idInvalid = false;

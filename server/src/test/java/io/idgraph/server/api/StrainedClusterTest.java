@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.delayedExecutor;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.idgraph.cluster.api.IdentityService;
 import io.idgraph.control.api.Administration;
 import io.idgraph.control.api.KeyEntry;
@@ -30,6 +31,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -76,6 +78,22 @@ class StrainedClusterTest {
         TestClient.Reply reply = client.post(EVENTS, BLOCK);
         reply.fails(status, code);
         assertThat(reply.headers().firstValue("retry-after")).contains("1");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"OVERLOADED, overloaded", "UNAVAILABLE, unavailable", ", unavailable"})
+    void aMixedCallSaysWhichEventsToSendAgainAndWhy(@Nullable Failure failure, String reason) {
+        returns.put(
+                "write", failure == null ? new CompletableFuture<Outcomes>() : ServiceException.failed(failure, "why"));
+
+        JsonNode answer = client.post(
+                        "/v1/events?timeout=1000",
+                        "[{tenant:'t', ts:1, identifiers:['login:a']}, {tenant:'t', identifiers:['login:a']}]")
+                .ok();
+
+        assertThat(answer.findValuesAsText("status")).containsExactly("retry", "refused");
+        assertThat(answer.findValuesAsText("reason")).containsExactly(reason, "missing_ts");
+        assertThat(answer.get("retry").intValue()).isEqualTo(1);
     }
 
     @Test

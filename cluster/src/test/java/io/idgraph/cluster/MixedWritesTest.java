@@ -1,0 +1,71 @@
+package io.idgraph.cluster;
+
+import static io.idgraph.cluster.TestCluster.CALL_MILLIS;
+import static io.idgraph.cluster.TestCluster.link;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.idgraph.control.api.TenantEntry;
+import io.idgraph.graph.event.EventBatch;
+import io.idgraph.graph.result.Outcomes;
+import io.idgraph.rpc.Method;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class MixedWritesTest {
+    private static final int TENANTS = 40;
+
+    private final TestCluster cluster = new TestCluster(NodeSettings.defaults());
+    private final List<TenantEntry> tenants =
+            IntStream.range(0, TENANTS).mapToObj(i -> cluster.put("t" + i, 1)).toList();
+    private final List<Method> requests = new ArrayList<>();
+
+    @BeforeEach
+    void watchRequests() {
+        cluster.world.runFor(2_000);
+        cluster.world.network().setFilter(sent -> {
+            var call = new SentCall(sent);
+            if (call.isRequest()) {
+                requests.add(call.method());
+            }
+            return true;
+        });
+    }
+
+    @Test
+    void tenantsThatWriteTogetherShareACallToEachShard() {
+        List<CompletableFuture<Outcomes>> writes =
+                tenants.stream().map(tenant -> write(tenant, "")).toList();
+
+        assertThat(writes)
+                .allMatch(write -> cluster.world.await(write, CALL_MILLIS).position(0) == 2);
+        assertThat(requests).doesNotContain(Method.WRITE_EVENTS);
+        assertThat(Collections.frequency(requests, Method.WRITE_MIXED)).isBetween(1, (int)
+                tenants.stream().map(TenantEntry::home).distinct().count());
+    }
+
+    @Test
+    void aPartThatCannotBeSavedFailsAlone() {
+        List<CompletableFuture<Outcomes>> writes = tenants.stream()
+                .map(tenant -> write(tenant, tenant.id() % 2 == 0 ? "" : "GB"))
+                .toList();
+        cluster.world.runFor(1_000);
+
+        for (int i = 0; i < TENANTS; i++) {
+            TenantEntry tenant = tenants.get(i);
+            boolean hadItsRegion = tenant.id() % 2 == 0;
+            assertThat(writes.get(i).state()).isEqualTo(hadItsRegion ? Future.State.SUCCESS : Future.State.FAILED);
+            assertThat(cluster.call("n0", service -> service.describe(tenant)).position())
+                    .isEqualTo(hadItsRegion ? 2 : 1);
+        }
+    }
+
+    private CompletableFuture<Outcomes> write(TenantEntry tenant, String phoneRegion) {
+        return cluster.service("n0").write(tenant, phoneRegion, EventBatch.of(List.of(link(1, "cookie:1"))));
+    }
+}

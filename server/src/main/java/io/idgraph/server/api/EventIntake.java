@@ -1,0 +1,72 @@
+package io.idgraph.server.api;
+
+import io.idgraph.cluster.api.IdentityService;
+import io.idgraph.cluster.api.Refusal;
+import io.idgraph.control.api.KeyScope;
+import io.idgraph.control.api.TenantEntry;
+import io.idgraph.graph.result.Outcomes;
+import io.idgraph.rpc.Futures;
+import io.idgraph.server.intake.Submission;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** What every call that takes events does around the write itself: parsing, counting, and noting refusals. */
+final class EventIntake {
+    static final int BODY_BYTES_MAX = 8 << 20;
+
+    private static final int LONG_BODY_BYTES = 256 << 10;
+    private static final long LONG_BODY_WAIT_MILLIS = 500;
+
+    private final IdentityService service;
+    private final Metrics metrics;
+    private final LongParses longParses = new LongParses(LONG_BODY_WAIT_MILLIS);
+
+    EventIntake(IdentityService service, Metrics metrics) {
+        this.service = service;
+        this.metrics = metrics;
+    }
+
+    /** "native" or "segment". */
+    static String formatOf(Call call) {
+        String format = Objects.requireNonNullElse(call.text("format"), "native");
+        JsonBody.require(format.equals("native") || format.equals("segment"), "format must be native or segment");
+        return format;
+    }
+
+    static boolean hasWriteKey(Call call) {
+        return Objects.requireNonNull(call.caller()).scope() == KeyScope.WRITE;
+    }
+
+    /** Completes on the request's thread. Long bodies of one account take turns with those of others. */
+    <T> CompletableFuture<T> parse(Call call, int bodyBytes, Supplier<T> parser) {
+        return bodyBytes < LONG_BODY_BYTES
+                ? Futures.attempt(() -> CompletableFuture.completedFuture(parser.get()))
+                : call.request().onOwnThread(longParses.run(call.tenant(), parser));
+    }
+
+    /** The outcomes are null if every event was refused. */
+    EventResults.Part saved(
+            Call call, TenantEntry tenant, Submission sent, @Nullable Outcomes outcomes, String source, long now) {
+        Submission submission = outcomes == null ? sent : sent.after(outcomes);
+        if (outcomes != null) {
+            metrics.saved(outcomes);
+        }
+        if (!submission.remarks().isEmpty()) {
+            metrics.remarked(submission.remarks());
+            List<Refusal> notes = RefusalNotes.of(submission.remarks(), source, now);
+            if (!notes.isEmpty()) {
+                var _ = call.tellLoop(() -> notes.forEach(note -> service.noteRefusal(tenant, note)));
+            }
+        }
+        return new EventResults.Part(submission, outcomes, null);
+    }
+
+    /** For events that are all refused, and have no tenant in whose list to be noted. */
+    EventResults.Part refused(Submission submission) {
+        metrics.remarked(submission.remarks());
+        return new EventResults.Part(submission, null, null);
+    }
+}

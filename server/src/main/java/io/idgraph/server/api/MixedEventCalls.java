@@ -1,0 +1,216 @@
+package io.idgraph.server.api;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.idgraph.cluster.api.IdentityService;
+import io.idgraph.graph.result.Outcomes;
+import io.idgraph.rpc.Futures;
+import io.idgraph.server.http.RequestBody;
+import io.idgraph.server.http.Response;
+import io.idgraph.server.intake.EventParser;
+import io.idgraph.server.intake.MixedSubmission;
+import io.idgraph.server.intake.RefusalReason;
+import io.idgraph.server.intake.RequestTooLargeException;
+import io.idgraph.server.intake.Submission;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import org.jspecify.annotations.Nullable;
+
+/** Takes the events of many tenants in one call. Each tenant's are saved, or not, whatever becomes of the others'. */
+final class MixedEventCalls {
+    private static final long TIMEOUT_MILLIS_MAX = 7_000;
+
+    /** Stands in for the tenant until the body has been read. No tenant can have this name. */
+    private static final String EVERY_TENANT = "*";
+
+    private final Tenants tenants;
+    private final EventIntake intake;
+    private final WriteShedder shedder = new WriteShedder();
+
+    MixedEventCalls(Tenants tenants, EventIntake intake) {
+        this.tenants = tenants;
+        this.intake = intake;
+    }
+
+    List<Route> routes() {
+        return List.of(Route.post("/v1/events", Access.WRITE, call -> events(withAccount(call)))
+                .asQuick()
+                .withBodyUpTo(EventIntake.BODY_BYTES_MAX)
+                .withGate(call -> shedder.checkHead(withAccount(call))));
+    }
+
+    private static Call withAccount(Call call) {
+        return new Call(
+                call.request(),
+                call.parameters(),
+                call.caller(),
+                Objects.requireNonNullElse(call.knownTenant(), EVERY_TENANT));
+    }
+
+    private CompletableFuture<Response> events(Call call) {
+        long timeoutMillis = call.number("timeout", 1, TIMEOUT_MILLIS_MAX);
+        JsonBody.require(timeoutMillis <= TIMEOUT_MILLIS_MAX, "timeout is at most " + TIMEOUT_MILLIS_MAX);
+        var request = new MixedRequest(call, EventIntake.formatOf(call), System.currentTimeMillis());
+        RequestBody body = call.request().body();
+        var parser = new EventParser(body.array(), body.length(), null, request.now);
+        return shedder.runOrRefuse(
+                call,
+                () -> intake.parse(
+                                call,
+                                body.length(),
+                                () -> parser.mixedEvents(request, request.isSegment(), EventIntake.hasWriteKey(call)))
+                        .thenCompose(mixed -> {
+                            body.replaceWith(mixed.bytes());
+                            return request.save(mixed, timeoutMillis);
+                        }));
+    }
+
+    private final class MixedRequest implements MixedSubmission.Tenants<Tenants.Tenant> {
+        private final Call call;
+        private final String source;
+        private final long now;
+        private boolean isAnswered;
+
+        MixedRequest(Call call, String source, long now) {
+            this.call = call;
+            this.source = source;
+            this.now = now;
+        }
+
+        @Override
+        public boolean mayWriteTo(String name) {
+            return Objects.requireNonNull(call.caller()).mayUse(name);
+        }
+
+        @Override
+        public Tenants.@Nullable Tenant known(String name) {
+            return tenants.known(name);
+        }
+
+        @Override
+        public @Nullable String phoneRegionOf(Tenants.Tenant tenant) {
+            return tenant.regionOrNull();
+        }
+
+        boolean isSegment() {
+            return source.equals("segment");
+        }
+
+        CompletableFuture<Response> save(MixedSubmission<Tenants.Tenant> mixed, long timeoutMillis) {
+            List<TenantWrite> writes = new ArrayList<>(mixed.parts().size());
+            List<TenantWrite> ready = new ArrayList<>(mixed.parts().size());
+            List<CompletableFuture<?>> underWay = new ArrayList<>();
+            for (MixedSubmission.Part<Tenants.Tenant> part : mixed.parts()) {
+                var write = new TenantWrite(part);
+                writes.add(write);
+                if (part instanceof MixedSubmission.Unparsed<Tenants.Tenant> unparsed) {
+                    underWay.add(findAndSend(write, unparsed));
+                } else if (write.hasEvents()) {
+                    ready.add(write);
+                }
+            }
+            underWay.add(send(ready));
+            return call.request().within(timeoutMillis, Futures.all(underWay)).handle((_, _) -> {
+                isAnswered = true;
+                List<EventResults.Part> results =
+                        writes.stream().map(this::resultOf).toList();
+                return new EventResults(results, mixed.partOfEvent(), EventIntake.hasWriteKey(call)).toResponse();
+            });
+        }
+
+        /** One trip to the loop and back, however many tenants there are. */
+        private CompletableFuture<?> send(List<TenantWrite> writes) {
+            return call.onLoop(() -> {
+                List<CompletableFuture<Outcomes>> outcomes = new ArrayList<>(writes.size());
+                writes.forEach(write -> outcomes.add(write.start(tenants.service())));
+                return Futures.allEnded(outcomes);
+            });
+        }
+
+        private CompletableFuture<?> findAndSend(TenantWrite write, MixedSubmission.Unparsed<Tenants.Tenant> events) {
+            return tenants.find(call, events.name())
+                    .thenCompose(tenant -> intake.parse(
+                                    call, events.json().length, () -> parse(events, tenant.regionOrNull()))
+                            .thenCompose(submission -> {
+                                write.part = new MixedSubmission.Parsed<>(tenant, submission);
+                                return isAnswered || !write.hasEvents()
+                                        ? completedFuture(null)
+                                        : send(List.of(write)).thenAccept(_ -> {});
+                            }))
+                    .exceptionally(thrown -> {
+                        write.outcomes = CompletableFuture.failedFuture(thrown);
+                        return null;
+                    });
+        }
+
+        private Submission parse(MixedSubmission.Unparsed<Tenants.Tenant> events, @Nullable String region) {
+            var parser = new EventParser(events.json(), events.json().length, region, now);
+            return isSegment() ? parser.segmentEvents() : parser.nativeEvents(EventIntake.hasWriteKey(call));
+        }
+
+        private EventResults.Part resultOf(TenantWrite write) {
+            CompletableFuture<Outcomes> outcomes = write.outcomes;
+            Future.State state = outcomes == null ? Future.State.RUNNING : outcomes.state();
+            Throwable thrown = outcomes != null && state == Future.State.FAILED ? outcomes.exceptionNow() : null;
+            return switch (write.part) {
+                case MixedSubmission.Strays<Tenants.Tenant>(Submission refused) -> intake.refused(refused);
+                case MixedSubmission.Unparsed<Tenants.Tenant> events -> unsaved(events, thrown);
+                case MixedSubmission.Parsed<Tenants.Tenant>(Tenants.Tenant tenant, Submission sent) -> {
+                    if (!write.hasEvents()) {
+                        yield intake.saved(call, tenant.entry(), sent, null, source, now);
+                    }
+                    yield outcomes != null && state == Future.State.SUCCESS
+                            ? intake.saved(call, tenant.entry(), sent, outcomes.resultNow(), source, now)
+                            : unsaved(sent, thrown);
+                }
+            };
+        }
+
+        /** Without the tenant's region, only refusals that no spelling could change are certain. */
+        private EventResults.Part unsaved(MixedSubmission.Unparsed<Tenants.Tenant> events, @Nullable Throwable thrown) {
+            try {
+                return unsaved(parse(events, null).withoutRemarksOnSpelling(), thrown);
+            } catch (RequestTooLargeException tooLarge) {
+                return intake.refused(Submission.refusing(events.eventCount(), RefusalReason.REQUEST_TOO_LARGE));
+            }
+        }
+
+        /** Nothing was thrown if time ran out. */
+        private EventResults.Part unsaved(Submission sent, @Nullable Throwable thrown) {
+            return switch (thrown == null ? 503 : Api.errorOf(thrown).status()) {
+                case 404 -> intake.refused(Submission.refusing(sent.eventCount(), RefusalReason.UNKNOWN_TENANT));
+                case 413 -> intake.refused(Submission.refusing(sent.eventCount(), RefusalReason.REQUEST_TOO_LARGE));
+                case 429 -> new EventResults.Part(sent, null, EventResults.Retry.OVERLOADED);
+                default -> new EventResults.Part(sent, null, EventResults.Retry.UNAVAILABLE);
+            };
+        }
+    }
+
+    private static final class TenantWrite {
+        MixedSubmission.Part<Tenants.Tenant> part;
+
+        /** Set on the loop, and read on the request's thread when time is up, whether or not it has been set. */
+        volatile @Nullable CompletableFuture<Outcomes> outcomes;
+
+        TenantWrite(MixedSubmission.Part<Tenants.Tenant> part) {
+            this.part = part;
+        }
+
+        boolean hasEvents() {
+            return part instanceof MixedSubmission.Parsed<Tenants.Tenant> parsed
+                    && parsed.submission().batch().count() > 0;
+        }
+
+        CompletableFuture<Outcomes> start(IdentityService service) {
+            var parsed = (MixedSubmission.Parsed<Tenants.Tenant>) part;
+            Tenants.Tenant tenant = parsed.tenant();
+            var started = Futures.attempt(() -> service.write(
+                    tenant.entry(), tenant.phoneRegion(), parsed.submission().batch()));
+            outcomes = started;
+            return started;
+        }
+    }
+}

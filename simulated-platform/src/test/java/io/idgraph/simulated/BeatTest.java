@@ -1,0 +1,83 @@
+package io.idgraph.simulated;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.idgraph.platform.Beat;
+import io.idgraph.platform.Network;
+import io.idgraph.platform.Platform;
+import java.util.ArrayList;
+import java.util.List;
+import org.assertj.core.data.Offset;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class BeatTest {
+    private final World world = new World(1);
+    private final Platform sender = world.addMachine("a").start();
+    private final Beat beat = sender.beat();
+    private final List<String> seen = new ArrayList<>();
+
+    BeatTest() {
+        Platform receiver = world.addMachine("b").start();
+        sender.network().learn("b", world.machine("b").address());
+        receiver.network().listen(Network.Lane.CALLS, (_, _) -> seen.add("arrived"));
+        beat.start(new Beat.Settings(100, 1_000));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 0", "1000, 0", "2500, 50", "4000, 100", "50000, 100"})
+    void thePeriodFollowsTheRateOfWrites(int writesInASecond, long periodMillis) {
+        beat.countWrites(writesInASecond);
+        world.runFor(1_000);
+
+        assertThat(beat.periodMillis()).isCloseTo(periodMillis, Offset.offset(2L));
+    }
+
+    @Test
+    void aNodeThatHasCalmedDownSendsAtOnce() {
+        becomeBusy();
+        world.runFor(1_000);
+
+        beat.send("b", Network.Lane.CALLS, new byte[1]);
+        world.runFor(10);
+
+        assertThat(seen).containsExactly("arrived");
+    }
+
+    @Test
+    void aBeatTakesItsStepsInOrderAndSendsOnceTheLogIsSynced() {
+        becomeBusy();
+        beat.send("b", Network.Lane.CALLS, new byte[1]);
+        beat.at(Beat.Step.SYNC, () -> seen.add("sync"));
+        beat.at(Beat.Step.GATHER, () -> beat.at(Beat.Step.PROPOSE, () -> seen.add("propose")));
+        world.runFor(70);
+        assertThat(seen).isEmpty();
+
+        world.runFor(40);
+        assertThat(seen).containsExactly("propose", "sync");
+
+        beat.synced();
+        world.runFor(10);
+        assertThat(seen).containsExactly("propose", "sync", "arrived");
+    }
+
+    @Test
+    void aStuckDiskDoesNotHoldMessagesBack() {
+        becomeBusy();
+        beat.at(Beat.Step.SYNC, () -> {});
+        beat.send("b", Network.Lane.CALLS, new byte[1]);
+
+        world.runFor(160);
+
+        assertThat(seen).containsExactly("arrived");
+    }
+
+    /** Ends 10 ms after a beat. */
+    private void becomeBusy() {
+        beat.countWrites(50_000);
+        world.runFor(1_000);
+        beat.at(Beat.Step.GATHER, () -> {});
+        world.runFor(10);
+    }
+}
