@@ -11,6 +11,7 @@ import io.idgraph.cli.graph.EventCommands;
 import io.idgraph.cli.graph.KeysCommand;
 import io.idgraph.cli.graph.LookupCommands;
 import io.idgraph.cli.graph.ReviewCommands;
+import io.idgraph.cli.graph.RoutesCommand;
 import io.idgraph.cli.graph.TenantCommand;
 import io.idgraph.cli.local.DownCommand;
 import io.idgraph.cli.local.UpCommand;
@@ -60,6 +61,7 @@ import picocli.CommandLine.ScopeType;
             LookupCommands.Resolve.class,
             LookupCommands.ProfileById.class,
             LookupCommands.Explain.class,
+            RoutesCommand.class,
             ReviewCommands.Held.class,
             ReviewCommands.Blocked.class,
             ReviewCommands.Hotspots.class,

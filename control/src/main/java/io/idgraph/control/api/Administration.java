@@ -17,6 +17,12 @@ public interface Administration {
     @Nullable
     TenantEntry cachedTenant(String name);
 
+    /** Those in this node's copy. Call it on the loop. */
+    List<TenantEntry> cachedTenants();
+
+    /** Nodes and replicas as in this node's copy, without leaders or states. Call it on the loop. */
+    ClusterView cachedCluster();
+
     /** Fails with {@code NOT_FOUND} once the control group has confirmed that there is no such key. */
     CompletableFuture<KeyEntry> key(KeyHash hash);
 

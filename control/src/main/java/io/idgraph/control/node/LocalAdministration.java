@@ -62,6 +62,16 @@ public final class LocalAdministration implements Administration {
     }
 
     @Override
+    public List<TenantEntry> cachedTenants() {
+        return copy.catalog().tenants().stream().map(TenantRecord::entry).toList();
+    }
+
+    @Override
+    public ClusterView cachedCluster() {
+        return Observations.NONE.view(copy.catalog(), null, List.of());
+    }
+
+    @Override
     public CompletableFuture<KeyEntry> key(KeyHash hash) {
         long deadline = deadline();
         return firstContact
@@ -103,8 +113,7 @@ public final class LocalAdministration implements Administration {
     @Override
     public CompletableFuture<List<TenantEntry>> tenants() {
         return link.refresh(deadline())
-                .thenApply(_ -> copy.catalog().tenants().stream()
-                        .map(TenantRecord::entry)
+                .thenApply(_ -> cachedTenants().stream()
                         .sorted(Comparator.comparing(TenantEntry::name))
                         .toList());
     }

@@ -57,6 +57,7 @@ public final class Api implements Application {
                         new MixedEventCalls(tenants, intake).routes(),
                         new ProfileCalls(tenants).routes(),
                         new FeedCalls(tenants, readShares).routes(),
+                        new RouteCalls(backend.service(), backend.administration()).routes(),
                         new TenantCalls(tenants).routes(),
                         new KeyCalls(backend.administration(), authenticator).routes(),
                         new OperatorCalls(backend, metrics).routes(),

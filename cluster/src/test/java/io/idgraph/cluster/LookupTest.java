@@ -1,0 +1,133 @@
+package io.idgraph.cluster;
+
+import static io.idgraph.cluster.TestCluster.identifiers;
+import static io.idgraph.cluster.TestCluster.link;
+import static io.idgraph.cluster.api.IdentityService.LATEST;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.idgraph.control.api.TenantEntry;
+import io.idgraph.graph.answer.Resolution;
+import io.idgraph.graph.event.Event;
+import io.idgraph.platform.Network;
+import io.idgraph.rpc.Failure;
+import io.idgraph.rpc.Method;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Lookups with a least position cost no message on a node that has the answer. With three nodes, each has all. */
+class LookupTest {
+    private static final List<String> NODES = List.of("n0", "n1", "n2");
+    private static final int PEOPLE = 200;
+
+    private final TestCluster cluster = new TestCluster(NodeSettings.defaults());
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 4})
+    void areDoneWithinTheCall(int partitions) {
+        TenantEntry tenant = cluster.put("shop", partitions);
+        cluster.world.runFor(2_000);
+        long position = linkPeople(tenant);
+        warmUp(tenant);
+
+        assertAllAnsweredAtOnce(tenant, position);
+    }
+
+    @Test
+    void aTenantThatSpreadsGetsItsLookupTableInTheBackground() {
+        TenantEntry tenant = cluster.put("shop", 1);
+        long position = linkPeople(tenant);
+        cluster.put("shop", 4);
+        cluster.world.runFor(10_000);
+        warmUp(tenant);
+
+        assertThat(cluster.call("n0", service -> service.lookupPlacement(tenant))
+                        .shards())
+                .hasSize(4);
+        assertAllAnsweredAtOnce(tenant, position);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 4})
+    void carryOnWithoutTheHomeButNotForTenSeconds(int partitions) {
+        TenantEntry tenant = cluster.put("shop", partitions);
+        linkPeople(tenant);
+        warmUp(tenant);
+        cluster.world
+                .network()
+                .setFilter(sent -> !sent.to().equals("n0") && !sent.from().equals("n0"));
+
+        cluster.world.runFor(5_000);
+        assertThat(lookUp("n0", tenant, "login:1", 0)).isCompleted();
+        cluster.world.runFor(3_500);
+        assertThat(cluster.failureOf("n0", _ -> lookUp("n0", tenant, "login:1", 0)))
+                .isEqualTo(Failure.UNAVAILABLE);
+    }
+
+    @Test
+    void aSliceThatAnEpochLeftAloneStillReachesItsPosition() {
+        TenantEntry tenant = cluster.put("shop", 4);
+        linkPeople(tenant);
+        warmUp(tenant);
+        long position = cluster.write("n0", tenant, link(2, "login:new")).position(0);
+
+        for (int person = 0; person < 20; person++) {
+            Resolution found = cluster.world.await(lookUp("n1", tenant, "login:" + person, position), 200);
+            assertThat(found.asOf()).isEqualTo(position);
+        }
+    }
+
+    @Test
+    void oneMessageRenewsAllOfANodesTenantsAndUnreadOnesCostNone() {
+        List<TenantEntry> tenants =
+                IntStream.range(0, 5).mapToObj(n -> cluster.put("shop" + n, 4)).toList();
+        tenants.forEach(this::warmUp);
+        // A node whose own replicas are cut off has to ask the others.
+        int[] renewals = {0};
+        cluster.world.network().setFilter(sent -> {
+            renewals[0] += new SentCall(sent).isRequestFor(Method.PUBLISH) ? 1 : 0;
+            return !sent.to().equals("n0") || sent.lane() != Network.Lane.REPLICATION;
+        });
+        cluster.world.runFor(20_000);
+        assertThat(renewals[0]).isBetween(10, 2 * 20);
+
+        cluster.world.runFor(300_000);
+        renewals[0] = 0;
+        cluster.world.runFor(5_000);
+        assertThat(renewals[0]).isZero();
+    }
+
+    private void assertAllAnsweredAtOnce(TenantEntry tenant, long position) {
+        for (int person = 0; person < PEOPLE + 20; person++) {
+            Resolution expected = cluster.world.await(lookUp("n0", tenant, "cookie:" + person, LATEST), 1_000);
+            assertThat(expected.profiles().getFirst() != null).isEqualTo(person < PEOPLE);
+            for (String node : NODES) {
+                assertThat(lookUp(node, tenant, "login:" + person, position))
+                        .isCompletedWithValueMatching(found ->
+                                found.asOf() >= position && found.profiles().equals(expected.profiles()));
+            }
+        }
+    }
+
+    private long linkPeople(TenantEntry tenant) {
+        Event[] links = IntStream.range(0, PEOPLE)
+                .mapToObj(person -> link(1, "login:" + person, "cookie:" + person))
+                .toArray(Event[]::new);
+        return cluster.write("n0", tenant, links).position(PEOPLE - 1);
+    }
+
+    /** A node learns from its first lookup that the tenant is spread, and from its second on it stays informed. */
+    private void warmUp(TenantEntry tenant) {
+        for (int round = 0; round < 2; round++) {
+            NODES.forEach(node -> cluster.world.await(lookUp(node, tenant, "login:0", 0), 1_000));
+        }
+        cluster.world.runFor(3_000);
+    }
+
+    private CompletableFuture<Resolution> lookUp(String node, TenantEntry tenant, String identifier, long atLeast) {
+        return cluster.service(node).resolve(tenant, identifiers(identifier), false, atLeast, Long.MAX_VALUE);
+    }
+}
