@@ -24,6 +24,7 @@ import io.idgraph.cluster.slice.SliceQuestions;
 import io.idgraph.cluster.slice.SliceWrites;
 import io.idgraph.control.Control;
 import io.idgraph.control.api.Administration;
+import io.idgraph.control.api.NodeHealth;
 import io.idgraph.control.api.NodeInfo;
 import io.idgraph.control.api.ShardLoad;
 import io.idgraph.control.catalog.ShardEntry;
@@ -104,7 +105,11 @@ public final class Node {
 
     /** Whether clients should be sent here. Any thread. */
     public boolean isReady() {
-        return control.isReady();
+        return health().isReady();
+    }
+
+    public NodeHealth health() {
+        return control.health();
     }
 
     /** The source is asked on the loop at every heartbeat. */

@@ -3,6 +3,7 @@ package io.idgraph.control;
 import io.idgraph.control.api.Administration;
 import io.idgraph.control.api.ControlSettings;
 import io.idgraph.control.api.Directory;
+import io.idgraph.control.api.NodeHealth;
 import io.idgraph.control.api.NodeInfo;
 import io.idgraph.control.api.ShardLoad;
 import io.idgraph.control.catalog.ShardEntry;
@@ -13,12 +14,15 @@ import io.idgraph.control.leader.LeaderRequests;
 import io.idgraph.control.message.Ask;
 import io.idgraph.control.node.CatalogCopy;
 import io.idgraph.control.node.CatalogFile;
+import io.idgraph.control.node.ClusterClock;
 import io.idgraph.control.node.ControlLink;
 import io.idgraph.control.node.Heartbeats;
 import io.idgraph.control.node.LocalAdministration;
 import io.idgraph.control.node.LocalDirectory;
 import io.idgraph.control.node.LocalReplicas;
+import io.idgraph.control.node.PeerWatch;
 import io.idgraph.control.node.Problems;
+import io.idgraph.control.node.Readiness;
 import io.idgraph.control.node.StallSurvey;
 import io.idgraph.platform.Disk;
 import io.idgraph.platform.Loop;
@@ -57,6 +61,9 @@ public final class Control {
     private final LocalDirectory directory;
     private final Problems problems = new Problems();
     private final Heartbeats heartbeats;
+    private final ClusterClock clock;
+    private final PeerWatch peers;
+    private final Readiness readiness;
     private final Administration administration;
     private @Nullable Replicas replicas;
     private @Nullable Coordinator coordinator;
@@ -78,6 +85,11 @@ public final class Control {
         directory = new LocalDirectory(copy, link, this.seeds);
         heartbeats = new Heartbeats(loop, settings, copy, link, problems);
         administration = new LocalAdministration(loop, copy, link, directory, heartbeats.firstContact());
+        clock = new ClusterClock(loop);
+        peers = new PeerWatch(platform, calls, copy, link, clock);
+        readiness = new Readiness(loop, heartbeats, peers, clock);
+        problems.addSource(clock::problems);
+        problems.addSource(readiness::problems);
         calls.serve(Method.CONTROL, this::answer);
     }
 
@@ -90,7 +102,11 @@ public final class Control {
         this.replicas = replicas;
         link.start(groupCalls);
         reportProblems(() -> StallSurvey.problems(replicas));
-        heartbeats.start(new LocalReplicas(self, seeds, replicas, loads));
+        var local = new LocalReplicas(self, seeds, copy, replicas, loads);
+        heartbeats.start(local);
+        groupCalls.giveUpWhile(peers::isCutOff);
+        peers.start(groupCalls::abandonAll);
+        readiness.start(local);
     }
 
     /** The source is asked on the loop at every heartbeat, so it must be cheap. */
@@ -119,15 +135,15 @@ public final class Control {
         return administration;
     }
 
-    /** Whether this node knows enough of the cluster to take requests. May be called from any thread. */
-    public boolean isReady() {
-        return heartbeats.isReady();
+    public NodeHealth health() {
+        return readiness;
     }
 
     private CompletableFuture<ByteWriter> answer(String from, ByteReader in) {
         Ask ask = in.constant(Ask.values());
         long knownVersion = in.varint();
         return switch (ask) {
+            case CLOCK -> CompletableFuture.completedFuture(clock.reading());
             case FETCH -> CompletableFuture.completedFuture(Update.write(copy.catalog(), knownVersion));
             case CATCH_UP ->
                 link.catchUpWith(from, knownVersion).thenApply(_ -> Update.write(copy.catalog(), knownVersion));

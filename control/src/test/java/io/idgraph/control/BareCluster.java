@@ -64,7 +64,10 @@ final class BareCluster {
                 start("n" + i);
             }
         }
-        assertThat(world.runUntil(() -> controls.values().stream().allMatch(Control::isReady), 60_000))
+        assertThat(world.runUntil(
+                        () -> controls.values().stream()
+                                .allMatch(control -> control.health().isReady()),
+                        60_000))
                 .isTrue();
         awaitView("n0", 60_000, view -> count(view, ClusterView.State.UP) == size);
         return this;

@@ -86,9 +86,11 @@ class MembershipTest {
         world.addMachine("n3");
         List.of("n0", "n1", "n3").forEach(cluster::start);
         // Their disks may be snapshots from before a founding that only n2 remembers.
-        assertThat(world.runUntil(cluster.control("n3")::isReady, 10_000)).isFalse();
+        assertThat(world.runUntil(cluster.control("n3").health()::isReady, 10_000))
+                .isFalse();
         cluster.control("n0").administration().vouch(List.of("n0", "n1"));
-        assertThat(world.runUntil(cluster.control("n3")::isReady, 20_000)).isTrue();
+        assertThat(world.runUntil(cluster.control("n3").health()::isReady, 20_000))
+                .isTrue();
         world.runFor(90_000);
 
         assertThat(cluster.control("n3").directory().nodesOf(ShardEntry.CONTROL_GROUP))

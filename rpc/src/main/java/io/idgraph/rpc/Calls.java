@@ -73,6 +73,10 @@ public final class Calls {
                 .forEach(call -> giveUp(call.getKey()));
     }
 
+    void abandonAll() {
+        List.copyOf(pending.keySet()).forEach(this::giveUp);
+    }
+
     private void giveUp(long callId) {
         take(callId).completeExceptionally(new ServiceException(Failure.UNAVAILABLE, "a node did not answer"));
     }

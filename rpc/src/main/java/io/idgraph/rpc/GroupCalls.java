@@ -13,6 +13,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +34,7 @@ public final class GroupCalls {
     private final IntFunction<List<String>> nodesOfGroup;
     private final Map<Integer, String> leaders = new HashMap<>();
     private final Map<Integer, String> quickReplicas = new HashMap<>();
+    private BooleanSupplier hopeless = () -> false;
 
     public GroupCalls(Loop loop, Calls calls, Replicas replicas, IntFunction<List<String>> nodesOfGroup) {
         this.loop = loop;
@@ -54,6 +56,16 @@ public final class GroupCalls {
             throw new ServiceException(Failure.TRY_OTHER_NODE, Objects.requireNonNullElse(leader, ""));
         }
         return group;
+    }
+
+    /** While the condition holds, a call ends at its first failure instead of trying on until its deadline. */
+    public void giveUpWhile(BooleanSupplier condition) {
+        hopeless = condition;
+    }
+
+    /** Stops waiting for every answer, this node's own too. */
+    public void abandonAll() {
+        calls.abandonAll();
     }
 
     /** The deadline is in {@link Loop#millis}. */
@@ -115,7 +127,7 @@ public final class GroupCalls {
             boolean passing = error.failure() == Failure.UNAVAILABLE || error.failure() == Failure.TRY_OTHER_NODE;
             // "Overloaded" promises that nothing was saved, which an unanswered attempt makes unknowable.
             boolean unknowable = mayHaveRun && error.failure() == Failure.OVERLOADED;
-            if (unknowable || (passing && millisLeft() <= pauseMillis())) {
+            if (unknowable || (passing && (millisLeft() <= pauseMillis() || hopeless.getAsBoolean()))) {
                 result.completeExceptionally(
                         new ServiceException(Failure.UNAVAILABLE, "shard " + group + " did not answer in time"));
             } else if (!passing) {

@@ -16,7 +16,7 @@ final class NodeGauges {
 
     static void register(Metrics metrics, Node node, HttpListener listener) {
         Replicas replicas = node.replicas();
-        metrics.gauge("idgraph.ready", "1 if the node has joined its cluster", () -> node.isReady() ? 1 : 0);
+        metrics.gauge("idgraph.ready", "1 while /readyz answers 200", () -> node.isReady() ? 1 : 0);
         metrics.gauge(
                 "idgraph.disk.writable", "0 while the disk is full or failing", () -> replicas.canWrite() ? 1 : 0);
         metrics.countsByKind(

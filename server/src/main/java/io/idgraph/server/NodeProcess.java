@@ -161,7 +161,7 @@ public final class NodeProcess implements AutoCloseable {
                 System::gc);
         loop.execute(() -> loop.every(HEAP_WATCH_MILLIS, heapWatch));
         var backend = new Api.Backend(
-                node.service(), node.administration(), node::isReady, credentials.adminKey(), options.openMetrics());
+                node.service(), node.administration(), node.health(), credentials.adminKey(), options.openMetrics());
         listener.bind(options.http(), tls, new Api(backend, metrics));
     }
 

@@ -7,6 +7,8 @@ import io.idgraph.wire.ByteWriter;
  * every reply starts with the update that this copy lacks. The ordinal travels between nodes.
  */
 public enum Ask {
+    /** To any node: its time. This reply alone has no update. */
+    CLOCK,
     /** To any node: only the update, from that node's copy. */
     FETCH,
     /** To any node: it answers once its copy is as new as the caller's, and saved. */

@@ -3,6 +3,7 @@ package io.idgraph.control.node;
 import io.idgraph.control.api.NodeInfo;
 import io.idgraph.control.catalog.Catalog;
 import io.idgraph.control.catalog.Change;
+import io.idgraph.control.catalog.ShardEntry;
 import io.idgraph.control.catalog.Update;
 import io.idgraph.platform.Network;
 import io.idgraph.platform.Platform;
@@ -20,6 +21,8 @@ public final class CatalogCopy {
     private final CatalogFile file;
     private final PacedJob saves;
     private volatile Catalog catalog;
+    private List<ShardEntry> ownGroups = List.of();
+    private long ownGroupsVersion;
     private long savedVersion;
     private boolean saveFailed;
 
@@ -35,6 +38,17 @@ public final class CatalogCopy {
     /** May be called from any thread. */
     public Catalog catalog() {
         return catalog;
+    }
+
+    /** The groups that have a replica on this node. */
+    List<ShardEntry> ownGroups() {
+        if (ownGroupsVersion != catalog.version()) {
+            ownGroupsVersion = catalog.version();
+            ownGroups = catalog.groups().stream()
+                    .filter(group -> group.replicas().contains(network.localNode()))
+                    .toList();
+        }
+        return ownGroups;
     }
 
     /** Updates may come late, twice, or from a node that is behind. */

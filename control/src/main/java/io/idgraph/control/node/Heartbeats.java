@@ -18,7 +18,7 @@ public final class Heartbeats {
     private static final long FIRST_CONTACT_MILLIS = 3_000;
     private static final long CALL_MILLIS = 1_000;
 
-    /** How much faster a node beats until it is ready, as founding a cluster takes several exchanges. */
+    /** How much faster a node beats until it has joined, as founding a cluster takes several exchanges. */
     private static final int STARTING_PACE = 5;
 
     private final Loop loop;
@@ -27,7 +27,8 @@ public final class Heartbeats {
     private final ControlLink link;
     private final Problems problems;
     private final CompletableFuture<Void> firstContact = new CompletableFuture<>();
-    private volatile boolean ready;
+    private boolean joined;
+    private long answeredMillis = Long.MIN_VALUE;
     private @Nullable Report lastHeard;
     private boolean calling;
     private long nextBeat;
@@ -56,17 +57,26 @@ public final class Heartbeats {
         return firstContact;
     }
 
-    public boolean isReady() {
-        return ready;
+    /** Whether this node knows enough of the cluster to take requests. */
+    boolean hasJoined() {
+        return joined;
+    }
+
+    /** Whether the control leader has answered since a beat was due this long ago. */
+    boolean wasAnsweredWithin(long millis) {
+        return answeredMillis
+                >= loop.millis()
+                        - millis
+                        - settings.beatMillis(copy.catalog().nodes().size());
     }
 
     private void tick(LocalReplicas replicas) {
         Catalog catalog = copy.catalog();
-        ready = ready || (firstContact.isDone() && catalog.openShards().size() >= Sizing.SHARDS_MIN);
-        int pace = ready ? 1 : STARTING_PACE;
+        joined = joined || (firstContact.isDone() && catalog.openShards().size() >= Sizing.SHARDS_MIN);
+        int pace = joined ? 1 : STARTING_PACE;
         replicas.foundGroups(catalog);
         problems.poll();
-        Report report = replicas.report(catalog, problems.reported());
+        Report report = replicas.report(problems.reported());
         // Looking costs nothing, and lets the end of a recovery be told at once.
         loop.schedule(settings.heartbeatMillis() / (report.healthy() ? pace : STARTING_PACE), () -> tick(replicas));
         if (!calling && (loop.millis() >= nextBeat || !report.equals(lastHeard))) {
@@ -93,6 +103,7 @@ public final class Heartbeats {
                         return;
                     }
                     lastHeard = report;
+                    answeredMillis = loop.millis();
                     firstContact.complete(null);
                     replicas.foundGroups(copy.catalog());
                     replicas.obey(copy.catalog(), reply.list(LeaderTransfer::read));

@@ -13,6 +13,7 @@ import io.idgraph.replication.Replicas;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** Reports on this node's replicas, and makes them follow the catalog. */
 public final class LocalReplicas {
@@ -20,12 +21,13 @@ public final class LocalReplicas {
     private final List<String> seeds;
     private final Replicas replicas;
     private final Supplier<List<ShardLoad>> loads;
-    private List<ShardEntry> assigned = List.of();
-    private long assignedAtVersion;
+    private final CatalogCopy copy;
 
-    public LocalReplicas(NodeInfo self, List<String> seeds, Replicas replicas, Supplier<List<ShardLoad>> loads) {
+    public LocalReplicas(
+            NodeInfo self, List<String> seeds, CatalogCopy copy, Replicas replicas, Supplier<List<ShardLoad>> loads) {
         this.self = self;
         this.seeds = seeds;
+        this.copy = copy;
         this.replicas = replicas;
         this.loads = loads;
     }
@@ -36,7 +38,7 @@ public final class LocalReplicas {
      */
     void foundGroups(Catalog catalog) {
         Member member = replicas.self();
-        List<ShardEntry> groups = assigned(catalog);
+        List<ShardEntry> groups = copy.ownGroups();
         if (catalog.group(ShardEntry.CONTROL_GROUP) == null && seeds.size() == ShardEntry.REPLICAS) {
             groups = List.of(ShardEntry.founding(seeds));
         }
@@ -49,9 +51,9 @@ public final class LocalReplicas {
         }
     }
 
-    Report report(Catalog catalog, List<Problem> problems) {
+    Report report(List<Problem> problems) {
         Member member = replicas.self();
-        boolean complete = assigned(catalog).stream()
+        boolean complete = copy.ownGroups().stream()
                 .allMatch(shard -> !shard.open() || !shard.staysOn(self.id()) || replicas.group(shard.id()) != null);
         return new Report(
                 self,
@@ -62,6 +64,20 @@ public final class LocalReplicas {
                         .toList(),
                 problems,
                 List.of());
+    }
+
+    boolean isLoading() {
+        return replicas.self() == null;
+    }
+
+    /** Whether each shard that is to stay here is at most this far behind its leader. */
+    boolean allWithin(long millis) {
+        return keptShards().allMatch(shard -> isWithin(shard, millis));
+    }
+
+    /** Whether one is, or there is none. */
+    boolean anyWithin(long millis) {
+        return keptShards().findAny().isEmpty() || keptShards().anyMatch(shard -> isWithin(shard, millis));
     }
 
     List<ShardLoad> loadsOfLedShards() {
@@ -85,18 +101,18 @@ public final class LocalReplicas {
         }
     }
 
-    private List<Group> led() {
-        return replicas.groups().stream().filter(Group::isLeader).toList();
+    private Stream<ShardEntry> keptShards() {
+        return copy.ownGroups().stream()
+                .filter(group -> group.id() != ShardEntry.CONTROL_GROUP && group.open() && group.staysOn(self.id()));
     }
 
-    private List<ShardEntry> assigned(Catalog catalog) {
-        if (assignedAtVersion != catalog.version()) {
-            assignedAtVersion = catalog.version();
-            assigned = catalog.groups().stream()
-                    .filter(group -> group.replicas().contains(self.id()))
-                    .toList();
-        }
-        return assigned;
+    private boolean isWithin(ShardEntry shard, long millis) {
+        Group group = replicas.group(shard.id());
+        return group != null && group.stalenessMillis() <= millis;
+    }
+
+    private List<Group> led() {
+        return replicas.groups().stream().filter(Group::isLeader).toList();
     }
 
     private static List<String> sortedVoters(Group group) {

@@ -2,6 +2,7 @@ package io.idgraph.server.api;
 
 import io.idgraph.cluster.api.IdentityService;
 import io.idgraph.control.api.Administration;
+import io.idgraph.control.api.NodeHealth;
 import io.idgraph.graph.identifier.InvalidIdentifierException;
 import io.idgraph.rpc.ServiceException;
 import io.idgraph.server.http.Application;
@@ -14,7 +15,6 @@ import io.idgraph.server.intake.RequestTooLargeException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.function.BooleanSupplier;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -31,27 +31,28 @@ public final class Api implements Application {
     private final QueryCheck queryCheck;
     private final Authenticator authenticator;
     private final Metrics metrics;
+    private final NodeHealth health;
     private final ReadShares readShares = new ReadShares();
 
     /**
      * What the API serves.
      *
-     * @param ready whether the node has joined its cluster; asked from any thread
      * @param openMetrics whether {@code /metrics} may be read without the admin key
      */
     public record Backend(
             IdentityService service,
             Administration administration,
 
-            BooleanSupplier ready,
+            NodeHealth health,
             String adminKey,
             boolean openMetrics) {}
 
     public Api(Backend backend, Metrics metrics) {
         this.metrics = metrics;
+        health = backend.health();
         authenticator = new Authenticator(backend.adminKey(), backend.administration());
         Tenants tenants = new Tenants(backend.service(), backend.administration());
-        var intake = new EventIntake(backend.service(), metrics);
+        var intake = new EventIntake(backend.service(), metrics, health);
         routes = Stream.of(
                         new IntakeCalls(tenants, authenticator, metrics, intake).routes(),
                         new MixedEventCalls(tenants, intake).routes(),
@@ -117,6 +118,9 @@ public final class Api implements Application {
 
     private Admission admit(Route route, Call call) {
         queryCheck.check(route, call.request());
+        if (health.isCutOff() && (route.kind().isQuick() || route.path().startsWith(Route.TENANT))) {
+            throw HttpError.unavailable(NodeHealth.CUT_OFF);
+        }
         route.gate().check(call);
         boolean hasKey = call.caller() != null;
         String account = call.knownTenant() != null ? call.tenant() : hasKey ? OPERATOR_ACCOUNT : KEYLESS_ACCOUNT;

@@ -3,6 +3,7 @@ package io.idgraph.server.api;
 import io.idgraph.cluster.api.IdentityService;
 import io.idgraph.cluster.api.Refusal;
 import io.idgraph.control.api.KeyScope;
+import io.idgraph.control.api.NodeHealth;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.graph.result.Outcomes;
 import io.idgraph.rpc.Futures;
@@ -22,11 +23,18 @@ final class EventIntake {
 
     private final IdentityService service;
     private final Metrics metrics;
+    private final NodeHealth health;
     private final LongParses longParses = new LongParses(LONG_BODY_WAIT_MILLIS);
 
-    EventIntake(IdentityService service, Metrics metrics) {
+    EventIntake(IdentityService service, Metrics metrics, NodeHealth health) {
+        this.health = health;
         this.service = service;
         this.metrics = metrics;
+    }
+
+    /** The time of receipt. */
+    long nowMillis() {
+        return health.nowMillis();
     }
 
     /** "native" or "segment". */

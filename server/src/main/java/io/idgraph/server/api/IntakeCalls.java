@@ -154,7 +154,7 @@ final class IntakeCalls {
             Call call, String source, Function<EventParser, Submission> parse, Answer answer) {
         RequestBody body = call.request().body();
         return tenants.withRegion(call, tenant -> {
-            long now = System.currentTimeMillis();
+            long now = intake.nowMillis();
             var parser = new EventParser(body.array(), body.length(), tenant.regionOrNull(), now);
             return intake.parse(call, body.length(), () -> parse.apply(parser))
                     .thenCompose(sent -> write(call, tenant, sent)

@@ -126,8 +126,9 @@ record OperatorCalls(Api.Backend backend, Metrics metrics) {
     }
 
     private CompletableFuture<Response> readiness() {
-        if (!backend.ready().getAsBoolean()) {
-            throw HttpError.unavailable("this node has not joined its cluster, or is catching up");
+        String obstacle = backend.health().whyNotReady();
+        if (obstacle != null) {
+            throw HttpError.unavailable(obstacle);
         }
         return completedFuture(status("ready"));
     }

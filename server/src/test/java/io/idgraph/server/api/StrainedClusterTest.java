@@ -63,7 +63,7 @@ class StrainedClusterTest {
 
     StrainedClusterTest() throws IOException {
         var backend = new Api.Backend(
-                standIn(IdentityService.class), standIn(Administration.class), () -> true, "key", false);
+                standIn(IdentityService.class), standIn(Administration.class), new Healthy(), "key", false);
         var loopback = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
         int port =
                 listener.bind(loopback, null, new Api(backend, new Metrics())).getPort();

@@ -1,0 +1,25 @@
+package io.idgraph.control.api;
+
+import org.jspecify.annotations.Nullable;
+
+/** What a node knows of its own fitness to serve. Any thread may ask. */
+public interface NodeHealth {
+    String CUT_OFF = "this node has lost touch with its peers; try another";
+
+    /** Null if clients should be sent here. */
+    @Nullable
+    String whyNotReady();
+
+    default boolean isReady() {
+        return whyNotReady() == null;
+    }
+
+    /** Whether it has heard from no other node for most of a second, so that waiting for one would be in vain. */
+    boolean isCutOff();
+
+    /**
+     * The time by which to stamp and judge events, in epoch milliseconds: this machine's, unless that is far from its
+     * peers'. Fails with {@code UNAVAILABLE} while there is no telling whose clock is right.
+     */
+    long nowMillis();
+}

@@ -1,0 +1,110 @@
+package io.idgraph.control.node;
+
+import io.idgraph.control.message.Ask;
+import io.idgraph.platform.Loop;
+import io.idgraph.platform.Network;
+import io.idgraph.platform.Platform;
+import io.idgraph.rpc.Calls;
+import io.idgraph.rpc.Method;
+import java.util.List;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+
+/**
+ * Reads a few peers' clocks now and then, and notices when this node hears from nobody at all. Silence is counted in
+ * ticks, so that a node which was itself paused does not blame the network.
+ */
+public final class PeerWatch {
+    private static final long TICK_MILLIS = 100;
+    private static final int SILENT_TICKS_BEFORE_ASKING = 3;
+    private static final int SILENT_TICKS_WHEN_CUT_OFF = 8;
+    private static final int TICKS_BETWEEN_READINGS = 30;
+    private static final int TICKS_BETWEEN_URGENT_READINGS = 2;
+    private static final int WITNESSES = 4;
+
+    /** A slower answer says too little about the time. */
+    private static final long CALL_MILLIS = ClusterClock.TOLERANCE_MILLIS / 2;
+
+    private final Loop loop;
+    private final Network network;
+    private final Calls calls;
+    private final CatalogCopy copy;
+    private final ControlLink link;
+    private final ClusterClock clock;
+    private long messagesSeen;
+    private int silentTicks;
+    private int ticksSinceReading = TICKS_BETWEEN_READINGS;
+    private volatile boolean cutOff;
+
+    public PeerWatch(Platform platform, Calls calls, CatalogCopy copy, ControlLink link, ClusterClock clock) {
+        this.loop = platform.loop();
+        this.network = platform.network();
+        this.calls = calls;
+        this.copy = copy;
+        this.link = link;
+        this.clock = clock;
+    }
+
+    public void start(Runnable onCutOff) {
+        loop.every(TICK_MILLIS, () -> tick(onCutOff));
+    }
+
+    /** Any thread. */
+    public boolean isCutOff() {
+        return cutOff;
+    }
+
+    private void tick(Runnable onCutOff) {
+        silentTicks = network.messagesReceived() == messagesSeen ? silentTicks + 1 : 0;
+        messagesSeen = network.messagesReceived();
+        cutOff = silentTicks >= SILENT_TICKS_WHEN_CUT_OFF;
+        if (silentTicks == SILENT_TICKS_WHEN_CUT_OFF) {
+            onCutOff.run();
+        }
+        boolean urgent = silentTicks >= SILENT_TICKS_BEFORE_ASKING || !clock.isRight();
+        if (++ticksSinceReading >= (urgent ? TICKS_BETWEEN_URGENT_READINGS : TICKS_BETWEEN_READINGS)) {
+            ticksSinceReading = 0;
+            readClocks();
+        }
+    }
+
+    private void readClocks() {
+        List<String> witnesses = witnesses();
+        clock.keepOnly(witnesses);
+        witnesses.forEach(this::readClock);
+        if (silentTicks > SILENT_TICKS_BEFORE_ASKING + 1 || !clock.hasReadings()) {
+            // Perhaps it is only the witnesses that are gone.
+            List<String> known = link.knownNodes();
+            loop.random()
+                    .ints(WITNESSES, 0, known.size())
+                    .distinct()
+                    .mapToObj(known::get)
+                    .filter(node -> !node.equals(calls.localNode()) && !witnesses.contains(node))
+                    .forEach(this::readClock);
+        }
+    }
+
+    private void readClock(String peer) {
+        long asked = loop.millis();
+        calls.call(peer, Method.CONTROL, Ask.CLOCK.request(0), CALL_MILLIS).thenAccept(reading -> {
+            if (loop.millis() - asked <= CALL_MILLIS) {
+                clock.take(peer, reading, asked);
+            }
+        });
+    }
+
+    /** Nodes that this one talks to anyway, or else its neighbours by name. */
+    private List<String> witnesses() {
+        String self = calls.localNode();
+        Stream<String> mates = copy.ownGroups().stream().flatMap(group -> group.replicas().stream());
+        Stream<String> neighbours = Stream.of(self).flatMap(_ -> {
+            var known = new TreeSet<>(link.knownNodes());
+            return Stream.concat(known.tailSet(self).stream(), known.headSet(self).stream());
+        });
+        return Stream.concat(mates, neighbours)
+                .filter(node -> !node.equals(self))
+                .distinct()
+                .limit(WITNESSES)
+                .toList();
+    }
+}

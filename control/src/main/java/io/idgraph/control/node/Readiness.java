@@ -1,0 +1,89 @@
+package io.idgraph.control.node;
+
+import io.idgraph.control.api.NodeHealth;
+import io.idgraph.platform.Loop;
+import io.idgraph.platform.Problem;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Whether clients should be sent to this node.
+ *
+ * <p>A rollout waits on this, so it never asks for more than the node needs to serve: not for a control leader, nor for
+ * every peer, nor for ever for a shard that cannot go on. Those are for {@code status} to show.
+ */
+public final class Readiness implements NodeHealth {
+    private static final long TICK_MILLIS = 100;
+
+    /** A follower in touch with its leader hears of its commits several times in this. */
+    private static final long CAUGHT_UP_MILLIS = 1_000;
+
+    /** Longer than an election takes. */
+    private static final long LEADERLESS_MILLIS = 3_000;
+
+    /** How long a starting node, having read its disk, waits for replicas that it can serve without. */
+    private static final long CATCH_UP_MILLIS = 10_000;
+
+    private final Loop loop;
+    private final Heartbeats heartbeats;
+    private final PeerWatch peers;
+    private final ClusterClock clock;
+    private volatile @Nullable String obstacle = "this node is starting";
+    private volatile boolean leaving;
+    private boolean warm;
+    private long catchUpEnd;
+
+    public Readiness(Loop loop, Heartbeats heartbeats, PeerWatch peers, ClusterClock clock) {
+        this.loop = loop;
+        this.heartbeats = heartbeats;
+        this.peers = peers;
+        this.clock = clock;
+    }
+
+    public void start(LocalReplicas replicas) {
+        loop.every(TICK_MILLIS, () -> obstacle = findObstacle(replicas));
+    }
+
+    /** Any thread. */
+    public void leave() {
+        leaving = true;
+    }
+
+    @Override
+    public @Nullable String whyNotReady() {
+        return leaving ? "this node is stopping" : isCutOff() ? CUT_OFF : obstacle;
+    }
+
+    @Override
+    public boolean isCutOff() {
+        return peers.isCutOff();
+    }
+
+    @Override
+    public long nowMillis() {
+        return clock.nowMillis();
+    }
+
+    public List<Problem> problems() {
+        return warm && isCutOff()
+                ? List.of(new Problem("cut_off", "it hears from no other node, and answers 503"))
+                : List.of();
+    }
+
+    private @Nullable String findObstacle(LocalReplicas replicas) {
+        if (!warm) {
+            boolean joined = heartbeats.hasJoined() && clock.hasReadings();
+            if (!joined || replicas.isLoading()) {
+                catchUpEnd = loop.millis() + CATCH_UP_MILLIS;
+                return joined ? "this node is reading its disk" : "this node has not joined its cluster";
+            }
+            if (!replicas.allWithin(CAUGHT_UP_MILLIS) && loop.millis() < catchUpEnd) {
+                return "this node is catching up";
+            }
+            warm = true;
+        }
+        return heartbeats.wasAnsweredWithin(LEADERLESS_MILLIS) || replicas.anyWithin(LEADERLESS_MILLIS)
+                ? null
+                : "this node reaches no control leader, and none of its shards has a leader";
+    }
+}

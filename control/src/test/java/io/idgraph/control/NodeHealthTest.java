@@ -1,0 +1,140 @@
+package io.idgraph.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.idgraph.control.api.Administration;
+import io.idgraph.control.api.NodeHealth;
+import io.idgraph.rpc.ServiceException;
+import io.idgraph.simulated.Machine;
+import io.idgraph.simulated.World;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class NodeHealthTest {
+    private static final long HOURS = 3 * 3_600_000;
+
+    private final BareCluster cluster = new BareCluster(1).up(3);
+    private final World world = cluster.world;
+
+    @Test
+    void aNodeThatLosesItsPeersSaysSoWithinASecondAndFailsWhatWaits() {
+        world.network().isolate(List.of("n2"));
+        var waiting = cluster.control("n2").directory().ensureTenant("shop", 1, cluster.deadline("n2"));
+
+        world.runFor(1_000);
+
+        assertThat(waiting).isCompletedExceptionally();
+        assertThat(health("n2").whyNotReady()).isEqualTo(NodeHealth.CUT_OFF);
+        assertThat(world.runUntil(() -> !health("n0").isReady() || !health("n1").isReady(), 10_000))
+                .isFalse();
+
+        world.network().heal();
+        assertThat(world.runUntil(health("n2")::isReady, 5_000)).isTrue();
+    }
+
+    @Test
+    void aNodeThatOnlyHearsIsNotReady() {
+        world.network().cutOneWay("n2", "n0");
+        world.network().cutOneWay("n2", "n1");
+
+        world.runFor(5_000);
+
+        assertThat(health("n2").isReady()).isFalse();
+    }
+
+    @Test
+    void aRestartAloneIsNotReadyAndOnePeerIsEnough() {
+        world.machines().forEach(Machine::kill);
+        cluster.start("n0");
+        assertThat(world.runUntil(health("n0")::isReady, 30_000)).isFalse();
+
+        cluster.start("n1");
+
+        assertThat(world.runUntil(() -> health("n0").isReady() && health("n1").isReady(), 5_000))
+                .isTrue();
+        assertThat(cluster.groupsOn("n1")).hasSize(5).allMatch(group -> group.id() == 0 || group.leader() != null);
+    }
+
+    @Test
+    void aPausedNodeDoesNotBlameItsPeers() {
+        world.machine("n2").pause();
+        world.runFor(2_000);
+        world.machine("n2").resume();
+
+        assertThat(world.runUntil(health("n2")::isCutOff, 3_000)).isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {-HOURS, HOURS, 2_000})
+    void aNodeWhoseClockStepsGoesByItsPeersFromThatMoment(long step) {
+        world.machine("n1").jumpWallClock(step);
+
+        assertKeepTime("n0", "n1", "n2");
+        world.runFor(10_000);
+        assertKeepTime("n0", "n1", "n2");
+        assertThat(cluster.ask("n0", Administration::cluster).problems())
+                .singleElement()
+                .asString()
+                .contains("n1", "its clock is " + Math.abs(step) / 1_000 + " s " + (step < 0 ? "behind" : "ahead"));
+
+        world.machine("n1").jumpWallClock(-step);
+        assertKeepTime("n1");
+        cluster.awaitView("n0", 2_000, view -> view.problems().isEmpty());
+    }
+
+    @Test
+    void aNodeThatStartsWithAWrongClockBesideOnePeerTakesThatPeersWord() {
+        world.machine("n1").kill();
+        world.machine("n2").kill();
+        world.machine("n1").jumpWallClock(-HOURS);
+        cluster.start("n1");
+        assertThatThrownBy(health("n1")::nowMillis).isInstanceOf(ServiceException.class);
+
+        world.runFor(10_000);
+
+        assertKeepTime("n0", "n1");
+    }
+
+    @Test
+    void twoNodesThatDisagreeStampNothingUntilAThirdComes() {
+        world.machines().forEach(Machine::kill);
+        world.machine("n1").jumpWallClock(HOURS);
+        cluster.start("n0");
+        cluster.start("n1");
+        world.runFor(10_000);
+
+        assertThatThrownBy(health("n0")::nowMillis).isInstanceOf(ServiceException.class);
+        assertThatThrownBy(health("n1")::nowMillis).isInstanceOf(ServiceException.class);
+        assertThat(cluster.ask("n0", Administration::cluster).problems().toString())
+                .contains("no majority");
+
+        cluster.start("n2");
+        world.runFor(2_000);
+        assertKeepTime("n0", "n1", "n2");
+    }
+
+    @Test
+    void clocksThatAreAllSetTogetherAreBelieved() {
+        world.machines().forEach(machine -> machine.jumpWallClock(HOURS));
+
+        world.runFor(1_000);
+
+        assertKeepTime("n0", "n1", "n2");
+    }
+
+    /** The first node's clock is the right one. */
+    private void assertKeepTime(String... nodes) {
+        for (String node : nodes) {
+            assertThat(health(node).nowMillis() - world.machine("n0").wallMillis())
+                    .as(node)
+                    .isBetween(-20L, 20L);
+        }
+    }
+
+    private NodeHealth health(String node) {
+        return cluster.control(node).health();
+    }
+}

@@ -1,0 +1,21 @@
+package io.idgraph.server.api;
+
+import io.idgraph.control.api.NodeHealth;
+
+/** A node with nothing wrong. */
+final class Healthy implements NodeHealth {
+    @Override
+    public String whyNotReady() {
+        return null;
+    }
+
+    @Override
+    public boolean isCutOff() {
+        return false;
+    }
+
+    @Override
+    public long nowMillis() {
+        return System.currentTimeMillis();
+    }
+}
