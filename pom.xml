@@ -26,6 +26,8 @@
   </modules>
 
   <properties>
+    <!-- A dropped future hides its exception. The protocol's modules forbid that; Netty returns one from every write. -->
+    <lint.dropped.futures>OFF</lint.dropped.futures>
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <kafka.version>4.4.0</kafka.version>
@@ -227,7 +229,7 @@
               <compilerArgs>
                 <arg>-XDcompilePolicy=simple</arg>
                 <arg>--should-stop=ifError=FLOW</arg>
-                <arg>-Xplugin:ErrorProne ${errorprone.checks} -Xep:NullAway:ERROR -XepOpt:NullAway:AnnotatedPackages=io.idgraph</arg>
+                <arg>-Xplugin:ErrorProne ${errorprone.checks} -Xep:FutureReturnValueIgnored:${lint.dropped.futures} -Xep:NullAway:ERROR -XepOpt:NullAway:AnnotatedPackages=io.idgraph</arg>
               </compilerArgs>
             </configuration>
             <executions>
@@ -237,7 +239,7 @@
                   <compilerArgs>
                     <arg>-XDcompilePolicy=simple</arg>
                     <arg>--should-stop=ifError=FLOW</arg>
-                    <arg>-Xplugin:ErrorProne ${errorprone.checks} -Xep:NullAway:OFF -XepOpt:NullAway:AnnotatedPackages=io.idgraph</arg>
+                    <arg>-Xplugin:ErrorProne ${errorprone.checks} -Xep:FutureReturnValueIgnored:OFF -Xep:NullAway:OFF -XepOpt:NullAway:AnnotatedPackages=io.idgraph</arg>
                   </compilerArgs>
                 </configuration>
               </execution>
@@ -246,8 +248,8 @@
         </plugins>
       </build>
       <properties>
-        <!-- Records carry packed bytes without copying, enum ordinals are the wire codes, and Netty returns a future from every write. -->
-        <errorprone.checks>-Xep:MissingBraces:WARN -Xep:ArrayRecordComponent:OFF -Xep:EnumOrdinal:OFF -Xep:FutureReturnValueIgnored:OFF</errorprone.checks>
+        <!-- Records carry packed bytes without copying, and enum ordinals are the wire codes. -->
+        <errorprone.checks>-Xep:MissingBraces:WARN -Xep:ArrayRecordComponent:OFF -Xep:EnumOrdinal:OFF</errorprone.checks>
       </properties>
     </profile>
   </profiles>

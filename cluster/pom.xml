@@ -9,6 +9,10 @@
   <artifactId>idgraph-cluster</artifactId>
   <description>Gateways, shards, epochs and reads</description>
 
+  <properties>
+    <lint.dropped.futures>ERROR</lint.dropped.futures>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.idgraph</groupId>

@@ -9,6 +9,10 @@
   <artifactId>idgraph-control</artifactId>
   <description>Membership, placement, tenant names and keys</description>
 
+  <properties>
+    <lint.dropped.futures>ERROR</lint.dropped.futures>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.idgraph</groupId>

@@ -9,6 +9,10 @@
   <artifactId>idgraph-rpc</artifactId>
   <description>Calls between nodes and to Raft groups</description>
 
+  <properties>
+    <lint.dropped.futures>ERROR</lint.dropped.futures>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.idgraph</groupId>

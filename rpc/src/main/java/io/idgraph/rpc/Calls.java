@@ -53,11 +53,11 @@ public final class Calls {
         var reply = new CompletableFuture<ByteReader>();
         pending.put(callId, new Pending(node, reply, loop.schedule(timeoutMillis, () -> giveUp(callId))));
         if (node.equals(localNode())) {
-            loop.execute(() -> run(method, node, request.reader()).whenComplete((body, thrown) -> {
+            loop.execute(() -> Futures.whenDone(run(method, node, request.reader()), (body, thrown) -> {
                 if (thrown == null) {
                     take(callId).complete(body.reader());
                 } else {
-                    take(callId).completeExceptionally(ServiceException.of(thrown));
+                    take(callId).completeExceptionally(thrown);
                 }
             }));
         } else {
@@ -112,7 +112,7 @@ public final class Calls {
     }
 
     private void answer(String caller, long callId, Method method, ByteReader request) {
-        run(method, caller, request).whenComplete((body, thrown) -> {
+        Futures.whenDone(run(method, caller, request), (body, thrown) -> {
             if (thrown == null) {
                 send(caller, method, Kind.REPLY, callId, 0, body);
             } else {

@@ -51,17 +51,18 @@ final class Detours {
     private void compareWays(String node, String relay) {
         var direct = answers(calls.call(node, Method.PING, new ByteWriter(), DIRECT_PING_MILLIS));
         var relayed = answers(callThrough(relay, node, Method.PING, new ByteWriter(), RELAYED_PING_MILLIS));
-        direct.thenAcceptBoth(relayed, (directWorks, relayWorks) -> {
-            if (directWorks || !relayWorks) {
-                relays.remove(node);
-                watched.remove(node);
-                return;
-            }
-            if (relays.put(node, relay) == null) {
-                calls.abandon(node);
-            }
-            loop.schedule(RECHECK_MILLIS, () -> compareWays(node, relay));
-        });
+        Futures.onSuccess(
+                direct.thenCombine(relayed, (directWorks, relayWorks) -> !directWorks && relayWorks), needed -> {
+                    if (!needed) {
+                        relays.remove(node);
+                        watched.remove(node);
+                        return;
+                    }
+                    if (relays.put(node, relay) == null) {
+                        calls.abandon(node);
+                    }
+                    loop.schedule(RECHECK_MILLIS, () -> compareWays(node, relay));
+                });
     }
 
     private CompletableFuture<ByteReader> callThrough(

@@ -1,18 +1,64 @@
 package io.idgraph.rpc;
 
+import io.idgraph.platform.InternalErrors;
 import io.idgraph.platform.Loop;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Small ways of joining futures, all on the loop. */
+/**
+ * Small ways of joining futures, all on the loop. The build forbids dropping a future, since its exception would go
+ * with it: every chain ends in a caller, or in one of the {@code void} methods here.
+ */
 public final class Futures {
     private Futures() {}
 
+    /** The callback gets the value and null, or null and the failure. Anything unexpected in either is reported. */
+    @SuppressWarnings("NullAway") // As with whenComplete.
+    public static <T> void whenDone(CompletableFuture<T> future, BiConsumer<? super T, ServiceException> callback) {
+        InternalErrors.whenDone(
+                future, (value, thrown) -> callback.accept(value, thrown == null ? null : ServiceException.of(thrown)));
+    }
+
+    /** The callback runs as a task of the executor, which decides what an exception in it means. */
+    public static <T> void whenDone(
+            CompletableFuture<T> future, Executor executor, BiConsumer<? super T, ServiceException> callback) {
+        whenDone(future, (value, failure) -> executor.execute(() -> callback.accept(value, failure)));
+    }
+
+    /** For work whose expected failures need no answer. */
+    public static <T> void onSuccess(CompletableFuture<T> future, Consumer<? super T> callback) {
+        whenDone(future, (value, failure) -> {
+            if (failure == null) {
+                callback.accept(value);
+            }
+        });
+    }
+
+    /** For work that nobody waits for. */
+    public static void detach(CompletableFuture<?> future) {
+        if (future.state() != Future.State.SUCCESS) {
+            onSuccess(future, _ -> {});
+        }
+    }
+
+    /** For {@code exceptionally}: stands in for a failure, having reported it if it was unexpected. */
+    public static <T> Function<Throwable, T> fallingBackTo(Supplier<T> fallback) {
+        return thrown -> {
+            ServiceException.of(thrown);
+            return fallback.get();
+        };
+    }
+
     public static <T> void forward(CompletableFuture<T> from, CompletableFuture<T> to) {
-        from.whenComplete((value, thrown) -> {
+        whenDone(from, (value, thrown) -> {
             if (thrown == null) {
                 to.complete(value);
             } else {
@@ -39,7 +85,7 @@ public final class Futures {
             CompletableFuture<?> future = futures.get(i);
             if (future != null && !future.isDone()) {
                 int next = i - 1;
-                var _ = future.whenComplete((_, _) -> awaitFrom(futures, next, ended));
+                whenDone(future, (_, _) -> awaitFrom(futures, next, ended));
                 return;
             }
         }

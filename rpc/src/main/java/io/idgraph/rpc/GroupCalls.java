@@ -151,7 +151,7 @@ public final class GroupCalls {
             attempts++;
             CompletableFuture<ByteReader> reply = detours.call(target, method, request, millisLeft());
             watch(target, reply);
-            reply.whenComplete((body, thrown) -> {
+            Futures.whenDone(reply, (body, thrown) -> {
                 secondOpinion.cancel();
                 if (thrown == null) {
                     leaders.put(group, target);
@@ -188,9 +188,14 @@ public final class GroupCalls {
             secondOpinion = loop.schedule(SECOND_OPINION_MILLIS, () -> {
                 watch(target, reply);
                 lookForDetour(target);
-                calls.call(nextNode(target), Method.NAME_LEADER, new ByteWriter().varint(group), SECOND_OPINION_MILLIS)
-                        .thenApply(ByteReader::string)
-                        .thenAccept(leader -> {
+                Futures.onSuccess(
+                        calls.call(
+                                        nextNode(target),
+                                        Method.NAME_LEADER,
+                                        new ByteWriter().varint(group),
+                                        SECOND_OPINION_MILLIS)
+                                .thenApply(ByteReader::string),
+                        leader -> {
                             if (!leader.isEmpty() && !leader.equals(target) && !reply.isDone()) {
                                 leaders.put(group, leader);
                                 reply.completeExceptionally(
@@ -207,7 +212,7 @@ public final class GroupCalls {
 
         ReplicaCall(int group, Method method, ByteWriter request, long deadline) {
             super(group, method, request, deadline);
-            result.whenComplete((_, _) -> nextAttempt.cancel());
+            Futures.whenDone(result, (_, _) -> nextAttempt.cancel());
         }
 
         void attempt(@Nullable String preferred) {
@@ -219,7 +224,7 @@ public final class GroupCalls {
             if (!waitingFor.add(target)) {
                 return;
             }
-            calls.call(target, method, request, millisLeft()).whenComplete((body, thrown) -> {
+            Futures.whenDone(calls.call(target, method, request, millisLeft()), (body, thrown) -> {
                 waitingFor.remove(target);
                 if (thrown != null) {
                     if (!endsWith(ServiceException.of(thrown))) {

@@ -1,11 +1,11 @@
 package io.idgraph.rpc;
 
+import io.idgraph.platform.InternalErrors;
 import io.idgraph.replication.NotLeaderException;
 import io.idgraph.wire.MalformedException;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import org.slf4j.LoggerFactory;
 
 /** An expected failure of a call, with a message fit for users. */
 public final class ServiceException extends RuntimeException {
@@ -27,7 +27,7 @@ public final class ServiceException extends RuntimeException {
         return CompletableFuture.failedFuture(new ServiceException(failure, message));
     }
 
-    /** Classifies whatever a future failed with. Anything unexpected is logged here, since futures would hide it. */
+    /** Classifies whatever a future failed with. Anything unexpected is reported here, since futures would hide it. */
     public static ServiceException of(Throwable thrown) {
         return switch (thrown) {
             case CompletionException wrapper -> of(Objects.requireNonNull(wrapper.getCause()));
@@ -35,7 +35,7 @@ public final class ServiceException extends RuntimeException {
             case NotLeaderException _ -> new ServiceException(Failure.UNAVAILABLE, "the shard's leader changed");
             case MalformedException malformed -> new ServiceException(Failure.INVALID, "" + malformed.getMessage());
             default -> {
-                LoggerFactory.getLogger(ServiceException.class).error("A call failed unexpectedly", thrown);
+                InternalErrors.report(thrown);
                 yield new ServiceException(Failure.UNAVAILABLE, "internal error");
             }
         };

@@ -2,6 +2,7 @@ package io.idgraph.server;
 
 import io.idgraph.cluster.Node;
 import io.idgraph.control.api.ShardLoad;
+import io.idgraph.platform.InternalErrors;
 import io.idgraph.platform.Problem;
 import io.idgraph.platform.system.CertificateCheck;
 import io.idgraph.replication.Group;
@@ -29,6 +30,10 @@ final class NodeGauges {
                 "idgraph.replicas.leaderless",
                 "Replicas here that know no leader",
                 () -> count(replicas, group -> group.leader() == null));
+        metrics.gauge(
+                "idgraph.internal.errors",
+                "Unexpected exceptions since the start; the log has each",
+                InternalErrors::count);
         metrics.gauge("idgraph.graph.bytes", "Memory held by tenants' graphs", () -> graphBytes(node));
         metrics.gauge("idgraph.http.connections", "Open client connections", listener::connectionCount);
         metrics.gauge("idgraph.http.in.flight.bytes", "Memory held by requests and answers", listener::inFlightBytes);

@@ -8,6 +8,7 @@ import io.idgraph.platform.Loop;
 import io.idgraph.replication.Replicas;
 import io.idgraph.rpc.Calls;
 import io.idgraph.rpc.Failure;
+import io.idgraph.rpc.Futures;
 import io.idgraph.rpc.GroupCalls;
 import io.idgraph.rpc.Method;
 import io.idgraph.rpc.ServiceException;
@@ -143,7 +144,7 @@ public final class Capacity {
                 ByteWriter report =
                         survey.writeTo(new ByteWriter().varint(shard)).bool(shortOfDisk);
                 // A report that is lost is made good by the next.
-                groups.toLeader(shard, Method.REPORT_SHORTAGE, report, loop.millis() + CHECK_MILLIS);
+                Futures.detach(groups.toLeader(shard, Method.REPORT_SHORTAGE, report, loop.millis() + CHECK_MILLIS));
             }
         }
     }

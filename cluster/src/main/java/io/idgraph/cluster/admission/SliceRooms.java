@@ -1,6 +1,7 @@
 package io.idgraph.cluster.admission;
 
 import io.idgraph.cluster.state.HomeReplica;
+import io.idgraph.rpc.Futures;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -48,7 +49,7 @@ public final class SliceRooms {
 
     private void ask(int shard) {
         if (asked.add(shard)) {
-            capacity.ask(shard, tenant).whenComplete((room, unanswered) -> {
+            Futures.whenDone(capacity.ask(shard, tenant), (room, unanswered) -> {
                 asked.remove(shard);
                 if (unanswered == null) {
                     low.compute(shard, (_, _) -> room.equals(Room.AMPLE) ? null : room);

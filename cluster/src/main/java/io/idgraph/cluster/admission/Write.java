@@ -6,6 +6,7 @@ import io.idgraph.graph.event.EventCursor;
 import io.idgraph.graph.event.EventWeight;
 import io.idgraph.graph.result.Outcomes;
 import io.idgraph.rpc.Failure;
+import io.idgraph.rpc.Futures;
 import io.idgraph.rpc.ServiceException;
 import java.util.ArrayList;
 import java.util.List;
@@ -33,7 +34,7 @@ public final class Write {
 
     /** Shares outcomes, which come in pieces and in order, among the parts they are for. */
     public static void answer(List<Part> parts, CompletableFuture<List<Outcomes>> decided) {
-        decided.whenComplete((pieces, thrown) -> {
+        Futures.whenDone(decided, (pieces, thrown) -> {
             if (thrown != null) {
                 // Whatever went wrong, the events may be in the log.
                 var unknown = new ServiceException(

@@ -3,6 +3,7 @@ package io.idgraph.cluster.admission;
 import io.idgraph.graph.event.EventBatch;
 import io.idgraph.platform.Loop;
 import io.idgraph.rpc.Failure;
+import io.idgraph.rpc.Futures;
 import io.idgraph.rpc.ServiceException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -145,7 +146,7 @@ public final class WriteQueue {
         Lane lane = laneOf(write);
 
         lane.weight += write.weight();
-        write.result().whenComplete((_, _) -> {
+        Futures.whenDone(write.result(), (_, _) -> {
             budget.charge(-bytes, -write.weight());
             lane.weight -= write.weight();
         });

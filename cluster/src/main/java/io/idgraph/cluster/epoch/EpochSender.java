@@ -4,6 +4,7 @@ import io.idgraph.cluster.admission.SliceRooms;
 import io.idgraph.cluster.state.HomeReplica;
 import io.idgraph.cluster.state.Outbox;
 import io.idgraph.cluster.state.TenantRef;
+import io.idgraph.rpc.Futures;
 import java.util.concurrent.CompletableFuture;
 
 /** Delivers one tenant's epochs in order, starting with all that an earlier leader may have left owing. */
@@ -44,7 +45,7 @@ public final class EpochSender {
     }
 
     CompletableFuture<Void> deliverAllButLast(HomeReplica home) {
-        deliver(home);
+        Futures.detach(deliver(home));
         return allButLast;
     }
 

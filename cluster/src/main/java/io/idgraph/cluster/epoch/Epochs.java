@@ -24,6 +24,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -49,6 +50,7 @@ public final class Epochs {
     private final TenantReplica tenant;
     private final WriteQueue queue;
     private final EpochSender sender;
+    private final Executor turns;
     private final Consumer<@Nullable Throwable> onProgress;
     /** In the order in which they will be proposed. */
     private final Deque<Draft> drafts = new ArrayDeque<>();
@@ -67,7 +69,9 @@ public final class Epochs {
             TenantReplica tenant,
             WriteQueue queue,
             EpochSender sender,
+            Executor turns,
             Consumer<@Nullable Throwable> onProgress) {
+        this.turns = turns;
         this.context = context;
         this.shard = shard;
         this.tenant = tenant;
@@ -95,7 +99,7 @@ public final class Epochs {
             List<EventBatch> batches = parts.stream().map(Write.Part::events).toList();
             var result = new Drafting(context).draft(shard.id(), tenant.ref(), view, batches, begun++);
             drafts.add(new Draft(parts, view.epoch(), result));
-            result.whenCompleteAsync((_, _) -> advance(home), context.loop());
+            Futures.whenDone(result, turns, (_, _) -> advance(home));
         }
     }
 
@@ -159,12 +163,10 @@ public final class Epochs {
         CompletableFuture<Void> room = sender.deliverAllButLast(home);
         if (!room.isDone() && !awaitsDelivery) {
             awaitsDelivery = true;
-            room.whenCompleteAsync(
-                    (_, thrown) -> {
-                        awaitsDelivery = false;
-                        advanceAfter(home, thrown);
-                    },
-                    context.loop());
+            Futures.whenDone(room, turns, (_, thrown) -> {
+                awaitsDelivery = false;
+                advanceAfter(home, thrown);
+            });
         }
         return room.state() == Future.State.SUCCESS;
     }
@@ -204,15 +206,13 @@ public final class Epochs {
         Write.answer(
                 draft.parts(),
                 committed.thenCompose(outcomes -> sender.deliver(home).thenApply(_ -> outcomes)));
-        committed.whenCompleteAsync(
-                (_, thrown) -> {
-                    proposed.removeFirst();
-                    if (thrown != null) {
-                        fail(thrown);
-                    }
-                    advance(home);
-                },
-                context.loop());
+        Futures.whenDone(committed, turns, (_, thrown) -> {
+            proposed.removeFirst();
+            if (thrown != null) {
+                fail(thrown);
+            }
+            advance(home);
+        });
     }
 
     private Command command(EpochHeader header, Draft draft, EpochDraft found) {

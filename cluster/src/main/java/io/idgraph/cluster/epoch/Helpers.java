@@ -5,6 +5,7 @@ import io.idgraph.platform.Loop;
 import io.idgraph.rpc.Calls;
 import io.idgraph.rpc.Futures;
 import io.idgraph.rpc.Method;
+import io.idgraph.rpc.ServiceException;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import java.util.HashSet;
@@ -65,7 +66,8 @@ public final class Helpers {
             Supplier<CompletableFuture<T>> unaided) {
         return calls.call(node, method, request, PATIENCE_MILLIS)
                 .thenApply(readReply)
-                .exceptionallyCompose(_ -> {
+                .exceptionallyCompose(thrown -> {
+                    ServiceException.of(thrown); // Reports a reply that could not be read.
                     if (shunned.add(node)) {
                         loop.schedule(SHUN_MILLIS, () -> shunned.remove(node));
                     }

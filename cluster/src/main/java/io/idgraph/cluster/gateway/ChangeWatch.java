@@ -2,6 +2,7 @@ package io.idgraph.cluster.gateway;
 
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.platform.Loop;
+import io.idgraph.rpc.Futures;
 import io.idgraph.rpc.Method;
 import io.idgraph.wire.ByteReader;
 import java.util.HashMap;
@@ -54,9 +55,11 @@ final class ChangeWatch {
     private void ask(TenantEntry tenant, Watch watch) {
         long after = watch.knownEnd;
         long deadline = loop.millis() + Gateway.CALL_MILLIS_MAX;
-        router.toLeader(tenant, Method.AWAIT_CHANGE, (out, _) -> out.varint(after), deadline)
-                .thenApply(ByteReader::varint)
-                .whenCompleteAsync((end, thrown) -> hear(tenant, watch, thrown == null ? end : after, thrown), loop);
+        Futures.whenDone(
+                router.toLeader(tenant, Method.AWAIT_CHANGE, (out, _) -> out.varint(after), deadline)
+                        .thenApply(ByteReader::varint),
+                loop,
+                (end, thrown) -> hear(tenant, watch, thrown == null ? end : after, thrown));
     }
 
     private void hear(TenantEntry tenant, Watch watch, long end, @Nullable Throwable failure) {

@@ -21,6 +21,7 @@ import io.idgraph.graph.result.Outcomes;
 import io.idgraph.platform.Beat;
 import io.idgraph.platform.Loop;
 import io.idgraph.rpc.Calls;
+import io.idgraph.rpc.Futures;
 import io.idgraph.rpc.GroupCalls;
 import io.idgraph.rpc.Method;
 import java.util.List;
@@ -93,7 +94,7 @@ public final class Gateway implements IdentityService {
         }
         long deadline = deadline();
         CompletableFuture<TenantInfo> certain = describe(tenant, LATEST, deadline);
-        describe(tenant, 0, deadline).thenAccept(info -> {
+        Futures.onSuccess(describe(tenant, 0, deadline), info -> {
             if (info.counts().identifiers() > 0) {
                 certain.complete(info);
             }

@@ -42,7 +42,7 @@ final class Refusals {
 
     void note(TenantEntry tenant, Refusal refusal) {
         List<Refusal> waiting = unsent.computeIfAbsent(tenant.id(), id -> {
-            loop.schedule(SEND_AFTER_MILLIS, () -> flush(tenant));
+            loop.schedule(SEND_AFTER_MILLIS, () -> Futures.detach(flush(tenant)));
             return new ArrayList<>();
         });
         if (waiting.size() < KEPT_PER_TENANT) {
@@ -65,7 +65,7 @@ final class Refusals {
         List<CompletableFuture<List<Refusal>>> replies = directory.nodesOf(tenant.home()).stream()
                 .map(node -> calls.call(node, Method.REFUSALS, request, CALL_MILLIS)
                         .thenApply(reply -> reply.list(Refusal::read))
-                        .exceptionally(_ -> List.of()))
+                        .exceptionally(Futures.fallingBackTo(List::of)))
                 .toList();
         return Futures.all(replies)
                 .thenApply(_ ->

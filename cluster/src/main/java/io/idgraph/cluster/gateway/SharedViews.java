@@ -63,7 +63,7 @@ final class SharedViews {
         long deadline = loop.millis() + Gateway.CALL_MILLIS_MAX / 2;
         CompletableFuture<Reply> reply = router.toLeader(tenant, Method.VIEW, (out, _) -> write(fetch, out), deadline)
                 .thenApply(this::read);
-        reply.whenComplete((_, _) -> {
+        Futures.whenDone(reply, (_, _) -> {
             fetching = false;
             sendNext();
         });

@@ -92,7 +92,7 @@ final class TenantReader {
     }
 
     private @Nullable ReadPoint knownPoint(long atLeast) {
-        renewals.use();
+        Futures.detach(renewals.use());
         return views.pointFor(atLeast, loop.millis());
     }
 

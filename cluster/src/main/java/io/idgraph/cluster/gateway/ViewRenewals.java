@@ -6,6 +6,7 @@ import io.idgraph.control.api.Directory;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.platform.Loop;
 import io.idgraph.rpc.Calls;
+import io.idgraph.rpc.Futures;
 import io.idgraph.rpc.Method;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
@@ -98,7 +99,7 @@ final class ViewRenewals {
             bySource.computeIfAbsent(subscription.source(), _ -> new ArrayList<>())
                     .add(subscription);
         }
-        bySource.forEach(this::renew);
+        bySource.forEach((node, batch) -> Futures.detach(renew(node, batch)));
     }
 
     private CompletableFuture<?> renew(String node, List<Subscription> batch) {

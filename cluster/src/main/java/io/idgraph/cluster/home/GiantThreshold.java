@@ -38,7 +38,7 @@ final class GiantThreshold {
         if ((wanted != line.size() || firstGiant) && !underWay) {
             underWay = true;
             var command = Command.of(Command.Kind.MOVE_GIANT_LINE, tenant, new ByteWriter().varint(wanted));
-            Futures.attempt(() -> commit.apply(command)).whenComplete((_, _) -> underWay = false);
+            Futures.whenDone(Futures.attempt(() -> commit.apply(command)), (_, _) -> underWay = false);
         }
     }
 

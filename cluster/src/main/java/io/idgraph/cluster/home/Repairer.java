@@ -9,6 +9,7 @@ import io.idgraph.cluster.state.TenantRef;
 import io.idgraph.graph.repair.RepairSearch;
 import io.idgraph.graph.repair.Repairs;
 import io.idgraph.platform.Loop;
+import io.idgraph.rpc.Futures;
 import io.idgraph.wire.ByteWriter;
 import java.util.concurrent.CompletableFuture;
 
@@ -46,14 +47,12 @@ final class Repairer {
             due = false;
             underWay = true;
             var done = Command.of(Command.Kind.REPAIRS_DONE, tenant, new ByteWriter().add(repairs.progress()::writeTo));
-            save(home, repairs)
-                    .thenCompose(_ -> sequencer.commitExclusively(done))
-                    .whenComplete((_, thrown) -> {
-                        underWay = false;
-                        if (thrown == null) {
-                            look(home);
-                        }
-                    });
+            Futures.whenDone(save(home, repairs).thenCompose(_ -> sequencer.commitExclusively(done)), (_, thrown) -> {
+                underWay = false;
+                if (thrown == null) {
+                    look(home);
+                }
+            });
         });
     }
 

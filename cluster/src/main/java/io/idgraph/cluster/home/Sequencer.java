@@ -20,10 +20,12 @@ import io.idgraph.graph.placement.RangeMove;
 import io.idgraph.graph.placement.ScatterGather;
 import io.idgraph.graph.query.ReadPlanner;
 import io.idgraph.graph.result.Outcomes;
+import io.idgraph.platform.InternalErrors;
 import io.idgraph.rpc.Futures;
 import io.idgraph.rpc.ServiceException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -44,6 +46,7 @@ public final class Sequencer {
     private final LeaderContext context;
     private final Shard shard;
     private final TenantReplica tenant;
+    private final Executor turns;
     private final WriteQueue queue;
     private final EpochSender sender;
     private final Epochs epochs;
@@ -55,6 +58,7 @@ public final class Sequencer {
     private boolean inStep;
     private boolean caughtUp;
     private boolean closed;
+    private boolean failed;
     private boolean writesTurn;
     private boolean relocationDue;
     private long lastWritesAt;
@@ -68,9 +72,10 @@ public final class Sequencer {
         this.context = context;
         this.shard = shard;
         this.tenant = tenant;
+        turns = task -> context.loop().execute(() -> supervise(task));
         queue = new WriteQueue(context.loop(), budget);
         sender = new EpochSender(context, shard.id(), tenant.ref());
-        epochs = new Epochs(context, shard, tenant, queue, sender, this::epochsProgressed);
+        epochs = new Epochs(context, shard, tenant, queue, sender, turns, this::epochsProgressed);
         repairer = new Repairer(context.loop(), tenant.ref(), this, queue);
         giantThreshold = new GiantThreshold(context, tenant.ref(), this::commitExclusively);
         handover = new Handover(context, shard, tenant);
@@ -143,6 +148,15 @@ public final class Sequencer {
 
     /** Looks for work that no request announces. */
     void tick() {
+        supervise(this::lookForWork);
+    }
+
+    /** Whether it has closed itself after an internal error, so that a new one must take over. */
+    boolean hasFailed() {
+        return failed;
+    }
+
+    private void lookForWork() {
         queue.expire();
         sender.rooms().recheck();
         caughtUp &= !sender.hasFailed();
@@ -166,7 +180,22 @@ public final class Sequencer {
         turnAway();
     }
 
+    /** An exception leaves the stages in no known state. None of it is replicated, so they can start afresh. */
+    private void supervise(Runnable task) {
+        try {
+            task.run();
+        } catch (RuntimeException unexpected) {
+            InternalErrors.report(unexpected);
+            failed = true;
+            close();
+        }
+    }
+
     private void advance() {
+        supervise(this::beginWhatIsDue);
+    }
+
+    private void beginWhatIsDue() {
         openForRegion = null;
         if (closed) {
             // A step that was under way may have put writes back.
@@ -220,7 +249,7 @@ public final class Sequencer {
                 var decided = Futures.attempt(() -> shard.propose(
                         Command.ofEvents(tenant.ref(), part.events()).carrying(List.of(part.request()))));
                 Write.answer(List.of(part), decided);
-                decided.whenCompleteAsync((_, thrown) -> batchEnded(bytes, thrown == null), context.loop());
+                Futures.whenDone(decided, turns, (_, thrown) -> batchEnded(bytes, thrown == null));
             }
         }
     }
@@ -234,7 +263,7 @@ public final class Sequencer {
             caughtUp = true;
             HomeReplica home = tenant.ownership().active();
             if (home != null) {
-                sender.deliver(home);
+                Futures.detach(sender.deliver(home));
                 return CompletableFuture.completedFuture(null);
             }
             turnAway();
@@ -302,7 +331,7 @@ public final class Sequencer {
     private void step(Supplier<CompletableFuture<?>> work) {
         inStep = true;
         openForRegion = null;
-        Futures.attempt(() -> work.get().thenAccept(_ -> {})).whenComplete((_, thrown) -> {
+        Futures.whenDone(Futures.attempt(() -> work.get().thenAccept(_ -> {})), (_, thrown) -> {
             Runnable next = () -> {
                 inStep = false;
                 advance();

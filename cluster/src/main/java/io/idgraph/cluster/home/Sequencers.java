@@ -6,6 +6,7 @@ import io.idgraph.cluster.shard.Shard;
 import io.idgraph.cluster.shard.TenantReplica;
 import io.idgraph.cluster.state.HomeReplica;
 import io.idgraph.control.api.TenantEntry;
+import io.idgraph.rpc.Futures;
 import io.idgraph.rpc.ServiceException;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
@@ -37,7 +38,7 @@ public final class Sequencers {
         }
         if (leading) {
             // Slices may be owed an epoch, and reads are waiting for it.
-            shard.group().readBarrier().thenRun(() -> {
+            Futures.onSuccess(shard.group().readBarrier(), _ -> {
                 Term term = terms.get(shard.id());
                 if (term != null) {
                     tick(term);
@@ -70,6 +71,7 @@ public final class Sequencers {
     }
 
     private void tick(Term term) {
+        term.sequencers().values().removeIf(Sequencer::hasFailed);
         for (TenantReplica tenant : List.copyOf(term.shard().tenants())) {
             if (tenant.ownership().active() != null || tenant.ownership().leaving() != null) {
                 of(term.shard(), tenant).tick();
@@ -85,7 +87,7 @@ public final class Sequencers {
         TenantEntry wish =
                 partitions > 1 ? context.directory().cachedTenant(tenant.ref().id()) : null;
         if (wish != null) {
-            context.directory().ensureTenant(wish.name(), partitions, context.deadline());
+            Futures.detach(context.directory().ensureTenant(wish.name(), partitions, context.deadline()));
         }
     }
 

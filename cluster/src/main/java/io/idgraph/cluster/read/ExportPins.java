@@ -73,7 +73,7 @@ public final class ExportPins {
                 .whenComplete((_, thrown) -> {
                     if (thrown != null) {
                         // Otherwise each refused attempt would use up the room that the next one needs.
-                        pins.forEach(pin -> pin.thenAccept(taken -> taken.close(calls)));
+                        pins.forEach(pin -> Futures.onSuccess(pin, taken -> taken.close(calls)));
                     }
                 })
                 .thenApply(_ -> pins.stream().map(CompletableFuture::join).toList());
@@ -165,7 +165,7 @@ public final class ExportPins {
 
         /** If the call is lost, the pin expires. */
         public void close(Calls calls) {
-            calls.call(node, Method.CLOSE_EXPORT, new ByteWriter().i64(id), ABANDONED_MILLIS);
+            Futures.detach(calls.call(node, Method.CLOSE_EXPORT, new ByteWriter().i64(id), ABANDONED_MILLIS));
         }
     }
 

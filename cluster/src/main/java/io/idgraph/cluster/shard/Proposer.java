@@ -60,8 +60,9 @@ final class Proposer {
         var entry = new ByteWriter(1 + bytes).u8(Command.FORMAT_VERSION);
         proposals.forEach(proposal -> proposal.command().accept(entry));
         entriesInFlight++;
-        group.propose(entry.size() == entry.array().length ? entry.array() : entry.toBytes())
-                .whenComplete((applied, thrown) -> {
+        Futures.whenDone(
+                group.propose(entry.size() == entry.array().length ? entry.array() : entry.toBytes()),
+                (applied, thrown) -> {
                     entriesInFlight--;
                     scheduleFlush();
                     for (int i = 0; i < proposals.size(); i++) {

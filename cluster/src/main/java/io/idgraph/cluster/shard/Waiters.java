@@ -1,6 +1,7 @@
 package io.idgraph.cluster.shard;
 
 import io.idgraph.platform.Loop;
+import io.idgraph.rpc.Futures;
 import io.idgraph.rpc.ServiceException;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -26,7 +27,7 @@ final class Waiters {
         var waiter = new Waiter(condition, new CompletableFuture<>());
         waiting.add(waiter);
         Loop.Timer timeout = loop.schedule(timeoutMillis, () -> waiter.met().complete(false));
-        waiter.met().whenComplete((_, _) -> {
+        Futures.whenDone(waiter.met(), (_, _) -> {
             timeout.cancel();
             waiting.remove(waiter);
         });

@@ -5,25 +5,28 @@ import io.idgraph.wire.ByteWriter;
 import java.util.ArrayList;
 import java.util.List;
 
-/** The positions that a tenant's log has leapt over. Clients may have seen some of them before the loss. */
+/**
+ * The positions that a tenant's log has leapt over. Clients may have seen some of them before the loss, but not the
+ * one just before the next entry, which is how a reader asks for that entry.
+ */
 final class LostPositions {
     private final List<Range> ranges = new ArrayList<>();
 
-    void add(long lastKept, long lastLost) {
-        ranges.add(new Range(lastKept, lastLost));
+    void add(long lastKept, long leapEnd) {
+        ranges.add(new Range(lastKept, leapEnd));
     }
 
     boolean contains(long position) {
-        return ranges.stream().anyMatch(range -> range.lastKept() < position && position <= range.lastLost());
+        return ranges.stream().anyMatch(range -> range.lastKept() < position && position < range.leapEnd());
     }
 
     void writeTo(ByteWriter out) {
-        out.list(ranges, (range, item) -> item.varint(range.lastKept()).varint(range.lastLost()));
+        out.list(ranges, (range, item) -> item.varint(range.lastKept()).varint(range.leapEnd()));
     }
 
     void restore(ByteReader in) {
         ranges.addAll(in.list(item -> new Range(item.varint(), item.varint())));
     }
 
-    private record Range(long lastKept, long lastLost) {}
+    private record Range(long lastKept, long leapEnd) {}
 }

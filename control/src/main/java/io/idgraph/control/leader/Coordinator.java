@@ -13,6 +13,7 @@ import io.idgraph.control.placement.Plan;
 import io.idgraph.control.placement.Planner;
 import io.idgraph.platform.Loop;
 import io.idgraph.replication.Group;
+import io.idgraph.rpc.Futures;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -165,7 +166,7 @@ public final class Coordinator {
 
     private void await(CompletableFuture<Void> step) {
         committing = true;
-        step.whenComplete((_, _) -> {
+        Futures.whenDone(step, (_, _) -> {
             committing = false;
             hurry();
         });

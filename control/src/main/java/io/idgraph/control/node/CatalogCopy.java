@@ -7,6 +7,7 @@ import io.idgraph.control.catalog.ShardEntry;
 import io.idgraph.control.catalog.Update;
 import io.idgraph.platform.Network;
 import io.idgraph.platform.Platform;
+import io.idgraph.rpc.Futures;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
@@ -63,7 +64,7 @@ public final class CatalogCopy {
                 }
             }
         }
-        save();
+        Futures.detach(save());
     }
 
     /** Tells whether the copy as it is now reached the disk. */

@@ -78,13 +78,13 @@ public final class ControlLink {
                 Math.max(0, deadline - loop.millis()),
                 () -> result.completeExceptionally(
                         new ServiceException(Failure.UNAVAILABLE, "the control group did not answer in time")));
-        result.whenComplete((_, _) -> timeout.cancel());
+        Futures.whenDone(result, (_, _) -> timeout.cancel());
         joinRefresh(condition, result);
         return result;
     }
 
     void refreshSoon() {
-        refreshes.next();
+        Futures.detach(refreshes.next());
     }
 
     /** How a new node finds the control group, and how news spreads while that group is out of reach. */
@@ -93,7 +93,7 @@ public final class ControlLink {
                 .filter(node -> !node.equals(calls.localNode()))
                 .toList();
         if (!peers.isEmpty()) {
-            fetch(peers.get(loop.random().nextInt(peers.size())));
+            Futures.detach(fetch(peers.get(loop.random().nextInt(peers.size()))));
         }
     }
 
@@ -129,7 +129,7 @@ public final class ControlLink {
     }
 
     private void joinRefresh(BooleanSupplier condition, CompletableFuture<Void> result) {
-        refreshes.next().thenAccept(refreshed -> {
+        Futures.onSuccess(refreshes.next(), refreshed -> {
             if (refreshed || condition.getAsBoolean()) {
                 result.complete(null);
             } else if (!result.isDone()) {

@@ -7,6 +7,7 @@ import io.idgraph.control.message.LeaderTransfer;
 import io.idgraph.control.message.Report;
 import io.idgraph.control.placement.Sizing;
 import io.idgraph.platform.Loop;
+import io.idgraph.rpc.Futures;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -94,9 +95,9 @@ public final class Heartbeats {
             sent = report.withLoads(replicas.loadsOfLedShards());
         }
         calling = true;
-        // Taken as a task of its own, so that a future cannot swallow a failure.
-        link.askLeader(Ask.HEARTBEAT, sent::writeTo, loop.millis() + CALL_MILLIS)
-                .whenComplete((reply, thrown) -> loop.execute(() -> {
+
+        Futures.whenDone(
+                link.askLeader(Ask.HEARTBEAT, sent::writeTo, loop.millis() + CALL_MILLIS), loop, (reply, thrown) -> {
                     calling = false;
                     if (thrown != null) {
                         link.fetchFromSomePeer();
@@ -107,6 +108,6 @@ public final class Heartbeats {
                     firstContact.complete(null);
                     replicas.foundGroups(copy.catalog());
                     replicas.obey(copy.catalog(), reply.list(LeaderTransfer::read));
-                }));
+                });
     }
 }

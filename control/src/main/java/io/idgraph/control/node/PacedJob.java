@@ -1,6 +1,7 @@
 package io.idgraph.control.node;
 
 import io.idgraph.platform.Loop;
+import io.idgraph.rpc.Futures;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -35,7 +36,7 @@ final class PacedJob {
         next = null;
         busy = round != null;
         if (round != null) {
-            job.get().whenComplete((_, thrown) -> {
+            Futures.whenDone(job.get(), (_, thrown) -> {
                 loop.schedule(restMillis.getAsLong(), this::runWaitingRound);
                 round.complete(thrown == null);
             });

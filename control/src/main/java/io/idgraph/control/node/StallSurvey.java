@@ -59,7 +59,7 @@ public final class StallSurvey {
                             stalls.addAll(reply.list(Stall::read));
                             return silent.remove(node);
                         })
-                        .exceptionally(_ -> false))
+                        .exceptionally(Futures.fallingBackTo(() -> false)))
                 .toList();
         return Futures.all(answers).thenApply(_ -> {
             stalls.sort(Comparator.comparingInt(Stall::group));
