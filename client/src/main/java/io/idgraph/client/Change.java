@@ -8,5 +8,12 @@ import java.util.Map;
  *
  * @param kind {@code created}, {@code grown}, {@code merged} or {@code split}
  * @param moved the new profile ID of each identifier that is new or whose ID changed
+ * @param removed hashed emails that a mirror should drop, since their addresses are now known and under {@code moved}
  */
-public record Change(long position, String kind, List<String> from, List<String> to, Map<String, String> moved) {}
+public record Change(
+        long position,
+        String kind,
+        List<String> from,
+        List<String> to,
+        Map<String, String> moved,
+        List<String> removed) {}

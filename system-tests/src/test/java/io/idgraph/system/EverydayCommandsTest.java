@@ -7,6 +7,7 @@ import io.idgraph.cli.terminal.Exit;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
@@ -78,6 +79,28 @@ class EverydayCommandsTest {
         assertThat(status("unlink -t again login:a cookie:b")).isEqualTo("applied");
         assertThat(status(link)).isEqualTo("stale");
         assertThat(run("log -t again").succeeded().out()).contains("\"confirmed\":true");
+    }
+
+    @Test
+    void oneCommandUndoesABlockThatInventedLoginsProvoked() throws IOException {
+        SharedCluster.newTenant("victim", Map.of("auto_repair", false));
+        String email = "email:ada@example.com";
+        status("link -t victim --ts 2026-01-02T00:00:00Z login:ada email:first@example.com cookie:c");
+        status("link -t victim --ts 2026-01-02T00:00:00Z --confirmed login:ada " + email);
+        status("block -t victim " + email);
+        status("link -t victim --ts 2026-01-01T00:00:00Z login:aaa " + email);
+        status("link -t victim --ts 2026-01-03T00:00:00Z cookie:meanwhile " + email);
+
+        JsonNode result = run("unblock -t victim --rejoin " + email).json();
+
+        assertThat(List.of(
+                        result.get("rejoined").asInt(),
+                        result.get("not_rejoined").asInt()))
+                .containsExactly(2, 1);
+        assertThat(run("resolve -t victim --members " + email).json().get("identifiers"))
+                .extracting(JsonNode::asText)
+                .containsExactlyInAnyOrder(
+                        "login:ada", "email:first@example.com", email, "cookie:c", "cookie:meanwhile");
     }
 
     @Test

@@ -1,6 +1,7 @@
 package io.idgraph.cli.graph;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.idgraph.cli.remote.TenantScoped;
 import io.idgraph.cli.terminal.Exit;
 import io.idgraph.client.Event;
@@ -9,6 +10,7 @@ import io.idgraph.connectors.file.Times;
 import java.io.IOException;
 import java.time.ZoneOffset;
 import java.util.List;
+import java.util.TreeMap;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -49,7 +51,17 @@ public final class EventCommands {
     public static final class Block extends Send {}
 
     @Command(name = "unblock", description = "Let blocked identifiers be linked again.")
-    public static final class Unblock extends Send {}
+    public static final class Unblock extends Send {
+        @Option(names = "--rejoin", description = "Undo the block: also link again what it cut or held back.")
+        private boolean rejoin;
+
+        @Override
+        void followUp(Event saved, ObjectNode result) throws IOException {
+            if (rejoin) {
+                new TreeMap<>(Rejoin.run(tenant(), saved.identifiers())).forEach(result::put);
+            }
+        }
+    }
 
     /** Sends one event, whose op is the command's name. */
     abstract static class Send extends TenantScoped {
@@ -72,11 +84,19 @@ public final class EventCommands {
 
         @Override
         public Integer call() throws IOException {
-            JsonNode result = tenant().call(Request.of("POST", "events").withJson(List.of(event())))
+            Event event = event();
+            JsonNode result = tenant().call(Request.of("POST", "events").withJson(List.of(event)))
                     .at("/results/0");
+            boolean refused = result.path("status").asText().equals("refused");
+            if (!refused && result instanceof ObjectNode fields) {
+                followUp(event, fields);
+            }
             terminal.show(result);
-            return result.path("status").asText().equals("refused") ? Exit.REFUSED : Exit.OK;
+            return refused ? Exit.REFUSED : Exit.OK;
         }
+
+        /** May add to the result. */
+        void followUp(Event saved, ObjectNode result) throws IOException {}
 
         Event event() {
             return new Event(command.name(), id == null ? UUID.randomUUID().toString() : id, millis(), identifiers);

@@ -39,6 +39,20 @@ final class PolicyOptions {
             description = "Such as US, for phones with no country code. Fixed once the tenant has identifiers.")
     private @Nullable String phoneRegion;
 
+    @Option(
+            names = "--confirm-emails",
+            arity = "1",
+            paramLabel = "true|false",
+            description = "Whether a login's second email is held until it is confirmed.")
+    private @Nullable Boolean confirmEmails;
+
+    @Option(
+            names = "--hashed-emails",
+            arity = "1",
+            paramLabel = "true|false",
+            description = "Whether an address and its SHA-256 are one. Fixed once the tenant has identifiers.")
+    private @Nullable Boolean hashedEmails;
+
     @Option(names = "--partitions", paramLabel = "N", description = "Spread the tenant over at least N shards.")
     private @Nullable Integer partitions;
 
@@ -55,6 +69,8 @@ final class PolicyOptions {
         fields.put("auto_repair", autoRepair);
         fields.put("phone_region", phoneRegion);
         fields.put("partitions", partitions);
+        fields.put("confirm_emails", confirmEmails);
+        fields.put("hashed_emails", hashedEmails);
         fields.values().removeIf(Objects::isNull);
         return fields;
     }

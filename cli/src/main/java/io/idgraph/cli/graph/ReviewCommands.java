@@ -29,7 +29,7 @@ public final class ReviewCommands {
 
         @Override
         Request request() {
-            return page("held").with("identifier", identifier);
+            return page("held").with("identifier", identifier).with("details", true);
         }
     }
 

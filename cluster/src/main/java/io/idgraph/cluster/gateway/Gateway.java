@@ -26,7 +26,6 @@ import io.idgraph.rpc.GroupCalls;
 import io.idgraph.rpc.Method;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
@@ -173,7 +172,7 @@ public final class Gateway implements IdentityService {
     }
 
     private static String phoneRegionOf(TenantInfo info) {
-        return Objects.requireNonNullElse(info.policy().phoneRegion(), "");
+        return info.policy().spelling().code();
     }
 
     private long deadlineWithin(long timeoutMillis) {

@@ -20,16 +20,16 @@ public sealed interface LogEntry {
         return content;
     }
 
-    static ByteWriter encode(Policy policy) {
+    static ByteWriter encode(Policy policy, boolean isUpgrade) {
         var content = new ByteWriter().bool(true);
         policy.writeTo(content);
-        return content;
+        return content.bool(isUpgrade);
     }
 
     static List<LogEntry> decode(HistoryRecord record) {
         ByteReader in = record.content();
         if (in.bool()) {
-            return List.of(new OfPolicy(record.lastPosition(), Policy.read(in)));
+            return List.of(new OfPolicy(record.lastPosition(), Policy.read(in), in.hasMore() && in.bool()));
         }
         var batch = EventBatch.of(in);
         List<LogEntry> entries = new ArrayList<>(batch.count());
@@ -43,6 +43,6 @@ public sealed interface LogEntry {
     /** A saved event, normalised. */
     record OfEvent(long position, Event event) implements LogEntry {}
 
-    /** The whole policy after a change. */
-    record OfPolicy(long position, Policy policy) implements LogEntry {}
+    /** The whole policy after a change. The upgrade's is where the current rules begin. */
+    record OfPolicy(long position, Policy policy, boolean isUpgrade) implements LogEntry {}
 }

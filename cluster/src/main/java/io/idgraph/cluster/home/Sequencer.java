@@ -18,11 +18,14 @@ import io.idgraph.control.api.TenantEntry;
 import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.placement.RangeMove;
 import io.idgraph.graph.placement.ScatterGather;
+import io.idgraph.graph.policy.Edition;
+import io.idgraph.graph.policy.PolicyChange;
 import io.idgraph.graph.query.ReadPlanner;
 import io.idgraph.graph.result.Outcomes;
 import io.idgraph.platform.InternalErrors;
 import io.idgraph.rpc.Futures;
 import io.idgraph.rpc.ServiceException;
+import io.idgraph.wire.ByteWriter;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -211,6 +214,10 @@ public final class Sequencer {
             }
             return;
         }
+        if (home.rules().edition() != Edition.CURRENT) {
+            step(this::upgrade);
+            return;
+        }
         boolean choresDue = !exclusiveTasks.isEmpty() || repairer.isDue() || mayRelocate();
         if (writesTurn || !choresDue) {
             lastWritesAt = context.loop().millis();
@@ -226,6 +233,12 @@ public final class Sequencer {
             writesTurn = true;
             step(() -> doChores(home));
         }
+    }
+
+    /** Logs where the current rules begin. Nothing else is ordered for a tenant of an earlier release until then. */
+    private CompletableFuture<?> upgrade() {
+        var change = new ByteWriter().add(PolicyChange.upgrade(context.loop().wallMillis())::writeTo);
+        return shard.propose(Command.of(Command.Kind.POLICY, tenant.ref(), change));
     }
 
     private boolean writesUnderWay() {

@@ -208,6 +208,6 @@ final class CommandRunner {
         rules.changePolicy(change);
         home.recent().interrupt();
         home.receipts().policyChangedAt(rules.position());
-        histories.policyChanged(tenant, rules.position(), rules.policy());
+        histories.policyChanged(tenant, rules.position(), rules.policy(), change.upgradeAt() != null);
     }
 }

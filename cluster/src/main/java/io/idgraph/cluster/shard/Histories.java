@@ -50,8 +50,8 @@ public final class Histories {
         }
     }
 
-    void policyChanged(int tenant, long position, Policy policy) {
-        appendToLog(tenant, position, 1, LogEntry.encode(policy));
+    void policyChanged(int tenant, long position, Policy policy, boolean isUpgrade) {
+        appendToLog(tenant, position, 1, LogEntry.encode(policy, isUpgrade));
     }
 
     void close() {

@@ -14,7 +14,6 @@ import io.idgraph.wire.ByteWriter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -51,9 +50,9 @@ public final class HomeReplica {
         return receipts;
     }
 
-    /** Empty for none. */
+    /** The code of the policy's {@code Spelling}. */
     public String phoneRegion() {
-        return Objects.requireNonNullElse(rules.policy().phoneRegion(), "");
+        return rules.policy().spelling().code();
     }
 
     /** Right only between epochs. */

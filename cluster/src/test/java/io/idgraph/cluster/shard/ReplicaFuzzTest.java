@@ -25,6 +25,7 @@ import io.idgraph.graph.event.Event;
 import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.event.Op;
 import io.idgraph.graph.identifier.Identifier;
+import io.idgraph.graph.identifier.Kind;
 import io.idgraph.graph.policy.PolicyChange;
 import io.idgraph.graph.profile.Holds.PairState;
 import io.idgraph.graph.profile.Profile;
@@ -148,7 +149,8 @@ class ReplicaFuzzTest {
         }
         profile.link(0, 1, 1);
         profile.link(2, 3, 1);
-        profile.holds().change(1, Identifier.of("login:held").packed(), 0, PairState.NONE, PairState.HELD);
+        profile.holds()
+                .change(1, Identifier.of("login:held").packed(), 0, Kind.COOKIE, 1, PairState.NONE, PairState.HELD);
         profile.splitOffTwin(BitSet.valueOf(new long[] {0b1100}));
 
         fuzz(List.of(List.of(new ByteWriter().add(profile::writeTo).toBytes())), damaged -> {

@@ -1,6 +1,6 @@
 package io.idgraph.graph.answer;
 
-import io.idgraph.graph.result.HeldPair;
+import io.idgraph.graph.result.Hold;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import java.util.List;
@@ -11,12 +11,12 @@ import org.jspecify.annotations.Nullable;
  *
  * @param cursor where the next page starts; null at the end
  */
-public record HeldPage(List<HeldPair> held, @Nullable String cursor) {
+public record HeldPage(List<Hold> held, @Nullable String cursor) {
     public static HeldPage read(ByteReader in) {
-        return new HeldPage(in.list(HeldPair::read), in.optional(ByteReader::string));
+        return new HeldPage(in.list(Hold::read), in.optional(ByteReader::string));
     }
 
     public void writeTo(ByteWriter out) {
-        out.list(held, HeldPair::writeTo).optionalString(cursor);
+        out.list(held, Hold::writeTo).optionalString(cursor);
     }
 }

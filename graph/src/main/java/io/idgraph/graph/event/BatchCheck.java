@@ -1,5 +1,6 @@
 package io.idgraph.graph.event;
 
+import io.idgraph.graph.identifier.HashedEmails;
 import io.idgraph.graph.identifier.PackedIdentifier;
 import io.idgraph.graph.identifier.PackedText;
 import io.idgraph.wire.ByteReader;
@@ -43,6 +44,7 @@ final class BatchCheck {
     }
 
     private static void skipIdentifiers(int count, ByteReader in) {
+        int first = in.position();
         int previous = 0;
         for (int i = 0; i < count; i++) {
             int start = in.position();
@@ -50,7 +52,17 @@ final class BatchCheck {
             require(
                     i == 0 || PackedIdentifier.compare(in.array(), previous, in.array(), start) < 0,
                     "an event's identifiers repeat or are out of order");
+            if (HashedEmails.isHash(in.array(), start)) {
+                requireNoAddressOf(in.array(), start, first);
+            }
             previous = start;
+        }
+    }
+
+    /** Addresses sort before hashes. */
+    private static void requireNoAddressOf(byte[] bytes, int hash, int first) {
+        for (int at = first; at < hash; at += PackedIdentifier.length(bytes, at)) {
+            require(!HashedEmails.areAddressAndHash(bytes, at, bytes, hash), "an event spells an email in two ways");
         }
     }
 

@@ -1,17 +1,25 @@
 package io.idgraph.graph.event;
 
+import io.idgraph.graph.identifier.HashedEmails;
 import io.idgraph.graph.identifier.PackedIdentifier;
 import io.idgraph.wire.ByteWriter;
 
-/** Gathers one event's identifiers, strongest first and each once. It is reused from event to event. */
+/** Gathers one event's identifiers, in their stored order and each once. It is reused from event to event. */
 public final class IdentifierSet {
     private final ByteWriter packed = new ByteWriter(256);
     private final int[] offsets = new int[Event.IDENTIFIERS_MAX];
     private int size;
     private boolean overflowed;
 
-    /** Adds a copy of the packed identifier at {@code offset}. */
+    /** Adds a copy of the packed identifier at {@code offset}. An address takes the place of its hash. */
     public void add(byte[] bytes, int offset) {
+        int other = placeOfOtherSpelling(bytes, offset);
+        if (other >= 0 && HashedEmails.isHash(bytes, offset)) {
+            return;
+        }
+        if (other >= 0) {
+            System.arraycopy(offsets, other + 1, offsets, other, --size - other);
+        }
         int place = size;
         while (place > 0) {
             int order = PackedIdentifier.compare(packed.array(), offsets[place - 1], bytes, offset);
@@ -40,7 +48,7 @@ public final class IdentifierSet {
                 return true;
             }
         }
-        return false;
+        return placeOfOtherSpelling(bytes, offset) >= 0;
     }
 
     public int size() {
@@ -56,6 +64,15 @@ public final class IdentifierSet {
         packed.resize(0);
         size = 0;
         overflowed = false;
+    }
+
+    private int placeOfOtherSpelling(byte[] bytes, int offset) {
+        for (int i = 0; i < size && HashedEmails.isEither(bytes, offset); i++) {
+            if (HashedEmails.areAddressAndHash(packed.array(), offsets[i], bytes, offset)) {
+                return i;
+            }
+        }
+        return -1;
     }
 
     void writeTo(ByteWriter out) {

@@ -5,9 +5,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import java.util.Arrays;
+import java.util.Comparator;
 
-/** One normalised identifier, as a value. The natural order is strongest first. */
+/** One normalised identifier, as a value. The natural order is the stored one. */
 public final class Identifier implements Comparable<Identifier> {
+    public static final Comparator<Identifier> STRONGEST_FIRST =
+            Comparator.comparing(Identifier::countsAs).thenComparing(Comparator.naturalOrder());
+
     private final byte[] packed;
 
     private Identifier(byte[] packed) {
@@ -50,6 +54,17 @@ public final class Identifier implements Comparable<Identifier> {
 
     public Kind kind() {
         return PackedIdentifier.kind(packed, 0);
+    }
+
+    /** The kind that the rules take it for. */
+    public Kind countsAs() {
+        return PackedIdentifier.countsAs(packed, 0);
+    }
+
+    /** The one spelling by which it is named, if it {@linkplain HashedEmails has two}. */
+    public Identifier canonical() {
+        byte[] hash = HashedEmails.canonical(packed, 0);
+        return hash == null ? this : new Identifier(hash);
     }
 
     public String type() {

@@ -2,7 +2,7 @@ package io.idgraph.graph.identifier;
 
 import java.util.Locale;
 
-/** The built-in identifier types, strongest first. {@link #OTHER} stands for every type a tenant makes up. */
+/** The built-in identifier types, strongest first. {@link #OTHER} stands for all others. The ordinals are stored. */
 public enum Kind {
     LOGIN,
     EMAIL,
@@ -10,6 +10,12 @@ public enum Kind {
     OTHER,
     DEVICE,
     COOKIE;
+
+    /** Stored as {@link #OTHER}, but counts as {@link #EMAIL}. */
+    public static final String EMAIL_HASH = "email_sha256";
+
+    /** Stored as {@link #OTHER}, but counts as {@link #PHONE}. */
+    public static final String PHONE_HASH = "phone_sha256";
 
     private static final Kind[] ALL = values();
 
@@ -24,8 +30,9 @@ public enum Kind {
         return OTHER;
     }
 
-    static Kind at(int ordinal) {
-        return ALL[ordinal];
+    /** Whether an identifier of this kind owns a profile only for want of any other. */
+    public boolean ownsLast() {
+        return this == PHONE || this == DEVICE || this == COOKIE;
     }
 
     /** The type's name. It means nothing for {@link #OTHER}. */

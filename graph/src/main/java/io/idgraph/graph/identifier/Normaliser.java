@@ -42,6 +42,7 @@ public final class Normaliser {
     }
 
     private final @Nullable String phoneRegion;
+    private final boolean hashedEmails;
     private final byte[] type = new byte[PackedIdentifier.TYPE_LENGTH_MAX];
     private final byte[] lowered = new byte[PackedText.BYTES_MAX];
     private final ByteWriter packed = new ByteWriter(128);
@@ -57,9 +58,18 @@ public final class Normaliser {
     private int mailboxEnd;
     private byte[] convertedPhone = value;
 
-    /** The region, such as {@code US}, is the tenant's: it serves numbers without a country code. */
-    public Normaliser(@Nullable String phoneRegion) {
+    private Normaliser(@Nullable String phoneRegion, boolean hashedEmails) {
         this.phoneRegion = phoneRegion;
+        this.hashedEmails = hashedEmails;
+    }
+
+    /** One that keeps addresses and their hashes apart. */
+    public Normaliser(@Nullable String phoneRegion) {
+        this(phoneRegion, false);
+    }
+
+    public static Normaliser of(Spelling spelling) {
+        return new Normaliser(spelling.phoneRegion(), spelling.hashedEmails());
     }
 
     /** Throws {@link InvalidIdentifierException} if the text is invalid or a placeholder. */
@@ -267,6 +277,9 @@ public final class Normaliser {
     private void pack(byte[] text, int start, int length) {
         packed.resize(0);
         PackedIdentifier.write(kind, type, typeLength, text, start, length, packed);
+        if (hashedEmails) {
+            HashedEmails.unify(packed);
+        }
     }
 
     private boolean isEmail(byte[] text, int start, int end) {

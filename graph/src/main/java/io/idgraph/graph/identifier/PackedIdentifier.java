@@ -13,7 +13,8 @@ import java.util.Arrays;
  * prefix of another. This is a stored format:
  *
  * <pre>
- * header   one byte, below 64: the {@link Kind} times 8, plus the value's encoding
+ * header   one byte, below 64: the {@link Kind} times 8, plus the value's encoding. An address that is
+ *          {@linkplain HashedEmails one with its hash} has 6 in place of its kind
  * type     only for {@link Kind#OTHER}: a length byte and the name
  * value    {@link PackedText}
  * </pre>
@@ -24,6 +25,12 @@ public final class PackedIdentifier {
     private static final int KIND_SHIFT = 3;
     private static final int ENCODING_MASK = 7;
     private static final int OTHER = Kind.OTHER.ordinal();
+    private static final int ONE_WITH_ITS_HASH = 6;
+    private static final Kind[] KINDS_BY_CODE = {
+        Kind.LOGIN, Kind.EMAIL, Kind.PHONE, Kind.OTHER, Kind.DEVICE, Kind.COOKIE, Kind.EMAIL
+    };
+    private static final byte[] EMAIL_HASH = Kind.EMAIL_HASH.getBytes(US_ASCII);
+    private static final byte[] PHONE_HASH = Kind.PHONE_HASH.getBytes(US_ASCII);
 
     private PackedIdentifier() {}
 
@@ -60,11 +67,11 @@ public final class PackedIdentifier {
     /** Passes over an identifier from another node, making sure that every other method here can work on it. */
     public static void skipChecked(ByteReader in) {
         int header = in.u8();
-        int rank = header >> KIND_SHIFT;
-        if (rank > Kind.COOKIE.ordinal()) {
+        int code = header >> KIND_SHIFT;
+        if (code >= KINDS_BY_CODE.length) {
             throw new MalformedException("an identifier is of an unknown kind");
         }
-        if (rank == OTHER) {
+        if (code == OTHER) {
             int typeLength = in.u8();
             if (typeLength < 1 || typeLength > TYPE_LENGTH_MAX) {
                 throw new MalformedException("an identifier's type is empty or too long");
@@ -75,7 +82,24 @@ public final class PackedIdentifier {
     }
 
     public static Kind kind(byte[] bytes, int offset) {
-        return Kind.at(rank(bytes, offset));
+        return KINDS_BY_CODE[code(bytes, offset)];
+    }
+
+    /** The kind that the rules take it for: a hashed email is an email, and a hashed phone a phone. */
+    public static Kind countsAs(byte[] bytes, int offset) {
+        Kind kind = kind(bytes, offset);
+        if (kind != Kind.OTHER) {
+            return kind;
+        }
+        return hasType(bytes, offset, EMAIL_HASH) ? Kind.EMAIL : hasType(bytes, offset, PHONE_HASH) ? Kind.PHONE : kind;
+    }
+
+    static boolean isOneWithItsHash(byte[] bytes, int offset) {
+        return code(bytes, offset) == ONE_WITH_ITS_HASH;
+    }
+
+    static void makeOneWithItsHash(byte[] bytes, int offset) {
+        bytes[offset] = (byte) (ONE_WITH_ITS_HASH << KIND_SHIFT | encoding(bytes, offset));
     }
 
     /** Allocates only for a type that is not built in. */
@@ -123,7 +147,10 @@ public final class PackedIdentifier {
                 && LittleEndian.getLong(bytes, offset + last) == LittleEndian.getLong(other, start + last);
     }
 
-    /** Strongest first: by kind, then by the type's name, then by the value's UTF-8 bytes. */
+    /**
+     * The stored order: by kind, then by the type's name, then by the value's UTF-8 bytes. Pairs and remembered events
+     * are named in it, so it must never change. Strength is this order within each kind that one {@link #countsAs}.
+     */
     public static int compare(byte[] a, int offsetA, byte[] b, int offsetB) {
         int byType = compareTypes(a, offsetA, b, offsetB);
         if (byType != 0) {
@@ -134,15 +161,20 @@ public final class PackedIdentifier {
     }
 
     private static int compareTypes(byte[] a, int offsetA, byte[] b, int offsetB) {
-        int rank = rank(a, offsetA);
-        int byKind = rank - rank(b, offsetB);
-        if (byKind != 0 || rank != OTHER) {
+        Kind kind = kind(a, offsetA);
+        int byKind = kind.compareTo(kind(b, offsetB));
+        if (byKind != 0 || kind != Kind.OTHER) {
             return byKind;
         }
         return Arrays.compare(a, offsetA + 2, valueOffset(a, offsetA), b, offsetB + 2, valueOffset(b, offsetB));
     }
 
-    private static int rank(byte[] bytes, int offset) {
+    private static boolean hasType(byte[] bytes, int offset, byte[] type) {
+        return bytes[offset + 1] == type.length
+                && Arrays.equals(bytes, offset + 2, offset + 2 + type.length, type, 0, type.length);
+    }
+
+    private static int code(byte[] bytes, int offset) {
         return bytes[offset] >> KIND_SHIFT;
     }
 
@@ -151,6 +183,6 @@ public final class PackedIdentifier {
     }
 
     private static int valueOffset(byte[] bytes, int offset) {
-        return rank(bytes, offset) == OTHER ? offset + 2 + bytes[offset + 1] : offset + 1;
+        return code(bytes, offset) == OTHER ? offset + 2 + bytes[offset + 1] : offset + 1;
     }
 }

@@ -2,7 +2,9 @@ package io.idgraph.graph.lookup;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.idgraph.graph.identifier.HashedEmails;
 import io.idgraph.graph.identifier.Identifier;
+import io.idgraph.graph.identifier.Kind;
 import io.idgraph.graph.identifier.PackedIdentifier;
 import io.idgraph.graph.table.Keys;
 import io.idgraph.graph.table.OpHash;
@@ -18,7 +20,6 @@ import java.util.HexFormat;
 public final class LookupHasher {
     public static final int SLOT_BITS = 16;
 
-    private static final String HASHED_EMAIL = "email_sha256";
     private static final int DIGEST_HEX_DIGITS = 64;
 
     private final Keys keys;
@@ -39,6 +40,10 @@ public final class LookupHasher {
 
     /** For the packed identifier that starts here. */
     public LookupKey keyOf(byte[] packed, int offset) {
+        byte[] hash = HashedEmails.canonical(packed, offset);
+        if (hash != null) {
+            return keyOf(hash, 0);
+        }
         OpHash fingerprint = keys.op(packed, offset, PackedIdentifier.length(packed, offset));
         long key = (long) slotOf(packed, offset) << (Keys.BITS - SLOT_BITS) | fingerprint.low() >>> Integer.SIZE;
         return new LookupKey(key, fingerprint.high(), (int) fingerprint.low());
@@ -46,7 +51,7 @@ public final class LookupHasher {
 
     private int slotOf(byte[] packed, int offset) {
         String value = PackedIdentifier.value(packed, offset);
-        if (isDigest(value) && PackedIdentifier.type(packed, offset).equals(HASHED_EMAIL)) {
+        if (isDigest(value) && PackedIdentifier.type(packed, offset).equals(Kind.EMAIL_HASH)) {
             return HexFormat.fromHexDigits(value, 0, SLOT_BITS / 4);
         }
         byte[] digest = sha256.digest(inLowerCase(value.getBytes(UTF_8)));

@@ -2,6 +2,7 @@ package io.idgraph.graph.policy;
 
 import io.idgraph.graph.identifier.Kind;
 import io.idgraph.graph.identifier.PackedIdentifier;
+import io.idgraph.graph.identifier.VendorTypes;
 import io.idgraph.graph.profile.Tally;
 import io.idgraph.graph.result.HoldReason;
 import java.util.List;
@@ -12,29 +13,39 @@ public final class Limits {
     private static final int LINKED_PAIRS_PER_MEMBER = 8;
 
     private record TypeLimit(Kind kind, String type, int most) {
-        int countIn(Tally profile) {
-            return kind == Kind.OTHER ? profile.countOwnType(type) : profile.count(kind);
+        int countIn(Tally profile, Edition edition) {
+            return kind == Kind.OTHER ? profile.countOwnType(type) : edition.count(profile, kind);
         }
     }
 
+    private final Edition edition;
+    private final boolean confirmsEmails;
     private final int maxSize;
     private final TypeLimit[] typeLimits;
     private final boolean[] weakKinds = new boolean[Kind.values().length];
     private final List<String> weakTypes;
 
     public Limits(Policy policy) {
+        edition = policy.edition();
+        confirmsEmails = policy.confirmEmails() && edition == Edition.CURRENT;
         maxSize = policy.maxProfileSize();
         typeLimits = policy.limits().entrySet().stream()
                 .map(limit -> new TypeLimit(Kind.of(limit.getKey()), limit.getKey(), limit.getValue()))
                 .toArray(TypeLimit[]::new);
         weakTypes = policy.weakTypes();
-        weakTypes.forEach(type -> weakKinds[Kind.of(type).ordinal()] = true);
+        weakTypes.stream().map(Kind::of).forEach(kind -> weakKinds[kind.ordinal()] = kind != Kind.OTHER);
     }
 
     public boolean isWeak(byte[] array, int offset) {
-        Kind kind = PackedIdentifier.kind(array, offset);
-        return weakKinds[kind.ordinal()]
-                && (kind != Kind.OTHER || weakTypes.contains(PackedIdentifier.type(array, offset)));
+        if (weakKinds[edition.kindOf(array, offset).ordinal()]) {
+            return true;
+        }
+        if (PackedIdentifier.kind(array, offset) != Kind.OTHER) {
+            return false;
+        }
+        String type = PackedIdentifier.type(array, offset);
+        Kind vendors = edition == Edition.CURRENT ? VendorTypes.kindOf(type) : null;
+        return weakTypes.contains(type) || (vendors != null && weakKinds[vendors.ordinal()]);
     }
 
     /** Why one more pair may not be linked inside a profile, or null. */
@@ -57,8 +68,8 @@ public final class Limits {
             return cap;
         }
         for (TypeLimit limit : typeLimits) {
-            int inA = limit.countIn(a);
-            int inB = inA == 0 ? 0 : limit.countIn(b);
+            int inA = limit.countIn(a, edition);
+            int inB = inA == 0 ? 0 : limit.countIn(b, edition);
             if (inB > 0 && inA + inB > limit.most) {
                 return HoldReason.TYPE_LIMIT;
             }
@@ -66,11 +77,24 @@ public final class Limits {
         return weakEnd && (bothHave(a, b, Kind.LOGIN) || bothHave(a, b, Kind.EMAIL)) ? HoldReason.SHARED : null;
     }
 
+    /**
+     * Whether a pair between two profiles would give somebody a second email, which may well be a friend's. Its ends
+     * count as these kinds.
+     */
+    public boolean needsConfirming(Kind endInA, Tally a, Kind endInB, Tally b) {
+        return confirmsEmails
+                && ((endInA == Kind.EMAIL && hasLoginAndEmail(b)) || (endInB == Kind.EMAIL && hasLoginAndEmail(a)));
+    }
+
+    private static boolean hasLoginAndEmail(Tally profile) {
+        return profile.count(Kind.LOGIN) > 0 && profile.count(Kind.EMAIL) > 0;
+    }
+
     private boolean tooManyPairs(int linkedPairs) {
         return linkedPairs > LINKED_PAIRS_PER_MEMBER * maxSize;
     }
 
-    private static boolean bothHave(Tally a, Tally b, Kind kind) {
-        return a.count(kind) > 0 && b.count(kind) > 0;
+    private boolean bothHave(Tally a, Tally b, Kind kind) {
+        return edition.count(a, kind) > 0 && edition.count(b, kind) > 0;
     }
 }

@@ -1,5 +1,6 @@
 package io.idgraph.graph.policy;
 
+import io.idgraph.graph.identifier.Spelling;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import java.util.Collections;
@@ -8,38 +9,65 @@ import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** A tenant's settings. Values from outside come in through {@link PolicyChange}, which checks them. */
+/**
+ * A tenant's settings. Values from outside come in through {@link PolicyChange}, which checks them.
+ *
+ * @param upgradedAt when the tenant left the first edition of the rules, or 0
+ */
 public record Policy(
         int maxProfileSize,
         Map<String, Integer> limits,
         List<String> weakTypes,
         boolean autoRepair,
         @Nullable String phoneRegion,
-        int partitions) {
+        int partitions,
+        boolean confirmEmails,
+        boolean hashedEmails,
+        Edition edition,
+        long upgradedAt) {
 
-    public static final Policy DEFAULT = new Policy(
-            1000, Map.of("login", 1, "email", 5, "phone", 5), List.of("phone", "device", "cookie"), true, null, 1);
+    public static final Policy DEFAULT = defaultOf(Edition.CURRENT);
+
+    /** Comes first, where the first edition has a size, which is never 0. */
+    private static final int HAS_EDITION = 0;
 
     public Policy {
         limits = Collections.unmodifiableMap(new TreeMap<>(limits));
         weakTypes = List.copyOf(weakTypes);
     }
 
+    public static Policy defaultOf(Edition edition) {
+        boolean current = edition == Edition.CURRENT;
+        Map<String, Integer> limits = Map.of("login", 1, "email", 5, "phone", 5);
+        return new Policy(
+                1000, limits, List.of("phone", "device", "cookie"), true, null, 1, current, current, edition, 0);
+    }
+
+    public Spelling spelling() {
+        return new Spelling(phoneRegion, hashedEmails);
+    }
+
     public static Policy read(ByteReader in) {
+        boolean hasEdition = in.skipIf(HAS_EDITION);
         return new Policy(
                 in.smallVarint(),
                 readLimits(in),
                 in.list(ByteReader::string),
                 in.bool(),
                 in.optional(ByteReader::string),
-                in.smallVarint());
+                in.smallVarint(),
+                hasEdition && in.bool(),
+                hasEdition && in.bool(),
+                hasEdition ? in.constant(Edition.values()) : Edition.FIRST,
+                hasEdition ? in.zigzag() : 0);
     }
 
     public void writeTo(ByteWriter out) {
-        out.varint(maxProfileSize).varint(limits.size());
+        out.u8(HAS_EDITION).varint(maxProfileSize).varint(limits.size());
         limits.forEach((type, limit) -> out.string(type).varint(limit));
         out.strings(weakTypes);
         out.bool(autoRepair).optionalString(phoneRegion).varint(partitions);
+        out.bool(confirmEmails).bool(hashedEmails).constant(edition).zigzag(upgradedAt);
     }
 
     private static Map<String, Integer> readLimits(ByteReader in) {

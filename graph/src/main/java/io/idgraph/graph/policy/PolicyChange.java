@@ -18,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param limits a null value removes that type's limit
  * @param phoneRegion {@link #NO_REGION} removes the region
+ * @param writtenUnder the edition of the release that logged the change, which a tenant that it creates starts with
+ * @param upgradeAt the present time, if the change puts the tenant under the current rules
  */
 public record PolicyChange(
         @Nullable Integer maxProfileSize,
@@ -25,7 +27,11 @@ public record PolicyChange(
         @Nullable List<String> weakTypes,
         @Nullable Boolean autoRepair,
         @Nullable String phoneRegion,
-        @Nullable Integer partitions) {
+        @Nullable Integer partitions,
+        @Nullable Boolean confirmEmails,
+        @Nullable Boolean hashedEmails,
+        Edition writtenUnder,
+        @Nullable Long upgradeAt) {
 
     public static final PolicyChange NONE = new PolicyChange(null, null, null, null, null, null);
     public static final String NO_REGION = "";
@@ -36,6 +42,9 @@ public record PolicyChange(
 
     private static final Pattern TYPE = Pattern.compile("[a-z][a-z0-9_]{0,31}");
     private static final int REMOVED = 0;
+
+    /** Comes first, where the first edition has a 0 or a 1. */
+    private static final int HAS_EDITION = 2;
 
     public PolicyChange {
         checkRange("max_profile_size", maxProfileSize, PROFILE_SIZE_MAX);
@@ -51,8 +60,40 @@ public record PolicyChange(
         }
     }
 
+    /** A change that leaves the rules for emails alone. */
+    public PolicyChange(
+            @Nullable Integer maxProfileSize,
+            @Nullable Map<String, @Nullable Integer> limits,
+            @Nullable List<String> weakTypes,
+            @Nullable Boolean autoRepair,
+            @Nullable String phoneRegion,
+            @Nullable Integer partitions) {
+        this(maxProfileSize, limits, weakTypes, autoRepair, phoneRegion, partitions, null, null, Edition.CURRENT, null);
+    }
+
+    public static PolicyChange upgrade(long nowMillis) {
+        return NONE.with(null, null, Edition.CURRENT, nowMillis);
+    }
+
+    public PolicyChange withEmails(@Nullable Boolean confirm, @Nullable Boolean hashed) {
+        return with(confirm, hashed, writtenUnder, upgradeAt);
+    }
+
+    /** This change as an earlier release would have logged it. */
+    public PolicyChange underFirstEdition() {
+        return with(null, null, Edition.FIRST, null);
+    }
+
+    private PolicyChange with(@Nullable Boolean confirm, @Nullable Boolean hashed, Edition edition, @Nullable Long at) {
+        return new PolicyChange(
+                maxProfileSize, limits, weakTypes, autoRepair, phoneRegion, partitions, confirm, hashed, edition, at);
+    }
+
     /** Why this change does not fit that policy, in words for the user, or null if it does. */
     public @Nullable String objectionGiven(Policy old) {
+        if (upgradeAt != null && old.edition() == Edition.CURRENT) {
+            return "the tenant is under the current rules already";
+        }
         return applyTo(old).limits().size() > TYPES_MAX ? "a tenant may limit at most " + TYPES_MAX + " types" : null;
     }
 
@@ -68,10 +109,15 @@ public record PolicyChange(
                 weakTypes == null ? old.weakTypes() : weakTypes,
                 autoRepair == null ? old.autoRepair() : autoRepair,
                 NO_REGION.equals(region) ? null : region,
-                partitions == null ? old.partitions() : partitions);
+                partitions == null ? old.partitions() : partitions,
+                confirmEmails == null ? old.confirmEmails() : confirmEmails,
+                hashedEmails == null ? old.hashedEmails() : hashedEmails,
+                upgradeAt == null ? old.edition() : Edition.CURRENT,
+                upgradeAt == null ? old.upgradedAt() : upgradeAt);
     }
 
     public static PolicyChange read(ByteReader in) {
+        boolean hasEdition = in.skipIf(HAS_EDITION);
         try {
             return new PolicyChange(
                     in.optional(ByteReader::smallVarint),
@@ -79,19 +125,28 @@ public record PolicyChange(
                     in.optional(from -> from.list(ByteReader::string)),
                     in.optional(ByteReader::bool),
                     in.optional(ByteReader::string),
-                    in.optional(ByteReader::smallVarint));
+                    in.optional(ByteReader::smallVarint),
+                    hasEdition ? in.optional(ByteReader::bool) : null,
+                    hasEdition ? in.optional(ByteReader::bool) : null,
+                    hasEdition ? in.constant(Edition.values()) : Edition.FIRST,
+                    hasEdition ? in.optional(ByteReader::zigzag) : null);
         } catch (IllegalArgumentException badValue) {
             throw new MalformedException(String.valueOf(badValue.getMessage()));
         }
     }
 
     public void writeTo(ByteWriter out) {
-        out.optional(maxProfileSize, (size, to) -> to.varint(size))
+        out.u8(HAS_EDITION)
+                .optional(maxProfileSize, (size, to) -> to.varint(size))
                 .optional(limits, PolicyChange::writeLimits)
                 .optional(weakTypes, (types, to) -> to.strings(types))
                 .optional(autoRepair, (on, to) -> to.bool(on))
                 .optionalString(phoneRegion)
-                .optional(partitions, (count, to) -> to.varint(count));
+                .optional(partitions, (count, to) -> to.varint(count))
+                .optional(confirmEmails, (on, to) -> to.bool(on))
+                .optional(hashedEmails, (on, to) -> to.bool(on))
+                .constant(writtenUnder)
+                .optional(upgradeAt, (time, to) -> to.zigzag(time));
     }
 
     private static void writeLimits(Map<String, @Nullable Integer> limits, ByteWriter out) {

@@ -1,5 +1,6 @@
 package io.idgraph.graph.profile;
 
+import io.idgraph.graph.identifier.Kind;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import java.util.Arrays;
@@ -46,16 +47,22 @@ public final class Holds {
         return ends;
     }
 
-    /** Notes that the member's pair with the partner at {@code offset} has gone from one state to another. */
-    public void change(int member, byte[] array, int offset, PairState from, PairState to) {
+    /**
+     * Notes that the member's pair with the partner at {@code offset} has gone from one state to another.
+     *
+     * @param kind what the partner counts as
+     * @param mark the pair's, if it is to count towards {@link UnlinkedPairs#earliestMark}; else {@link Marks#NONE}
+     */
+    public void change(int member, byte[] array, int offset, Kind kind, long mark, PairState from, PairState to) {
         UnlinkedPairs pairs = take(member);
         if (pairs == null && to == PairState.HELD) {
-            if (!lastFirstHold.holdsOnly(array, offset)) {
-                lastFirstHold = UnlinkedPairs.NONE.with(array, offset, from, to);
+            if (!lastFirstHold.holdsOnly(array, offset, kind)) {
+                lastFirstHold = UnlinkedPairs.NONE.with(array, offset, kind, Marks.NONE, from, to);
             }
             put(member, lastFirstHold);
         } else {
-            UnlinkedPairs changed = (pairs == null ? UnlinkedPairs.NONE : pairs).with(array, offset, from, to);
+            UnlinkedPairs changed =
+                    (pairs == null ? UnlinkedPairs.NONE : pairs).with(array, offset, kind, mark, from, to);
             put(member, changed.partners() > 0 ? changed : null);
         }
     }
@@ -94,18 +101,18 @@ public final class Holds {
         contentBytes = 0;
     }
 
-    void restore(ByteReader in, int profileSize) {
+    void restore(ByteReader in, int profileSize, boolean withTimes) {
         for (int left = in.count(); left > 0; left--) {
-            put(ProfileRecord.readMember(in, profileSize), UnlinkedPairs.read(in));
+            put(ProfileRecord.readMember(in, profileSize), UnlinkedPairs.read(in, withTimes));
         }
     }
 
-    void writeTo(ByteWriter out, IntUnaryOperator numberOf) {
+    void writeTo(ByteWriter out, IntUnaryOperator numberOf, boolean withTimes) {
         out.varint(members);
         for (int member = 0; member < byMember.length; member++) {
             UnlinkedPairs pairs = byMember[member];
             if (pairs != null) {
-                pairs.writeTo(out.varint(numberOf.applyAsInt(member)));
+                pairs.writeTo(out.varint(numberOf.applyAsInt(member)), withTimes);
             }
         }
     }

@@ -1,5 +1,6 @@
 package io.idgraph.graph.profile;
 
+import io.idgraph.graph.identifier.HashedEmails;
 import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.identifier.Kind;
 import io.idgraph.graph.identifier.PackedIdentifier;
@@ -65,6 +66,10 @@ public final class IdentifierList {
         return PackedIdentifier.kind(bytes, offsets[number]);
     }
 
+    public Kind countsAs(int number) {
+        return PackedIdentifier.countsAs(bytes, offsets[number]);
+    }
+
     public long hash(int number) {
         return keys.identifier(bytes, offsets[number], length(number));
     }
@@ -77,7 +82,7 @@ public final class IdentifierList {
         return indexOf(identifier.packed(), 0, identifier.packed().length);
     }
 
-    /** The identifier's number, or {@link #ABSENT}. */
+    /** The identifier's number, in whichever spelling it is here, or {@link #ABSENT}. */
     public int indexOf(byte[] array, int offset, int length) {
         if (slots <= LONGEST_UNINDEXED) {
             for (int number = 0; number < slots; number++) {
@@ -85,12 +90,12 @@ public final class IdentifierList {
                     return number;
                 }
             }
-            return ABSENT;
+            return HashedEmails.isEither(array, offset) ? indexOfOtherSpelling(array, offset) : ABSENT;
         }
         int[] cells = index == null ? buildIndex() : index;
         int mask = cells.length - 1;
         for (int at = (int) keys.identifier(array, offset, length) & mask; cells[at] != FREE; at = at + 1 & mask) {
-            if (matches(cells[at] - 1, array, offset, length)) {
+            if (matches(cells[at] - 1, array, offset, length) || isOtherSpelling(cells[at] - 1, array, offset)) {
                 return cells[at] - 1;
             }
         }
@@ -109,6 +114,18 @@ public final class IdentifierList {
             enter(number, index);
         }
         return number;
+    }
+
+    /** Puts an address in the place of its hash. The two have one key, so the index stands. */
+    public void respell(int number, byte[] array, int offset, int length) {
+        int growth = length - length(number);
+        reserve(0, growth);
+        int next = offsets[number + 1];
+        System.arraycopy(bytes, next, bytes, next + growth, byteSize() - next);
+        System.arraycopy(array, offset, bytes, offsets[number], length);
+        for (int later = number + 1; later <= slots; later++) {
+            offsets[later] += growth;
+        }
     }
 
     /** Replaces the content with {@code count} identifiers that lie end to end. */
@@ -199,6 +216,18 @@ public final class IdentifierList {
 
     private boolean matches(int number, byte[] array, int offset, int length) {
         return PackedIdentifier.isAt(bytes, offsets[number], array, offset, length);
+    }
+
+    private int indexOfOtherSpelling(byte[] array, int offset) {
+        int number = slots - 1;
+        while (number != ABSENT && !isOtherSpelling(number, array, offset)) {
+            number--;
+        }
+        return number;
+    }
+
+    private boolean isOtherSpelling(int number, byte[] array, int offset) {
+        return HashedEmails.areAddressAndHash(bytes, offsets[number], array, offset);
     }
 
     private boolean isCrowded(int[] cells) {

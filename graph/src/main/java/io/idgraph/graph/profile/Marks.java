@@ -5,7 +5,7 @@ import io.idgraph.wire.ByteWriter;
 
 /**
  * The whole effect of a repeated link, in a form that can be sent to a profile's replicas: a time, and the members
- * among whom every linked pair's mark rises to it.
+ * whose seen times rise to it, as do the marks of the pairs among them.
  */
 public final class Marks {
     /** The mark of a pair that no link or unlink has named. Every time is above it. */
@@ -58,6 +58,9 @@ public final class Marks {
     public static void raise(Profile profile, int[] members, int count, long ts) {
         Edges edges = profile.edges();
         for (int i = 0; i < count; i++) {
+            if (profile.hasSeen()) {
+                profile.raiseSeen(members[i], ts);
+            }
             for (int j = i + 1; j < count; j++) {
                 edges.raiseMark(edges.find(members[i], members[j]), ts);
             }

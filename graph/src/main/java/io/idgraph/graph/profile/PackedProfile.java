@@ -1,5 +1,6 @@
 package io.idgraph.graph.profile;
 
+import io.idgraph.graph.identifier.HashedEmails;
 import io.idgraph.graph.identifier.PackedIdentifier;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
@@ -8,6 +9,7 @@ import io.idgraph.wire.LittleEndian;
 /**
  * Works in place on the packed form of a {@link ProfileRecord}. An edge is one long: a byte for each end, and 48 bits
  * of mark, which reach some 4,000 years either side of 1970. A profile with a mark beyond that takes the long form. A
+ * seen time is 48 such bits alone. A
  * set of members is a long with one bit for each.
  */
 public final class PackedProfile {
@@ -16,13 +18,18 @@ public final class PackedProfile {
     private static final int EDGES_MAX = 255;
     private static final int CONTENT_BYTES_MAX = 12 * 1024;
     private static final int EDGES_START = 2;
+    private static final int SEEN_BYTES = 6;
     private static final int MARK_SHIFT = 2 * Byte.SIZE;
     private static final long PACKED_NO_MARK = Long.MIN_VALUE >> MARK_SHIFT;
 
     private PackedProfile() {}
 
     public static boolean isPacked(byte[] record, int offset) {
-        return record[offset] != ProfileRecord.LONG_FORM;
+        return size(record, offset) != ProfileRecord.LONG_FORM;
+    }
+
+    public static boolean hasSeen(byte[] record, int offset) {
+        return (record[offset] & ProfileRecord.WITH_SEEN) != 0;
     }
 
     /** Whether the profile is stored as bytes, rather than kept as an object. */
@@ -47,10 +54,31 @@ public final class PackedProfile {
         return ts > PACKED_NO_MARK && ts < -PACKED_NO_MARK;
     }
 
-    /** The identifier's member number, or {@link IdentifierList#ABSENT}. */
+    /** The nearest time that {@link #holdsMark}. */
+    static long nearestMark(long ts) {
+        return Math.clamp(ts, PACKED_NO_MARK + 1, -PACKED_NO_MARK - 1);
+    }
+
+    /** The identifier's member number, in whichever spelling it is here, or {@link IdentifierList#ABSENT}. */
     public static int indexOf(byte[] record, int offset, byte[] array, int start, int end) {
+        int found = indexOfSpelling(record, offset, array, start, end);
+        if (found != IdentifierList.ABSENT || !HashedEmails.isEither(array, start)) {
+            return found;
+        }
         int at = offset + headLength(record, offset);
-        for (int member = 0, members = record[offset]; member < members; member++) {
+        for (int member = 0, members = size(record, offset); member < members; member++) {
+            if (HashedEmails.areAddressAndHash(record, at, array, start)) {
+                return member;
+            }
+            at += PackedIdentifier.length(record, at);
+        }
+        return IdentifierList.ABSENT;
+    }
+
+    /** The same for a member with these very bytes. */
+    public static int indexOfSpelling(byte[] record, int offset, byte[] array, int start, int end) {
+        int at = offset + headLength(record, offset);
+        for (int member = 0, members = size(record, offset); member < members; member++) {
             if (PackedIdentifier.isAt(record, at, array, start, end - start)) {
                 return member;
             }
@@ -60,12 +88,12 @@ public final class PackedProfile {
     }
 
     public static int size(byte[] record, int offset) {
-        return record[offset];
+        return record[offset] & (ProfileRecord.WITH_SEEN - 1);
     }
 
-    /** The length of the record's first part, in which all its marks are. */
+    /** The length of the record's first part, in which all its marks and seen times are. */
     public static int headLength(byte[] record, int offset) {
-        return EDGES_START + Long.BYTES * edgeCount(record, offset);
+        return seenStart(record, offset) + (hasSeen(record, offset) ? SEEN_BYTES * size(record, offset) : 0);
     }
 
     /** How many of the pairs among these members are linked. */
@@ -78,7 +106,7 @@ public final class PackedProfile {
     }
 
     /**
-     * Raises the marks of the linked pairs among these members to a time that {@link #holdsMark}, and returns whether
+     * Raises these members' seen times, and the marks among them, to a time that {@link #holdsMark}. Returns whether
      * any rose. Which edges those are cannot be guessed, so it does not branch on that.
      */
     public static boolean raiseMarks(byte[] record, int offset, long members, long ts) {
@@ -89,7 +117,39 @@ public final class PackedProfile {
             LittleEndian.putLong(record, offset + EDGES_START + Long.BYTES * i, edge + rise);
             risen |= rise;
         }
+        int seenStart = offset + seenStart(record, offset);
+        for (long left = hasSeen(record, offset) ? members : 0; left != 0; left &= left - 1) {
+            int at = seenWordAt(seenStart, Long.numberOfTrailingZeros(left));
+            long word = LittleEndian.getLong(record, at);
+            long rise = Math.max(0, ts - (word >> MARK_SHIFT)) << MARK_SHIFT;
+            LittleEndian.putLong(record, at, word + rise);
+            risen |= rise;
+        }
         return risen != 0;
+    }
+
+    /** Passes over the seen times, and returns where they start, for {@link #seen}. */
+    static int skipSeen(ByteReader in, int members) {
+        return in.skip(SEEN_BYTES * members);
+    }
+
+    static long seen(byte[] record, int seenStart, int member) {
+        return LittleEndian.getLong(record, seenWordAt(seenStart, member)) >> MARK_SHIFT;
+    }
+
+    static void writeSeen(Profile profile, ByteWriter out) {
+        for (int member = 0; member < profile.size(); member++) {
+            out.i64(profile.seen(member)).resize(out.size() - (Long.BYTES - SEEN_BYTES));
+        }
+    }
+
+    private static int seenStart(byte[] record, int offset) {
+        return EDGES_START + Long.BYTES * edgeCount(record, offset);
+    }
+
+    /** Where the long starts whose high bytes are this member's seen time. */
+    private static int seenWordAt(int seenStart, int member) {
+        return seenStart + SEEN_BYTES * (member + 1) - Long.BYTES;
     }
 
     private static long rise(long edge, long members, long ts) {

@@ -5,7 +5,6 @@ import io.idgraph.graph.table.Keys;
 import io.idgraph.graph.table.LargeRecord;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -37,7 +36,7 @@ public final class Profile implements LargeRecord, Tally {
     private final Edges edges;
     private final Holds holds;
     private @Nullable Twins twins;
-    private long[] ages;
+    private final MemberTimes times;
     private int owner = NO_OWNER;
     private long ownerRank = Long.MAX_VALUE;
     private long id;
@@ -54,15 +53,15 @@ public final class Profile implements LargeRecord, Tally {
                 new IdentifierList(keys, memberCapacity, byteCapacity),
                 new Edges(edgeCapacity),
                 new Holds(),
-                new long[memberCapacity]);
+                new MemberTimes(memberCapacity));
     }
 
-    private Profile(Keys keys, IdentifierList members, Edges edges, Holds holds, long[] ages) {
+    private Profile(Keys keys, IdentifierList members, Edges edges, Holds holds, MemberTimes times) {
         this.keys = keys;
         this.members = members;
         this.edges = edges;
         this.holds = holds;
-        this.ages = ages;
+        this.times = times;
         types = new TypeCounts(this);
     }
 
@@ -129,6 +128,11 @@ public final class Profile implements LargeRecord, Tally {
     }
 
     @Override
+    public int countHashes(Kind kind) {
+        return types.hashesOf(kind);
+    }
+
+    @Override
     public int countOwnType(String type) {
         return types.ofOwnType(type);
     }
@@ -179,16 +183,30 @@ public final class Profile implements LargeRecord, Tally {
 
     /** How many of the tenant's identifiers came into being before this member. */
     public long age(int member) {
-        return ages[member];
+        return times.age(member);
+    }
+
+    /** The highest time of a link or release that named this member, or {@link Marks#NONE} unless {@link #hasSeen}. */
+    public long seen(int member) {
+        return times.seen(member);
+    }
+
+    /** Whether the members have seen times. All do or none, and none until the tenant's upgrade. */
+    public boolean hasSeen() {
+        return seen(owner) != Marks.NONE;
+    }
+
+    public void raiseSeen(int member, long ts) {
+        times.raiseSeen(member, ts);
     }
 
     /** The member with this age, which may be the twin's, or {@link IdentifierList#ABSENT}. */
     public int memberAged(long age) {
-        if (ages[owner] == age) {
+        if (age(owner) == age) {
             return owner;
         }
         for (int member = 0; member < members.slots(); member++) {
-            if (ages[member] == age && !members.isHole(member)) {
+            if (age(member) == age && !members.isHole(member)) {
                 return member;
             }
         }
@@ -199,16 +217,23 @@ public final class Profile implements LargeRecord, Tally {
         return owner;
     }
 
-    /** Of two owners, the one with the lower rank has the better claim. No two identifiers have the same rank. */
-    public long ownerRank() {
-        return ownerRank;
+    /** Of two members of these kinds, the one with the lower rank has the better claim to own. No two ranks are equal. */
+    public long rank(int member, Kind kind) {
+        return age(member) + (kind.ownsLast() ? OWNS_LAST : 0);
     }
 
     /** Adds a member, as yet without edges, and returns its number. */
     public int add(byte[] array, int offset, int length, long age) {
         int member = members.add(array, offset, length);
-        enrol(member, age);
+        enrol(member, age, Marks.NONE);
         return member;
+    }
+
+    /** Gives a member that was known by its hash its address. */
+    public void respell(int member, byte[] array, int offset, int length) {
+        types.count(member, -1);
+        members.respell(member, array, offset, length);
+        types.count(member, 1);
     }
 
     /** Takes in copies of all the members and edges of another profile, which must not be changed afterwards. */
@@ -236,14 +261,13 @@ public final class Profile implements LargeRecord, Tally {
 
     /** Makes these members, which no edge joins to the rest, this profile's twin. */
     public Profile splitOffTwin(BitSet leaving) {
-        Profile twin = new Profile(keys, members, edges, holds, ages);
+        Profile twin = new Profile(keys, members, edges, holds, times);
         twins = new Twins(this, twin, leaving);
         twin.twins = twins;
         for (int member = leaving.nextSetBit(0); member >= 0; member = leaving.nextSetBit(member + 1)) {
-            Kind kind = members.kind(member);
-            types.count(member, kind, -1);
-            twin.types.count(member, kind, 1);
-            twin.considerAsOwner(member, kind);
+            types.count(member, -1);
+            twin.types.count(member, 1);
+            twin.considerAsOwner(member);
         }
         replaceLostOwner();
         return twin;
@@ -254,7 +278,7 @@ public final class Profile implements LargeRecord, Tally {
         Profile twin = Objects.requireNonNull(twin());
         twins = null;
         types.addAll(twin.types);
-        considerAsOwner(twin.owner, members.kind(twin.owner));
+        considerAsOwner(twin.owner);
     }
 
     /**
@@ -267,11 +291,7 @@ public final class Profile implements LargeRecord, Tally {
             return false;
         }
         int[] numbers = members.compact();
-        for (int member = 0; member < numbers.length; member++) {
-            if (numbers[member] != IdentifierList.ABSENT) {
-                ages[numbers[member]] = ages[member];
-            }
-        }
+        times.renumber(numbers);
         owner = numbers[owner];
         edges.compact(numbers);
         holds.renumber(numbers);
@@ -318,33 +338,24 @@ public final class Profile implements LargeRecord, Tally {
     /** The heap that the profile holds, counting indexes that the next read will build. */
     @Override
     public long bytes() {
-        return OBJECT_BYTES
-                + members.heapBytes()
-                + (long) Long.BYTES * ages.length
-                + edges.heapBytes()
-                + holds.heapBytes();
+        return OBJECT_BYTES + members.heapBytes() + times.heapBytes() + edges.heapBytes() + holds.heapBytes();
     }
 
     /** Completes a member whose identifier is in the list already. */
-    void enrol(int member, long age) {
-        if (member >= ages.length) {
-            ages = Arrays.copyOf(ages, Growth.capacity(ages.length, members.slots()));
-        }
-        ages[member] = age;
+    void enrol(int member, long age, long seen) {
+        times.set(member, age, seen);
         if (twins != null) {
-            twins.other(this).ages = ages;
             twins.noteMember(this, member);
         }
-        Kind kind = members.kind(member);
-        types.count(member, kind, 1);
-        considerAsOwner(member, kind);
+        types.count(member, 1);
+        considerAsOwner(member);
     }
 
     /** Moves a member, without its edges, and returns its number there. Call {@link #replaceLostOwner} after. */
     int moveMember(int member, Profile target) {
         int number = target.addCopy(this, member);
         holds.take(member);
-        types.count(member, members.kind(member), -1);
+        types.count(member, -1);
         members.remove(member);
         return number;
     }
@@ -357,7 +368,7 @@ public final class Profile implements LargeRecord, Tally {
         ownerRank = Long.MAX_VALUE;
         for (int member = 0; member < members.slots(); member++) {
             if (has(member)) {
-                considerAsOwner(member, members.kind(member));
+                considerAsOwner(member);
             }
         }
     }
@@ -373,14 +384,14 @@ public final class Profile implements LargeRecord, Tally {
 
     private int addCopy(Profile other, int member) {
         IdentifierList source = other.members;
-        int number = add(source.array(), source.offset(member), source.length(member), other.ages[member]);
+        int number = members.add(source.array(), source.offset(member), source.length(member));
+        enrol(number, other.age(member), other.seen(member));
         holds.put(number, other.holds.of(member));
         return number;
     }
 
-    private void considerAsOwner(int member, Kind kind) {
-        boolean ownsLast = kind == Kind.PHONE || kind == Kind.DEVICE || kind == Kind.COOKIE;
-        long rank = ages[member] + (ownsLast ? OWNS_LAST : 0);
+    private void considerAsOwner(int member) {
+        long rank = rank(member, members.countsAs(member));
         if (rank < ownerRank) {
             ownerRank = rank;
             owner = member;

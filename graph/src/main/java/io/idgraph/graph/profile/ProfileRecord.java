@@ -10,29 +10,37 @@ import java.util.BitSet;
  * The stored form of a profile. What a repeated link needs comes first, so that it touches few cache lines.
  *
  * <pre>
- * head     packed form: a byte of members (1 to 64), a byte of edges, and 8 bytes for each edge: see {@link PackedProfile}
+ * head     packed form: a byte of members (1 to 64), a byte of edges, 8 bytes for each edge, and 6 for each
+ *          member's seen time: see {@link PackedProfile}
  *          long form: a zero byte, varints of members and edges, and for each edge its ends and its mark as varints
  * members  the packed identifiers
- * then     varints: ID, version, position of the last split, each member's age; last, the {@link Holds}
+ * then     varints: ID, version, position of the last split, each member's age (in the long form, with its seen time)
+ * last     the {@link Holds}
  * </pre>
  *
  * {@link Twins} are two zero bytes, a blob with a bit for each member of the second, and the second's ID, version and
  * last split. The long form of the first follows, with the members, edges and holds of both.
  *
- * A first byte above 64 is kept for later forms. The owner is not stored, since it follows from types and ages.
+ * <p>The first byte has {@link #WITH_SEEN} added. Without it, as before a tenant's upgrade, the record has no seen
+ * times, and its holds no times either. Other first bytes above 64 are kept for later forms. The owner is not stored,
+ * since it follows from types and ages.
  */
 public final class ProfileRecord {
     static final int LONG_FORM = 0;
+    static final int WITH_SEEN = 0x80;
     private static final int TWINS = 0;
-    private static final int USUAL_BYTES_PER_ENTRY = 12;
+    private static final int USUAL_BYTES_PER_ENTRY = 14;
 
     private ProfileRecord() {}
 
     /** Replaces the profile's content with the record's. */
     public static void read(ByteReader in, Profile profile) {
         profile.clear();
-        int members = in.u8();
-        if (members == LONG_FORM) {
+        int first = in.u8();
+        boolean withSeen = first >= WITH_SEEN;
+        int members = first % WITH_SEEN;
+        boolean packed = members != LONG_FORM;
+        if (!packed) {
             members = in.count();
             if (members == TWINS) {
                 readTwins(in, profile);
@@ -44,19 +52,23 @@ public final class ProfileRecord {
         } else {
             throw new MalformedException("unknown form of profile record: " + members);
         }
+        int seenStart = packed && withSeen ? PackedProfile.skipSeen(in, members) : 0;
         profile.members().restore(in, members);
         profile.setId(in.varint());
         profile.setVersion(in.varint());
         profile.setSplitAt(in.varint());
         for (int member = 0; member < members; member++) {
-            profile.enrol(member, in.varint());
+            long age = in.varint();
+            long seen =
+                    !withSeen ? Marks.NONE : packed ? PackedProfile.seen(in.array(), seenStart, member) : in.zigzag();
+            profile.enrol(member, age, seen);
         }
-        profile.holds().restore(in, members);
+        profile.holds().restore(in, members, withSeen);
     }
 
     /** What users see of a packed record, without its members and without unpacking it. */
     public static ProfileView viewOfPacked(ProfileIds ids, byte[] record, int length) {
-        int members = record[0];
+        int members = PackedProfile.size(record, 0);
         int at = PackedProfile.headLength(record, 0);
         for (int member = 0; member < members; member++) {
             at += PackedIdentifier.length(record, at);
@@ -68,10 +80,15 @@ public final class ProfileRecord {
     /** A profile that fits the packed form must have no holes among its members. */
     static void write(Profile profile, ByteWriter out) {
         IdentifierList members = profile.members();
+        boolean withSeen = profile.hasSeen();
+        int flag = withSeen ? WITH_SEEN : 0;
         if (PackedProfile.fits(profile)) {
-            PackedProfile.writeEdges(profile.edges(), out.u8(profile.size()));
-            writeRest(profile, out);
-            profile.holds().writeTo(out, member -> member);
+            PackedProfile.writeEdges(profile.edges(), out.u8(flag + profile.size()));
+            if (withSeen) {
+                PackedProfile.writeSeen(profile, out);
+            }
+            writeRest(profile, false, out);
+            profile.holds().writeTo(out, member -> member, withSeen);
             return;
         }
         int[] numbers = members.numbersWithoutHoles();
@@ -82,10 +99,10 @@ public final class ProfileRecord {
             out.u8(LONG_FORM).varint(TWINS).blob(twins.membersOfSecond(numbers).toByteArray());
             writeNumbers(twins.second, out);
         }
-        out.u8(LONG_FORM).varint(members.size()).varint(edges);
+        out.u8(flag + LONG_FORM).varint(members.size()).varint(edges);
         profile.edges().writeTo(out, numbers);
-        writeRest(twins == null ? profile : twins.first, out);
-        profile.holds().writeTo(out, member -> numbers[member]);
+        writeRest(twins == null ? profile : twins.first, withSeen, out);
+        profile.holds().writeTo(out, member -> numbers[member], withSeen);
     }
 
     /** Arrays are sized by member numbers, so none is believed beyond the members that came. */
@@ -113,13 +130,16 @@ public final class ProfileRecord {
         out.varint(profile.id()).varint(profile.version()).varint(profile.splitAt());
     }
 
-    private static void writeRest(Profile profile, ByteWriter out) {
+    private static void writeRest(Profile profile, boolean withSeen, ByteWriter out) {
         IdentifierList members = profile.members();
         members.writeTo(out);
         writeNumbers(profile, out);
         for (int member = 0; member < members.slots(); member++) {
             if (!members.isHole(member)) {
                 out.varint(profile.age(member));
+                if (withSeen) {
+                    out.zigzag(profile.seen(member));
+                }
             }
         }
     }

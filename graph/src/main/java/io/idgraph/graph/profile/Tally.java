@@ -8,8 +8,11 @@ public interface Tally {
 
     int linkedPairs();
 
-    /** The members of a built-in type. */
+    /** The members that count as a built-in type. */
     int count(Kind kind);
+
+    /** How many of those are known only by their hash. */
+    int countHashes(Kind kind);
 
     /** The members of a type that is not built in. */
     int countOwnType(String type);

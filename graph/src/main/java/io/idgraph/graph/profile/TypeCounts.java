@@ -12,6 +12,7 @@ final class TypeCounts {
 
     private final Profile profile;
     private final int[] byKind = new int[KINDS];
+    private final int[] hashesByKind = new int[KINDS];
     private @Nullable Object2IntOpenHashMap<String> byOwnType;
 
     TypeCounts(Profile profile) {
@@ -22,9 +23,13 @@ final class TypeCounts {
         return byKind[kind.ordinal()];
     }
 
+    int hashesOf(Kind kind) {
+        return hashesByKind[kind.ordinal()];
+    }
+
     /** The count of a type that is not built in. */
     int ofOwnType(String type) {
-        if (of(Kind.OTHER) == 0) {
+        if (of(Kind.OTHER) + hashesOf(Kind.EMAIL) + hashesOf(Kind.PHONE) == 0) {
             return 0;
         }
         if (byOwnType == null) {
@@ -39,8 +44,11 @@ final class TypeCounts {
         return byOwnType.getInt(type);
     }
 
-    void count(int member, Kind kind, int difference) {
-        byKind[kind.ordinal()] += difference;
+    void count(int member, int difference) {
+        Kind kind = profile.members().kind(member);
+        Kind counted = profile.members().countsAs(member);
+        byKind[counted.ordinal()] += difference;
+        hashesByKind[counted.ordinal()] += counted == kind ? 0 : difference;
         if (byOwnType != null && kind == Kind.OTHER) {
             byOwnType.addTo(typeOf(member), difference);
         }
@@ -48,11 +56,13 @@ final class TypeCounts {
 
     void addAll(TypeCounts other) {
         Arrays.setAll(byKind, kind -> byKind[kind] + other.byKind[kind]);
+        Arrays.setAll(hashesByKind, kind -> hashesByKind[kind] + other.hashesByKind[kind]);
         byOwnType = null;
     }
 
     void clear() {
         Arrays.fill(byKind, 0);
+        Arrays.fill(hashesByKind, 0);
         byOwnType = null;
     }
 

@@ -1,5 +1,6 @@
 package io.idgraph.graph.profile;
 
+import io.idgraph.graph.identifier.HashedEmails;
 import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.identifier.Kind;
 import io.idgraph.graph.identifier.PackedIdentifier;
@@ -20,9 +21,10 @@ public final class UnlinkedPairs {
     private static final int LIST_BYTES_MAX = 8192;
 
     private static final int OBJECT_BYTES = 56;
+    private static final long NO_TIME = 0;
     private static final byte[] NO_LIST = {};
 
-    static final UnlinkedPairs NONE = new UnlinkedPairs(0, 0, 0, 0, NO_LIST);
+    static final UnlinkedPairs NONE = new UnlinkedPairs(0, 0, 0, 0, NO_LIST, NO_TIME);
 
     private final long partners;
     private final long logins;
@@ -32,12 +34,15 @@ public final class UnlinkedPairs {
     /** All the held partners, end to end, or none of them. */
     private final byte[] heldList;
 
-    private UnlinkedPairs(long partners, long logins, long emails, long held, byte[] heldList) {
+    private final long earliestMark;
+
+    private UnlinkedPairs(long partners, long logins, long emails, long held, byte[] heldList, long earliestMark) {
         this.partners = partners;
         this.logins = logins;
         this.emails = emails;
         this.held = held;
         this.heldList = heldList;
+        this.earliestMark = earliestMark;
     }
 
     public long partners() {
@@ -53,6 +58,11 @@ public final class UnlinkedPairs {
         return held;
     }
 
+    /** About when these partners began to come: the lowest positive mark with which one did, or 0. */
+    public long earliestMark() {
+        return earliestMark;
+    }
+
     /** Null if there have been too many to list. */
     public @Nullable List<Identifier> heldPartners() {
         if (!isListed()) {
@@ -66,32 +76,40 @@ public final class UnlinkedPairs {
     }
 
     /** These, after the pair with the partner at {@code offset} has gone from one state to another. */
-    UnlinkedPairs with(byte[] array, int offset, PairState from, PairState to) {
-        Kind kind = PackedIdentifier.kind(array, offset);
+    UnlinkedPairs with(byte[] array, int offset, Kind kind, long mark, PairState from, PairState to) {
         int more = (to == PairState.NONE ? 0 : 1) - (from == PairState.NONE ? 0 : 1);
         int moreHeld = (to == PairState.HELD ? 1 : 0) - (from == PairState.HELD ? 1 : 0);
         return new UnlinkedPairs(
                 partners + more,
                 logins + (kind == Kind.LOGIN ? more : 0),
-                emails + (kind == Kind.EMAIL ? more : 0),
+                // A hash that came before the upgrade was not counted.
+                Math.max(0, emails + (kind == Kind.EMAIL ? more : 0)),
                 held + moreHeld,
-                moreHeld == 0 ? heldList : moreHeld > 0 ? listWith(array, offset) : listWithout(array, offset));
+                moreHeld == 0 ? heldList : moreHeld > 0 ? listWith(array, offset) : listWithout(array, offset),
+                mark > NO_TIME && (earliestMark == NO_TIME || mark < earliestMark) ? mark : earliestMark);
     }
 
-    boolean holdsOnly(byte[] array, int offset) {
-        return partners == 1 && heldList.length > 0 && PackedIdentifier.equal(heldList, 0, array, offset);
+    boolean holdsOnly(byte[] array, int offset, Kind kind) {
+        return partners == 1
+                && emails == (kind == Kind.EMAIL ? 1 : 0)
+                && heldList.length > 0
+                && PackedIdentifier.equal(heldList, 0, array, offset);
     }
 
     int heapBytes() {
         return OBJECT_BYTES + heldList.length;
     }
 
-    static UnlinkedPairs read(ByteReader in) {
-        return new UnlinkedPairs(in.varint(), in.varint(), in.varint(), in.varint(), in.blob());
+    static UnlinkedPairs read(ByteReader in, boolean withTime) {
+        return new UnlinkedPairs(
+                in.varint(), in.varint(), in.varint(), in.varint(), in.blob(), withTime ? in.varint() : NO_TIME);
     }
 
-    void writeTo(ByteWriter out) {
+    void writeTo(ByteWriter out, boolean withTime) {
         out.varint(partners).varint(logins).varint(emails).varint(held).blob(heldList);
+        if (withTime) {
+            out.varint(earliestMark);
+        }
     }
 
     private byte[] listWith(byte[] array, int offset) {
@@ -106,8 +124,9 @@ public final class UnlinkedPairs {
 
     private byte[] listWithout(byte[] array, int offset) {
         for (int at = 0; at < heldList.length; at += PackedIdentifier.length(heldList, at)) {
-            if (PackedIdentifier.equal(heldList, at, array, offset)) {
-                int length = PackedIdentifier.length(array, offset);
+            if (PackedIdentifier.equal(heldList, at, array, offset)
+                    || HashedEmails.areAddressAndHash(heldList, at, array, offset)) {
+                int length = PackedIdentifier.length(heldList, at);
                 byte[] shorter = Arrays.copyOf(heldList, heldList.length - length);
                 System.arraycopy(heldList, at + length, shorter, at, shorter.length - at);
                 return shorter;

@@ -4,6 +4,7 @@ import io.idgraph.graph.answer.HeldPage;
 import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.query.ReadOp.Detail;
 import io.idgraph.graph.result.HeldPair;
+import io.idgraph.graph.result.Hold;
 import io.idgraph.graph.slice.Slice;
 import io.idgraph.graph.state.PairRecord;
 import io.idgraph.graph.table.Keys;
@@ -12,9 +13,11 @@ import io.idgraph.wire.ByteWriter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** One page of held pairs, in the order of their keys, which stays the same however the tenant is spread. */
 public final class HeldWalk {
@@ -29,13 +32,18 @@ public final class HeldWalk {
 
     private final Rounds rounds;
     private final int limit;
-    private final List<HeldPair> held = new ArrayList<>();
+    private final List<Hold> held = new ArrayList<>();
     private long nextKey;
     private int roundsLeft = ROUNDS_MAX;
     private boolean overtaken;
+    private @Nullable Addresses addresses;
 
     /** Takes the pairs that touch one of the identifiers, or those that touch none. */
     private record Filter(List<Identifier> identifiers, boolean touching) {
+        Filter {
+            identifiers = identifiers.stream().map(Identifier::canonical).toList();
+        }
+
         static Filter read(ByteReader in) {
             return new Filter(in.list(Identifier::read), in.bool());
         }
@@ -44,7 +52,8 @@ public final class HeldWalk {
             out.list(identifiers, Identifier::writeTo).bool(touching);
         }
 
-        boolean takes(HeldPair pair) {
+        boolean takes(Hold hold) {
+            HeldPair pair = hold.pair();
             return touching == (identifiers.contains(pair.a()) || identifiers.contains(pair.b()));
         }
     }
@@ -75,7 +84,7 @@ public final class HeldWalk {
                 .find(Target.of(rounds.keys, identifier)));
     }
 
-    public List<HeldPair> held() {
+    public List<Hold> held() {
         return held;
     }
 
@@ -84,11 +93,17 @@ public final class HeldWalk {
         return nextKey;
     }
 
+    /** Must come before the listing, for a {@link #page}. */
+    void findAddressesAfterwards() {
+        rounds.whenAnswered(() -> Addresses.find(rounds, held, found -> addresses = found));
+    }
+
     HeldPage page() {
-        if (overtaken) {
+        Addresses found = Objects.requireNonNull(addresses);
+        if (overtaken || !found.areProven()) {
             throw new OvertakenException();
         }
-        return new HeldPage(held, nextKey == Keys.END ? null : Cursors.text(nextKey));
+        return new HeldPage(found.respelt(), nextKey == Keys.END ? null : Cursors.text(nextKey));
     }
 
     /** Answers {@link ReadOp#HELD_PAIRS}: the pairs, the key to go on from, and whether the page is full. */
@@ -97,19 +112,19 @@ public final class HeldWalk {
         long end = in.varint();
         int room = in.smallVarint();
         Filter filter = Filter.read(in);
-        TreeMap<Long, List<HeldPair>> found = new TreeMap<>();
+        TreeMap<Long, List<Hold>> found = new TreeMap<>();
         for (int seen = 0; key < end && found.size() <= room && seen < PAIRS_SEEN_PER_QUESTION; ) {
             key = slice.walkPairs(key, PAIRS_PER_STEP, (pairKey, name, value) -> {
-                HeldPair pair = pairKey < end ? PairRecord.heldPair(name, value) : null;
+                Hold pair = pairKey < end ? PairRecord.hold(name, value) : null;
                 if (pair != null && filter.takes(pair)) {
                     found.computeIfAbsent(pairKey, _ -> new ArrayList<>(1)).add(pair);
                 }
             });
             seen += PAIRS_PER_STEP;
         }
-        List<HeldPair> taken = new ArrayList<>();
+        List<Hold> taken = new ArrayList<>();
         long firstLeftOut = take(found, room, taken);
-        out.list(taken, HeldPair::writeTo)
+        out.list(taken, Hold::writeTo)
                 .varint(Math.min(firstLeftOut, Math.min(key, end)))
                 .bool(firstLeftOut != Keys.END);
     }
@@ -128,7 +143,7 @@ public final class HeldWalk {
     private void askNextRange(Filter filter) {
         long end = Keys.firstKeyOf(rounds.placement.rangeEnd(Keys.point(nextKey)));
         ByteWriter question = rounds.askOwnerOf(nextKey, ReadOp.HELD_PAIRS, (in, _) -> {
-            held.addAll(in.list(HeldPair::read));
+            held.addAll(in.list(Hold::read));
             nextKey = in.varint();
             boolean full = in.bool();
             roundsLeft -= nextKey < end ? ROUNDS_PER_FRUITLESS_QUESTION : 1;
@@ -143,7 +158,7 @@ public final class HeldWalk {
     private void askPairs(Identifier identifier, List<Identifier> partners) {
         TreeMap<Long, List<Pair>> byKey = new TreeMap<>();
         for (Identifier partner : partners) {
-            Pair pair = Pair.of(identifier, partner);
+            Pair pair = Pair.canonical(identifier, partner);
             if (pair.key(rounds.keys) >= nextKey) {
                 byKey.computeIfAbsent(pair.key(rounds.keys), _ -> new ArrayList<>(1))
                         .add(pair);
@@ -151,18 +166,9 @@ public final class HeldWalk {
         }
         List<Pair> wanted = new ArrayList<>();
         nextKey = take(byKey, limit, wanted);
-        Map<Pair, HeldPair> replies = new TreeMap<>();
+        Map<Pair, Hold> replies = new TreeMap<>();
         rounds.whenAnswered(() -> held.addAll(replies.values()));
-        for (Pair pair : wanted) {
-            long key = pair.key(rounds.keys);
-            rounds.askOwnerOf(key, ReadOp.PAIR, (in, _) -> {
-                        if (in.bool()) {
-                            replies.put(pair, HeldPair.read(in));
-                        }
-                    })
-                    .i64(key)
-                    .blob(PairRecord.name(pair.a(), pair.b()));
-        }
+        wanted.forEach(pair -> pair.ifHeld(rounds, hold -> replies.put(pair, hold)));
     }
 
     /** Empty if there are too many for the profile to list. */

@@ -1,18 +1,38 @@
 package io.idgraph.graph.query;
 
 import io.idgraph.graph.identifier.Identifier;
+import io.idgraph.graph.result.Hold;
+import io.idgraph.graph.state.PairRecord;
 import io.idgraph.graph.table.Keys;
 import java.util.Comparator;
+import java.util.function.Consumer;
 
 /** Two identifiers, the stronger first. Pairs of stronger types come first, since they are the better evidence. */
 public record Pair(Identifier a, Identifier b) implements Comparable<Pair> {
-    private static final Comparator<Pair> ORDER = Comparator.comparing((Pair pair) -> pair.a.kind())
-            .thenComparing(pair -> pair.b.kind())
+    private static final Comparator<Pair> ORDER = Comparator.comparing((Pair pair) -> pair.a.countsAs())
+            .thenComparing(pair -> pair.b.countsAs())
             .thenComparing(Pair::a)
             .thenComparing(Pair::b);
 
     public static Pair of(Identifier one, Identifier other) {
-        return one.compareTo(other) < 0 ? new Pair(one, other) : new Pair(other, one);
+        return Identifier.STRONGEST_FIRST.compare(one, other) < 0 ? new Pair(one, other) : new Pair(other, one);
+    }
+
+    /** The pair as the pair table spells it, so that it is equal to itself in any other spelling. */
+    public static Pair canonical(Identifier one, Identifier other) {
+        return of(one.canonical(), other.canonical());
+    }
+
+    /** Asks the pair table, and calls the taker if the pair is held. */
+    public void ifHeld(Rounds rounds, Consumer<Hold> taker) {
+        long key = key(rounds.keys);
+        rounds.askOwnerOf(key, ReadOp.PAIR, (in, _) -> {
+                    if (in.bool()) {
+                        taker.accept(Hold.read(in));
+                    }
+                })
+                .i64(key)
+                .blob(PairRecord.name(a.packed(), 0, b.packed(), 0));
     }
 
     long key(Keys keys) {

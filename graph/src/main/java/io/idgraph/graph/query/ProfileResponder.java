@@ -13,6 +13,8 @@ import io.idgraph.graph.slice.ProfileReader;
 import io.idgraph.graph.slice.Slice;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -63,16 +65,20 @@ final class ProfileResponder {
     private void answerFor(
             @Nullable Profile profile, ByteReader targets, Detail detail, ByteReader arguments, ByteWriter out) {
         ByteWriter isMember = new ByteWriter(16);
+        IntArrayList allFound = new IntArrayList();
         int found = IdentifierList.ABSENT;
         while (profile != null && targets.hasMore()) {
             int member = ownOnly(profile, Target.findIn(profile, targets));
             isMember.bool(member != IdentifierList.ABSENT);
             found = Math.max(found, member);
+            if (detail == Detail.SPELLINGS && member != IdentifierList.ABSENT) {
+                allFound.add(member);
+            }
         }
         out.bool(found != IdentifierList.ABSENT);
         if (profile != null && found != IdentifierList.ABSENT) {
             out.blob(isMember.toBytes()).varint(profile.version());
-            writeDetail(detail, profile, found, arguments, out);
+            writeDetail(detail, profile, found, allFound, arguments, out);
         }
     }
 
@@ -87,7 +93,8 @@ final class ProfileResponder {
         return unpacker.reader.fetch(slice, handle) ? unpacker.reader.unpack(unpacker.spare) : null;
     }
 
-    private void writeDetail(Detail detail, Profile profile, int member, ByteReader arguments, ByteWriter out) {
+    private void writeDetail(
+            Detail detail, Profile profile, int member, IntList allFound, ByteReader arguments, ByteWriter out) {
         switch (detail) {
             case VIEW -> writeView(profile, false, out.bool(true));
             case VIEW_WITH_MEMBERS -> {
@@ -114,6 +121,8 @@ final class ProfileResponder {
             }
             case HELD_PARTNERS -> writeIfListed(heldPartners(profile, member), out);
             case HELD_PAIRS -> writeIfListed(endsOfHeldPairs(profile), out);
+            case SPELLINGS ->
+                out.list(allFound.intStream().mapToObj(profile.members()::get).toList(), Identifier::writeTo);
             case TALLY -> ProfileTally.write(profile, arguments.list(ByteReader::string), out);
         }
     }

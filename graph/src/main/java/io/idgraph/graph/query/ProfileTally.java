@@ -36,6 +36,12 @@ public record ProfileTally(long id, long splitAt, int size, int linkedPairs, Map
         return countOwnType(kind.type());
     }
 
+    /** Repairs are made only under the current rules, which do not ask. */
+    @Override
+    public int countHashes(Kind kind) {
+        return 0;
+    }
+
     @Override
     public int countOwnType(String type) {
         return countsByType.getOrDefault(type, 0);

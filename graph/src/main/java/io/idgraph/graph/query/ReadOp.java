@@ -22,6 +22,7 @@ public enum ReadOp {
         LINKS,
         HELD_PARTNERS,
         HELD_PAIRS,
+        SPELLINGS,
         TALLY
     }
 }

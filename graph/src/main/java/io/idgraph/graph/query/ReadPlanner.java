@@ -124,6 +124,7 @@ public final class ReadPlanner {
     public ScatterGather<HeldPage> held(@Nullable Identifier identifier, @Nullable String cursor, int limit) {
         Rounds rounds = rounds();
         HeldWalk walk = new HeldWalk(rounds, Cursors.parse(cursor, Keys.END), pageSize(limit));
+        walk.findAddressesAfterwards();
         if (identifier == null) {
             walk.listAllBut(List.of());
         } else {

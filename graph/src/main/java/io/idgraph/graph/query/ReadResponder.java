@@ -6,7 +6,7 @@ import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.lookup.LookupEntry;
 import io.idgraph.graph.lookup.LookupKey;
 import io.idgraph.graph.profile.ProfileIds;
-import io.idgraph.graph.result.HeldPair;
+import io.idgraph.graph.result.Hold;
 import io.idgraph.graph.slice.Slice;
 import io.idgraph.graph.state.Blocklist;
 import io.idgraph.graph.state.Home;
@@ -84,7 +84,7 @@ public final class ReadResponder {
 
     private static void writePair(Slice slice, long key, byte[] name, ByteWriter out) {
         byte[] value = slice.pair(key, name);
-        out.optional(value == null ? null : PairRecord.heldPair(name, value), HeldPair::writeTo);
+        out.optional(value == null ? null : PairRecord.hold(name, value), Hold::writeTo);
     }
 
     private static BlockedPage blockedPage(Blocklist blocklist, int from, int limit) {

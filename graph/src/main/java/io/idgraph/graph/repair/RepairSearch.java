@@ -23,6 +23,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -87,7 +88,10 @@ public final class RepairSearch {
         }
         Sweep sweep = backlog.sweep();
         if (sweepPage != null) {
-            sweepPage.held().forEach(pair -> candidates.add(new Pair(pair.a(), pair.b()), sweep.splitFrom()));
+            sweepPage
+                    .held()
+                    .forEach(hold ->
+                            candidates.add(Pair.of(hold.pair().a(), hold.pair().b()), sweep.splitFrom()));
         }
         RepairProgress progress = new RepairProgress(
                 backlog.piecesDone() + done,
@@ -97,11 +101,11 @@ public final class RepairSearch {
         candidates.findLinkable(linkable -> repairs = new Repairs(events(backlog.suspects(), linkable), progress));
     }
 
-    private EventBatch events(List<Identifier> suspects, List<Pair> linkable) {
+    private EventBatch events(List<Identifier> suspects, SortedMap<Pair, Long> linkable) {
         EventBatch.Builder events = new EventBatch.Builder();
         suspects.forEach(hub -> events.add(Op.BLOCK, BLOCK_ID, 0, List.of(hub)));
-        linkable.forEach(
-                pair -> events.add(Op.RETRY, RETRY_ID_PREFIX + rounds.position, 0, List.of(pair.a(), pair.b())));
+        linkable.forEach((pair, mark) ->
+                events.add(Op.RETRY, RETRY_ID_PREFIX + rounds.position, mark, List.of(pair.a(), pair.b())));
         return events.build();
     }
 
@@ -112,7 +116,7 @@ public final class RepairSearch {
         }
         List<Pair> pairs = new ArrayList<>();
         for (int ends = in.count(); ends > 0; ends -= 2) {
-            pairs.add(Pair.of(Identifier.read(in), Identifier.read(in)));
+            pairs.add(Pair.canonical(Identifier.read(in), Identifier.read(in)));
         }
         return Optional.of(pairs);
     }

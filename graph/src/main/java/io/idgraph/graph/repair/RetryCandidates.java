@@ -5,6 +5,7 @@ import io.idgraph.graph.identifier.Kind;
 import io.idgraph.graph.placement.Placement;
 import io.idgraph.graph.policy.Limits;
 import io.idgraph.graph.policy.Policy;
+import io.idgraph.graph.query.Addresses;
 import io.idgraph.graph.query.Finder;
 import io.idgraph.graph.query.Finding;
 import io.idgraph.graph.query.Pair;
@@ -13,6 +14,8 @@ import io.idgraph.graph.query.ReadOp;
 import io.idgraph.graph.query.ReadOp.Detail;
 import io.idgraph.graph.query.Rounds;
 import io.idgraph.graph.query.Target;
+import io.idgraph.graph.result.Hold;
+import io.idgraph.graph.result.HoldReason;
 import io.idgraph.wire.ByteWriter;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -21,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 
@@ -52,10 +56,12 @@ final class RetryCandidates {
         return candidates.size();
     }
 
-    /** Hands over the pairs, strongest first, once the slices have answered. */
-    void findLinkable(Consumer<List<Pair>> taker) {
-        rounds.whenAnswered(() -> taker.accept(
-                candidates.keySet().stream().filter(this::couldLink).toList()));
+    /** Hands over the pairs, strongest first and each with its mark, once the slices have answered. */
+    void findLinkable(Consumer<SortedMap<Pair, Long>> taker) {
+        List<Hold> holds = new ArrayList<>();
+        rounds.whenAnswered(() -> handOver(holds, taker));
+        rounds.whenAnswered(() ->
+                candidates.keySet().stream().filter(this::couldLink).forEach(pair -> pair.ifHeld(rounds, holds::add)));
         List<String> types = new ArrayList<>(List.of(Kind.LOGIN.type(), Kind.EMAIL.type()));
         types.addAll(policy.limits().keySet());
         byte[] arguments = new ByteWriter().strings(types).toBytes();
@@ -64,6 +70,18 @@ final class RetryCandidates {
             profiles.computeIfAbsent(pair.a(), end -> lookUp(finder, end));
             profiles.computeIfAbsent(pair.b(), end -> lookUp(finder, end));
         }
+    }
+
+    /** An unconfirmed pair waits for a person, or for another day's link. */
+    private void handOver(List<Hold> holds, Consumer<SortedMap<Pair, Long>> taker) {
+        holds.removeIf(hold -> hold.pair().reason() == HoldReason.UNCONFIRMED);
+        Addresses.find(rounds, holds, addresses -> {
+            SortedMap<Pair, Long> marks = new TreeMap<>();
+            for (Hold hold : addresses.respelt()) {
+                marks.put(Pair.of(hold.pair().a(), hold.pair().b()), Objects.requireNonNullElse(hold.ts(), 0L));
+            }
+            taker.accept(marks);
+        });
     }
 
     private Finding<ProfileTally> lookUp(Finder<ProfileTally> finder, Identifier end) {
@@ -89,6 +107,10 @@ final class RetryCandidates {
         }
         boolean weakEnd =
                 limits.isWeak(pair.a().packed(), 0) || limits.isWeak(pair.b().packed(), 0);
-        return (a.id() == b.id() ? limits.reasonWithin(a) : limits.reasonBetween(a, b, weakEnd)) == null;
+        return a.id() == b.id()
+                ? limits.reasonWithin(a) == null
+                : limits.reasonBetween(a, b, weakEnd) == null
+                        && !limits.needsConfirming(
+                                pair.a().countsAs(), a, pair.b().countsAs(), b);
     }
 }

@@ -11,8 +11,15 @@ import java.util.Map;
  * @param from the profile IDs before the event
  * @param to the profile IDs after it
  * @param moved each identifier that is new or has another ID now, with that ID
+ * @param removed the hashes whose addresses have become known, and are under {@code moved}
  */
-public record Change(long position, Kind kind, List<String> from, List<String> to, Map<Identifier, String> moved) {
+public record Change(
+        long position,
+        Kind kind,
+        List<String> from,
+        List<String> to,
+        Map<Identifier, String> moved,
+        List<Identifier> removed) {
     /** How many profiles became how many. */
     public enum Kind {
         CREATED,

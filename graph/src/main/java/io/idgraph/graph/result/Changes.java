@@ -18,11 +18,15 @@ import java.util.Map;
  * The stored form of {@link Change}s, which lie end to end. Numbers are varints, and IDs are their counters.
  *
  * <pre>
- * change   the position; the number of IDs before, and those IDs; a group for each ID after; 0
+ * change   the position; the number of IDs before, and those IDs; a group for each ID after; perhaps the removed; 0
  * group    the ID; the number of identifiers that moved to it, and those identifiers
+ * removed  a group whose ID is REMOVED
  * </pre>
  */
 public final class Changes {
+    /** Above every counter. */
+    private static final long REMOVED = 1L << 48;
+
     private Changes() {}
 
     public static List<Change> decode(Keys keys, byte[] changes) {
@@ -58,12 +62,17 @@ public final class Changes {
         List<String> from = in.list(_ -> ids.text(in.varint()));
         List<String> to = new ArrayList<>();
         Map<Identifier, String> moved = new LinkedHashMap<>();
+        List<Identifier> removed = List.of();
         for (long counter = in.varint(); counter != ProfileIds.NONE; counter = in.varint()) {
+            if (counter == REMOVED) {
+                removed = in.list(Identifier::read);
+                continue;
+            }
             String id = ids.text(counter);
             to.add(id);
             in.list(Identifier::read).forEach(identifier -> moved.put(identifier, id));
         }
-        return new Change(position, kind(from.size(), to.size()), from, to, moved);
+        return new Change(position, kind(from.size(), to.size()), from, to, moved, removed);
     }
 
     private static Change.Kind kind(int before, int after) {
@@ -102,13 +111,23 @@ public final class Changes {
         }
 
         /** The identifiers that the surviving ID has gained lie end to end. */
-        public void grownOrMerged(long position, LongList formerIds, long id, int gainedCount, ByteWriter gained) {
+        public void grownOrMerged(
+                long position,
+                LongList formerIds,
+                long id,
+                int gainedCount,
+                ByteWriter gained,
+                List<Identifier> removed) {
             out.varint(position).varint(formerIds.size());
             for (int i = 0; i < formerIds.size(); i++) {
                 out.varint(formerIds.getLong(i));
             }
             out.varint(id).varint(gainedCount).reserve(gained.size() + TAIL_BYTES);
-            out.raw(gained.array(), 0, gained.size()).varint(ProfileIds.NONE);
+            out.raw(gained.array(), 0, gained.size());
+            if (!removed.isEmpty()) {
+                out.varint(REMOVED).list(removed, Identifier::writeTo);
+            }
+            out.varint(ProfileIds.NONE);
         }
 
         public void beginSplit(long position, long id) {

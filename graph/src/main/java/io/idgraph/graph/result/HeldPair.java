@@ -1,16 +1,12 @@
 package io.idgraph.graph.result;
 
 import io.idgraph.graph.identifier.Identifier;
-import io.idgraph.wire.ByteReader;
-import io.idgraph.wire.ByteWriter;
 
 /** A held pair, the stronger identifier first, with the reason from its last try. */
 public record HeldPair(Identifier a, Identifier b, HoldReason reason) {
-    public static HeldPair read(ByteReader in) {
-        return new HeldPair(Identifier.read(in), Identifier.read(in), in.constant(HoldReason.values()));
-    }
-
-    public void writeTo(ByteWriter out) {
-        out.raw(a.packed()).raw(b.packed()).constant(reason);
+    /** The pair with these ends, in either order. */
+    public static HeldPair of(Identifier one, Identifier other, HoldReason reason) {
+        boolean inOrder = Identifier.STRONGEST_FIRST.compare(one, other) < 0;
+        return new HeldPair(inOrder ? one : other, inOrder ? other : one, reason);
     }
 }

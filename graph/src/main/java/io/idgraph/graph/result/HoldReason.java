@@ -8,7 +8,8 @@ public enum HoldReason {
     PROFILE_SIZE,
     EDGE_LIMIT,
     TYPE_LIMIT,
-    SHARED;
+    SHARED,
+    UNCONFIRMED;
 
     private final String text = name().toLowerCase(Locale.ROOT);
 

@@ -86,7 +86,7 @@ public final class Outcomes {
         List<HeldPair> pairs = new ArrayList<>();
         while (holds.hasMore()) {
             int places = holds.u8();
-            pairs.add(new HeldPair(
+            pairs.add(HeldPair.of(
                     ends.get(places / Event.IDENTIFIERS_MAX),
                     ends.get(places % Event.IDENTIFIERS_MAX),
                     holds.constant(REASONS)));
@@ -124,7 +124,7 @@ public final class Outcomes {
         private final ByteWriter out = new ByteWriter();
         private final ByteWriter heldPairs = new ByteWriter();
         private final ByteWriter heldEnds = new ByteWriter();
-        private final IntArrayList heldEndOffsets = new IntArrayList();
+        private final IntArrayList heldEndNumbers = new IntArrayList();
         private int count;
 
         public void start(long firstPosition) {
@@ -133,11 +133,21 @@ public final class Outcomes {
             count = 0;
         }
 
+        /**
+         * Gives a place to an end of a held pair, by a number that tells it from the event's other ends. Each is written
+         * once. Written for each pair, the outcomes could be fifteen times their batch.
+         */
+        public int placeOf(int number, byte[] array, int offset, int length) {
+            if (!heldEndNumbers.contains(number)) {
+                heldEndNumbers.add(number);
+                heldEnds.raw(array, offset, length);
+            }
+            return heldEndNumbers.indexOf(number);
+        }
+
         /** Notes a held pair for the event that is added next. */
-        public void noteHeld(byte[] array, int a, int lengthA, int b, int lengthB, HoldReason reason) {
-            heldPairs
-                    .u8(placeOf(array, a, lengthA) * Event.IDENTIFIERS_MAX + placeOf(array, b, lengthB))
-                    .constant(reason);
+        public void noteHeld(int placeA, int placeB, HoldReason reason) {
+            heldPairs.u8(placeA * Event.IDENTIFIERS_MAX + placeB).constant(reason);
         }
 
         public void add(Status status) {
@@ -145,9 +155,9 @@ public final class Outcomes {
             count++;
             if (status == Status.HELD) {
                 // An event has so few identifiers that their count is a varint of one byte.
-                out.varint(1 + heldEnds.size() + heldPairs.size()).u8(heldEndOffsets.size());
+                out.varint(1 + heldEnds.size() + heldPairs.size()).u8(heldEndNumbers.size());
                 out.raw(heldEnds.array(), 0, heldEnds.size()).raw(heldPairs.array(), 0, heldPairs.size());
-                heldEndOffsets.clear();
+                heldEndNumbers.clear();
                 heldEnds.resize(0);
                 heldPairs.resize(0);
             }
@@ -160,15 +170,6 @@ public final class Outcomes {
 
         public Outcomes build() {
             return new Outcomes(count, out.u8(END_OF_RUN).toBytes());
-        }
-
-        /** Each end is written once. Written for each pair, the outcomes could be fifteen times their batch. */
-        private int placeOf(byte[] array, int offset, int length) {
-            if (!heldEndOffsets.contains(offset)) {
-                heldEndOffsets.add(offset);
-                heldEnds.raw(array, offset, length);
-            }
-            return heldEndOffsets.indexOf(offset);
         }
     }
 }

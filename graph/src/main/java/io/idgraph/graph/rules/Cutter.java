@@ -1,6 +1,6 @@
 package io.idgraph.graph.rules;
 
-import io.idgraph.graph.identifier.PackedIdentifier;
+import io.idgraph.graph.policy.Edition;
 import io.idgraph.graph.profile.Edges;
 import io.idgraph.graph.profile.Holds.PairState;
 import io.idgraph.graph.profile.IdentifierList;
@@ -84,11 +84,11 @@ final class Cutter {
         if (edge == Edges.ABSENT) {
             PairRecord before = pairs.read(a, b);
             PairState state = before.state() == PairState.NONE ? PairState.NONE : PairState.FORMER;
-            pairs.write(a, b, before.state(), new PairRecord(state, null, Math.max(before.mark(), ts)));
+            pairs.write(a, b, before.state(), PairRecord.retracted(state, Math.max(before.mark(), ts)));
             return;
         }
         Edges edges = a.profile().edges();
-        pairs.write(a, b, PairState.NONE, new PairRecord(PairState.FORMER, null, Math.max(edges.mark(edge), ts)));
+        pairs.write(a, b, PairState.NONE, PairRecord.retracted(PairState.FORMER, Math.max(edges.mark(edge), ts)));
         profiles.willChange(a.draft());
         edges.remove(edge);
         looseEndsOf(a).add(a.member);
@@ -105,11 +105,16 @@ final class Cutter {
         End other = new End();
         steps.repeat(neighbours.degree(blocked.member), i -> {
             int member = neighbours.neighbour(blocked.member, i);
-            other.pointAt(members.array(), members.offset(member), members.length(member), members.hash(member));
+            other.pointAt(
+                    members.array(),
+                    members.offset(member),
+                    members.length(member),
+                    members.hash(member),
+                    home.edition());
             other.placeIn(blocked.draft(), member);
-            boolean stronger = PackedIdentifier.compare(blocked.array, blocked.offset, other.array, other.offset) < 0;
-            PairRecord held = PairRecord.held(HoldReason.BLOCKED, edges.mark(neighbours.edge(blocked.member, i)));
-            pairs.write(stronger ? blocked : other, stronger ? other : blocked, PairState.NONE, held);
+            long mark = edges.mark(neighbours.edge(blocked.member, i));
+            PairRecord held = PairRecord.held(HoldReason.BLOCKED, mark, home.edition() == Edition.CURRENT);
+            pairs.write(blocked, other, PairState.NONE, held);
             loose.add(member);
         });
         steps.once(() -> edges.isolate(blocked.member));

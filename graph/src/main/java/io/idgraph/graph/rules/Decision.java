@@ -18,6 +18,6 @@ record Decision(
     static Decision over(Home home, Slice slice, Outcomes.Builder outcomes, Changes.Writer changes, Work work) {
         ProfileStore profiles = new ProfileStore(home, slice, work);
         PairStore pairs = new PairStore(home, slice, profiles, work);
-        return new Decision(home, new Workspace(slice, profiles), profiles, pairs, outcomes, changes, work);
+        return new Decision(home, new Workspace(home, slice, profiles), profiles, pairs, outcomes, changes, work);
     }
 }

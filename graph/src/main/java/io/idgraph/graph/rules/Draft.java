@@ -1,7 +1,7 @@
 package io.idgraph.graph.rules;
 
 import io.idgraph.graph.profile.Profile;
-import io.idgraph.graph.table.Keys;
+import io.idgraph.graph.state.Home;
 
 /** A profile that the current event is working on. Reused from one event to the next. */
 final class Draft {
@@ -18,8 +18,11 @@ final class Draft {
     long handle;
     boolean changed;
 
-    Draft(Keys keys) {
-        spare = new Profile(keys);
+    private final Home home;
+
+    Draft(Home home) {
+        this.home = home;
+        spare = new Profile(home.keys());
         profile = spare;
     }
 
@@ -27,7 +30,7 @@ final class Draft {
         handle = storedHandle;
         profile = stored;
         changed = false;
-        lineage.startFrom(stored);
+        lineage.startFrom(stored, home.edition());
     }
 
     void openEmpty() {

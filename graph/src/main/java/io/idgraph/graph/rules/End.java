@@ -3,6 +3,7 @@ package io.idgraph.graph.rules;
 import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.identifier.Kind;
 import io.idgraph.graph.identifier.PackedIdentifier;
+import io.idgraph.graph.policy.Edition;
 import io.idgraph.graph.profile.Edges;
 import io.idgraph.graph.profile.Profile;
 import java.util.Objects;
@@ -19,16 +20,20 @@ final class End {
     int length;
     long key;
 
+    /** What it counts as. */
+    Kind kind = Kind.OTHER;
+
     @Nullable
     Draft draft;
 
     int member;
 
-    void pointAt(byte[] newArray, int newOffset, int newLength, long newKey) {
+    void pointAt(byte[] newArray, int newOffset, int newLength, long newKey, Edition edition) {
         array = newArray;
         offset = newOffset;
         length = newLength;
         key = newKey;
+        kind = edition.kindOf(array, offset);
         draft = null;
     }
 
@@ -59,8 +64,16 @@ final class End {
         return draft().profile;
     }
 
-    Kind kind() {
-        return PackedIdentifier.kind(array, offset);
+    /** Whether the event spells an email otherwise than its profile does. */
+    boolean differsFromMember() {
+        return exists() && profile().members().kind(member) != PackedIdentifier.kind(array, offset);
+    }
+
+    /** Takes its member's spelling, so that no result depends on the event's. */
+    void spellAsMember() {
+        array = profile().members().get(member).packed();
+        offset = 0;
+        length = array.length;
     }
 
     Identifier identifier() {

@@ -1,9 +1,14 @@
 package io.idgraph.graph.rules;
 
+import io.idgraph.graph.identifier.Identifier;
+import io.idgraph.graph.identifier.Kind;
+import io.idgraph.graph.policy.Edition;
 import io.idgraph.graph.profile.Profile;
 import io.idgraph.graph.profile.ProfileIds;
 import io.idgraph.wire.ByteWriter;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
  * A public ID, and what it has gained in the current event. It is kept apart from the profile because in a merge the
@@ -17,6 +22,9 @@ final class Lineage {
     /** The identifiers that have this ID now and did not before, end to end. */
     final ByteWriter gained = new ByteWriter();
 
+    /** The hashes whose addresses the event has brought. */
+    final List<Identifier> replacedHashes = new ArrayList<>(0);
+
     int gainedCount;
     long id;
     /** The age of the owner that the ID table has for this ID. */
@@ -24,11 +32,13 @@ final class Lineage {
     /** The size under which the ID may be among the largest profiles. */
     int recordedSize;
 
-    void startFrom(Profile profile) {
+    void startFrom(Profile profile, Edition edition) {
         startNew();
         id = profile.id();
         formerIds.add(id);
-        recordedOwnerAge = profile.age(profile.owner());
+        // A hashed phone may have been the owner until the upgrade, which wrote nothing.
+        boolean inDoubt = edition == Edition.CURRENT && profile.countHashes(Kind.PHONE) > 0;
+        recordedOwnerAge = inDoubt ? NO_OWNER : profile.age(edition.ownerOf(profile));
         recordedSize = profile.size();
     }
 
@@ -39,6 +49,13 @@ final class Lineage {
         formerIds.clear();
         gained.resize(0);
         gainedCount = 0;
+        replacedHashes.clear();
+    }
+
+    void gainAddress(Identifier address) {
+        address.writeTo(gained);
+        gainedCount++;
+        replacedHashes.add(address.canonical());
     }
 
     /** A lost ID never comes back within an event, so all members of the losing side have moved for good. */
@@ -48,5 +65,6 @@ final class Lineage {
         }
         lostProfile.writeMembers(gained);
         gainedCount += lostProfile.size();
+        replacedHashes.addAll(lost.replacedHashes);
     }
 }

@@ -1,15 +1,21 @@
 package io.idgraph.graph.rules;
 
+import io.idgraph.graph.event.EventCursor;
+import io.idgraph.graph.event.Flags;
 import io.idgraph.graph.event.Op;
+import io.idgraph.graph.identifier.HashedEmails;
+import io.idgraph.graph.policy.Edition;
 import io.idgraph.graph.policy.Limits;
 import io.idgraph.graph.profile.Edges;
 import io.idgraph.graph.profile.Holds.PairState;
+import io.idgraph.graph.profile.Marks;
 import io.idgraph.graph.result.Changes;
 import io.idgraph.graph.result.HoldReason;
 import io.idgraph.graph.result.Outcomes;
 import io.idgraph.graph.result.Status;
 import io.idgraph.graph.state.Home;
 import io.idgraph.graph.state.PairRecord;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** The events that try pairs, and so may merge profiles: link, release and retry. */
@@ -35,15 +41,15 @@ final class Linker {
     }
 
     /** Applies the event that is in the workspace. */
-    void apply(Op op, long ts) {
-        if (op != Op.RETRY) {
-            createNewIdentifiers();
+    void apply(EventCursor event) {
+        for (int i = 0; event.op() != Op.RETRY && i < workspace.endCount(); i++) {
+            see(workspace.end(i), event.ts());
         }
         boolean anyHeld = false;
         boolean anyStale = false;
         for (int i = 0; i < workspace.endCount(); i++) {
             for (int j = i + 1; j < workspace.endCount(); j++) {
-                Status status = applyToPair(op, ts, workspace.end(i), workspace.end(j));
+                Status status = applyToPair(event, i, j);
                 anyHeld |= status == Status.HELD;
                 anyStale |= status == Status.STALE;
             }
@@ -52,18 +58,40 @@ final class Linker {
         outcomes.add(anyHeld ? Status.HELD : anyStale ? Status.STALE : Status.APPLIED);
     }
 
-    private void createNewIdentifiers() {
-        for (int i = 0; i < workspace.endCount(); i++) {
-            if (!workspace.end(i).exists()) {
-                workspace.create(workspace.end(i), home.counters().identifiers++);
+    /** What a link or release does to each identifier, whatever becomes of its pairs. */
+    private void see(End end, long ts) {
+        if (!end.exists()) {
+            workspace.create(end, home.counters().identifiers++);
+            if (HashedEmails.isAddress(end.array, end.offset)) {
+                home.blocklist().learnAddress(end.array, end.offset, end.length);
             }
+        } else if (end.differsFromMember()) {
+            learnAddress(end);
+        }
+        if (home.edition() == Edition.CURRENT
+                && (end.draft().isUnborn() || ts > end.profile().seen(end.member))) {
+            profiles.willChange(end.draft());
+            end.profile().raiseSeen(end.member, ts);
         }
     }
 
-    private Status applyToPair(Op op, long ts, End a, End b) {
+    private void learnAddress(End end) {
+        profiles.willChange(end.draft());
+        end.profile().respell(end.member, end.array, end.offset, end.length);
+        end.draft().lineage.gainAddress(end.identifier());
+        home.blocklist().learnAddress(end.array, end.offset, end.length);
+        home.busiestHubs().rename(end.profile().age(end.member), end.identifier());
+    }
+
+    private Status applyToPair(EventCursor event, int first, int second) {
+        End a = workspace.end(first);
+        End b = workspace.end(second);
+        Op op = event.op();
+        boolean marks = op == Op.LINK || (op == Op.RELEASE && home.edition() == Edition.CURRENT);
+        long ts = marks ? event.ts() : Marks.NONE;
         int edge = a.edgeTo(b);
         if (edge != Edges.ABSENT) {
-            if (op == Op.LINK && ts > a.profile().edges().mark(edge)) {
+            if (ts > a.profile().edges().mark(edge)) {
                 profiles.willChange(a.draft());
                 a.profile().edges().raiseMark(edge, ts);
             }
@@ -75,19 +103,20 @@ final class Linker {
             case RETRY -> before.state() == PairState.HELD;
             default -> true;
         };
-        HoldReason reason = tried ? tryPair(op, a, b, before, op == Op.LINK ? ts : before.mark()) : before.reason();
+        HoldReason reason = tried ? tryPair(event, a, b, before, Math.max(ts, before.mark())) : before.reason();
         if (reason != null) {
-            outcomes.noteHeld(a.array, a.offset, a.length, b.offset, b.length, reason);
+            int placeA = outcomes.placeOf(first, a.array, a.offset, a.length);
+            outcomes.noteHeld(placeA, outcomes.placeOf(second, b.array, b.offset, b.length), reason);
             return Status.HELD;
         }
         return tried ? Status.APPLIED : Status.STALE;
     }
 
     /** Links the pair and returns null, or holds it and returns why. */
-    private @Nullable HoldReason tryPair(Op op, End a, End b, PairRecord before, long mark) {
-        HoldReason reason = reasonToHold(op, a, b);
+    private @Nullable HoldReason tryPair(EventCursor event, End a, End b, PairRecord before, long mark) {
+        HoldReason reason = reasonToHold(event, a, b, before);
         if (reason != null) {
-            pairs.write(a, b, before.state(), PairRecord.held(reason, mark));
+            pairs.write(a, b, before.state(), PairRecord.held(reason, mark, before.wasLinked()));
         } else {
             pairs.remove(a, b, before);
             if (!a.sharesProfileWith(b)) {
@@ -97,13 +126,13 @@ final class Linker {
             a.profile().link(a.member, b.member, mark);
         }
         if (before.state() == PairState.NONE) {
-            hubs.noteNewPartner(a, b.kind());
-            hubs.noteNewPartner(b, a.kind());
+            hubs.noteNewPartner(a, b.kind);
+            hubs.noteNewPartner(b, a.kind);
         }
         return reason;
     }
 
-    private @Nullable HoldReason reasonToHold(Op op, End a, End b) {
+    private @Nullable HoldReason reasonToHold(EventCursor event, End a, End b, PairRecord before) {
         if (isBlocked(a) || isBlocked(b)) {
             return HoldReason.BLOCKED;
         }
@@ -111,11 +140,24 @@ final class Linker {
         if (a.sharesProfileWith(b)) {
             return limits.reasonWithin(a.profile());
         }
-        if (op == Op.RELEASE) {
+        if (event.op() == Op.RELEASE) {
             return limits.capBetween(a.profile(), b.profile());
         }
         boolean weakEnd = limits.isWeak(a.array, a.offset) || limits.isWeak(b.array, b.offset);
-        return limits.reasonBetween(a.profile(), b.profile(), weakEnd);
+        HoldReason reason = limits.reasonBetween(a.profile(), b.profile(), weakEnd);
+        boolean inDoubt = reason == null && limits.needsConfirming(a.kind, a.profile(), b.kind, b.profile());
+        return inDoubt && !confirms(event, before) ? HoldReason.UNCONFIRMED : reason;
+    }
+
+    /** A gift is sent once, but a person's own address comes again another day. */
+    private static boolean confirms(EventCursor event, PairRecord before) {
+        return event.op() == Op.LINK
+                && (event.is(Flags.CONFIRMED)
+                        || (before.state() == PairState.HELD && day(before.mark()) < day(event.ts())));
+    }
+
+    private static long day(long ts) {
+        return Math.floorDiv(ts, TimeUnit.DAYS.toMillis(1));
     }
 
     private boolean isBlocked(End end) {
@@ -126,7 +168,9 @@ final class Linker {
     /** The better owner's ID survives; apart from that, the smaller profile moves into the larger. */
     private void merge(Draft a, Draft b) {
         boolean onlyOneIsStored = a.isUnborn() != b.isUnborn();
-        boolean aKeepsId = onlyOneIsStored ? b.isUnborn() : a.profile.ownerRank() < b.profile.ownerRank();
+        boolean aKeepsId = onlyOneIsStored
+                ? b.isUnborn()
+                : home.edition().ownerRank(a.profile) < home.edition().ownerRank(b.profile);
         boolean aIsHost = onlyOneIsStored ? b.isUnborn() : a.profile.size() >= b.profile.size();
         Draft host = aIsHost ? a : b;
         Draft guest = aIsHost ? b : a;
@@ -170,7 +214,13 @@ final class Linker {
                 changes.created(position, draft.profile);
             } else if (draft.lineage.gainedCount > 0) {
                 Lineage lineage = draft.lineage;
-                changes.grownOrMerged(position, lineage.formerIds, lineage.id, lineage.gainedCount, lineage.gained);
+                changes.grownOrMerged(
+                        position,
+                        lineage.formerIds,
+                        lineage.id,
+                        lineage.gainedCount,
+                        lineage.gained,
+                        lineage.replacedHashes);
             }
         }
         for (int i = 0; i < workspace.endCount(); i++) {

@@ -75,7 +75,7 @@ final class LookAhead {
             Scouted one = window[scouted];
             one.settled = settled != null && settled.get(one.event.index());
             if (!one.settled) {
-                want(one.hashWeakest(keys), scouted);
+                want(one.hashLead(keys), scouted);
             }
         }
         unsettled = wantedCount;
@@ -98,21 +98,23 @@ final class LookAhead {
             Scouted one = window[place];
             if ((ofEveryEvent || one.likelyProfile == Slice.NO_HANDLE) && !one.settled) {
                 newProfiles += one.likelyProfile == Slice.NO_HANDLE ? 1 : 0;
-                wantStronger(one, place);
+                wantOthers(one, place);
             }
         }
         fetchWanted();
         touchPlacesOfNewProfiles(newProfiles);
     }
 
-    private void wantStronger(Scouted one, int place) {
-        int stronger = one.event.identifierCount() - 1;
-        if (wantedCount + stronger > wanted.length) {
+    private void wantOthers(Scouted one, int place) {
+        int count = one.event.identifierCount();
+        if (wantedCount + count - 1 > wanted.length) {
             fetchWanted();
         }
         long[] eventKeys = one.keys(keys);
-        for (int i = 0; i < stronger; i++) {
-            want(eventKeys[i], place);
+        for (int i = 0; i < count; i++) {
+            if (i != one.lead) {
+                want(eventKeys[i], place);
+            }
         }
     }
 

@@ -1,6 +1,8 @@
 package io.idgraph.graph.rules;
 
+import io.idgraph.graph.policy.Edition;
 import io.idgraph.graph.profile.Holds.PairState;
+import io.idgraph.graph.profile.Marks;
 import io.idgraph.graph.slice.Slice;
 import io.idgraph.graph.state.EarlyRetractions;
 import io.idgraph.graph.state.Home;
@@ -8,7 +10,7 @@ import io.idgraph.graph.state.PairRecord;
 
 /**
  * The pairs that are held or retracted. Linked pairs are not here but in their profile. Each write also updates what
- * the two ends know of each other, and the tenant's count of held pairs. The stronger end always comes first.
+ * the two ends know of each other, and the tenant's count of held pairs.
  */
 final class PairStore {
     private final Home home;
@@ -41,28 +43,29 @@ final class PairStore {
         if (record.state() == PairState.NONE) {
             home.earlyRetractions().add(keyOf(a, b));
         }
-        changeState(a, b, before, record.state());
+        changeState(a, b, before, record.state(), record.mark());
     }
 
     /** Removes the record of a pair that is being linked. */
     void remove(End a, End b, PairRecord record) {
         if (record.isStored()) {
             slice.deletePair(keyOf(a, b), nameOf(a, b));
-            changeState(a, b, record.state(), PairState.NONE);
+            changeState(a, b, record.state(), PairState.NONE, Marks.NONE);
         }
     }
 
-    private void changeState(End a, End b, PairState from, PairState to) {
+    private void changeState(End a, End b, PairState from, PairState to, long mark) {
         if (from != to) {
             home.counters().heldPairs += (to == PairState.HELD ? 1 : 0) - (from == PairState.HELD ? 1 : 0);
-            tell(a, b, from, to);
-            tell(b, a, from, to);
+            long counted = home.edition() == Edition.CURRENT ? mark : Marks.NONE;
+            tell(a, b, counted, from, to);
+            tell(b, a, counted, from, to);
         }
     }
 
-    private void tell(End end, End partner, PairState from, PairState to) {
+    private void tell(End end, End partner, long mark, PairState from, PairState to) {
         profiles.willChange(end.draft());
-        end.profile().holds().change(end.member, partner.array, partner.offset, from, to);
+        end.profile().holds().change(end.member, partner.array, partner.offset, partner.kind, mark, from, to);
     }
 
     private static boolean hasUnlinkedPairs(End end) {
@@ -70,7 +73,7 @@ final class PairStore {
     }
 
     private static byte[] nameOf(End a, End b) {
-        return PairRecord.name(a.array, a.offset, a.length, b.array, b.offset, b.length);
+        return PairRecord.name(a.array, a.offset, b.array, b.offset);
     }
 
     private long keyOf(End a, End b) {

@@ -1,5 +1,7 @@
 package io.idgraph.graph.rules;
 
+import io.idgraph.graph.event.Event;
+import io.idgraph.graph.policy.Edition;
 import io.idgraph.graph.profile.IdentifierList;
 import io.idgraph.graph.profile.PackedProfile;
 import io.idgraph.graph.profile.Profile;
@@ -41,6 +43,16 @@ final class ProfileStore {
             sliceOf(draft.handle).beforeChange(draft.handle);
         }
         draft.changed = true;
+    }
+
+    /** Gives the members of a profile from before the upgrade their seen times. No redelivery can be later. */
+    void giveSeenTimes(Draft draft) {
+        if (home.edition() == Edition.CURRENT && !draft.profile.hasSeen()) {
+            willChange(draft);
+            for (int member = 0; member < draft.profile.members().slots(); member++) {
+                draft.profile.raiseSeen(member, home.policy().upgradedAt() + Event.AHEAD_MILLIS_MAX);
+            }
+        }
     }
 
     /** Stores a draft if it has changed. Its member numbers mean nothing afterwards. */
@@ -122,15 +134,18 @@ final class ProfileStore {
             largest.remove(lineage.id, lineage.recordedSize);
             if (largest.admits(profile.size())) {
                 largest.put(new TopList.Entry(
-                        lineage.id, profile.size(), profile.members().get(profile.owner())));
+                        lineage.id,
+                        profile.size(),
+                        profile.members().get(home.edition().ownerOf(profile))));
             }
         }
     }
 
     private void recordOwner(Lineage lineage, Profile profile) {
-        long age = profile.age(profile.owner());
+        int owner = home.edition().ownerOf(profile);
+        long age = profile.age(owner);
         if (age != lineage.recordedOwnerAge) {
-            slice.putId(lineage.id, profile.members().hash(profile.owner()), age);
+            slice.putId(lineage.id, profile.members().hash(owner), age);
         }
     }
 }

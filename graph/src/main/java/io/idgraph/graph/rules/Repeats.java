@@ -2,6 +2,7 @@ package io.idgraph.graph.rules;
 
 import io.idgraph.graph.event.Event;
 import io.idgraph.graph.event.EventCursor;
+import io.idgraph.graph.policy.Edition;
 import io.idgraph.graph.profile.Edges;
 import io.idgraph.graph.profile.IdentifierList;
 import io.idgraph.graph.profile.Marks;
@@ -13,7 +14,7 @@ import io.idgraph.wire.ByteWriter;
 
 /**
  * Recognises a link whose pairs are all linked already. Nine live events in ten are such repeats; they can only raise
- * marks, and are handled here without unpacking the profile or allocating.
+ * marks and seen times, and are handled here without unpacking the profile or allocating.
  */
 public final class Repeats {
     private final ProfileReader reader = new ProfileReader();
@@ -27,7 +28,7 @@ public final class Repeats {
      * @param marks if it is, gets the members whose marks rise, which may be none, from {@link Marks#writeMembers}
      */
     public boolean check(Slice slice, long handle, EventCursor link, ByteWriter marks) {
-        boolean repeat = isRepeat(slice, handle, link);
+        boolean repeat = isRepeat(slice, handle, link, Edition.CURRENT);
         if (repeat) {
             Marks.writeMembers(members, marksRise ? link.identifierCount() : 0, marks);
         }
@@ -35,8 +36,8 @@ public final class Repeats {
     }
 
     /** Applies the link if it is a repeat within this profile, and returns whether it was. */
-    boolean apply(Slice slice, long handle, EventCursor link) {
-        if (!isRepeat(slice, handle, link)) {
+    boolean apply(Slice slice, long handle, EventCursor link, Edition edition) {
+        if (!isRepeat(slice, handle, link, edition)) {
             return false;
         }
         if (marksRise) {
@@ -52,26 +53,26 @@ public final class Repeats {
         return true;
     }
 
-    private boolean isRepeat(Slice slice, long handle, EventCursor link) {
+    private boolean isRepeat(Slice slice, long handle, EventCursor link, Edition edition) {
         if (!PackedProfile.holdsMark(link.ts()) || !reader.fetch(slice, handle)) {
             return false;
+        }
+        if (edition == Edition.CURRENT && !reader.hasSeen()) {
+            return false; // The record has yet to be given room for them.
         }
         int count = link.identifierCount();
         packedMembers = 0;
         // Weakest first, because that is the one most likely to be new.
         for (int i = count - 1; i >= 0; i--) {
-            members[i] = reader.indexOf(link.array(), link.identifierOffset(i), link.identifierLength(i));
+            members[i] = reader.indexOfKnown(link.array(), link.identifierOffset(i), link.identifierLength(i));
             if (members[i] == IdentifierList.ABSENT) {
                 return false;
             }
             packedMembers |= 1L << members[i];
         }
-        if (count == 1) {
-            marksRise = false;
-            return true;
-        }
+
         Profile live = reader.live();
-        return live == null ? allLinkedInRecord(count, link.ts()) : allLinked(live.edges(), count, link.ts());
+        return live == null ? allLinkedInRecord(count, link.ts()) : allLinked(live, count, link.ts());
     }
 
     private boolean allLinkedInRecord(int count, long ts) {
@@ -81,9 +82,11 @@ public final class Repeats {
         return PackedProfile.countEdges(record, 0, packedMembers) == count * (count - 1) / 2;
     }
 
-    private boolean allLinked(Edges edges, int count, long ts) {
+    private boolean allLinked(Profile live, int count, long ts) {
+        Edges edges = live.edges();
         marksRise = false;
         for (int i = 0; i < count; i++) {
+            marksRise |= live.hasSeen() && live.seen(members[i]) < ts;
             for (int j = i + 1; j < count; j++) {
                 int edge = edges.find(members[i], members[j]);
                 if (edge == Edges.ABSENT) {

@@ -5,6 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.event.EventCursor;
 import io.idgraph.graph.event.Op;
+import io.idgraph.graph.identifier.HashedEmails;
+import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.result.Changes;
 import io.idgraph.graph.result.Decided;
 import io.idgraph.graph.result.Outcomes;
@@ -15,6 +17,7 @@ import io.idgraph.graph.table.Keys;
 import io.idgraph.graph.table.OpHash;
 import io.idgraph.wire.ByteWriter;
 import io.idgraph.wire.MalformedException;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
@@ -68,13 +71,17 @@ public final class Rules {
                 : new Rules(home, slice).run(batch, firstEvent, settledRepeats, workBudget);
     }
 
-    /** What an event other than a link is remembered by: its op, ID and identifiers, but not its time. */
+    /** What an event other than a link is remembered by: its op, ID and identifiers, but not its time or spelling. */
     public static OpHash opHash(Keys keys, EventCursor event) {
-        int start = event.identifierOffset(0);
         ByteWriter name = new ByteWriter()
                 .constant(event.op())
-                .blob(Objects.requireNonNull(event.id()).getBytes(UTF_8))
-                .raw(event.array(), start, event.identifierOffset(event.identifierCount()) - start);
+                .blob(Objects.requireNonNull(event.id()).getBytes(UTF_8));
+        Identifier[] identifiers = new Identifier[event.identifierCount()];
+        Arrays.setAll(identifiers, i -> event.identifier(i).canonical());
+        Arrays.sort(identifiers);
+        for (Identifier identifier : identifiers) {
+            identifier.writeTo(name);
+        }
         return keys.op(name.array(), 0, name.size());
     }
 
@@ -131,7 +138,7 @@ public final class Rules {
     private boolean applyRepeat(EventCursor event, long handle) {
         return event.op() == Op.LINK
                 && handle != Slice.NO_HANDLE
-                && repeats.apply(home.giantsOr(slice, handle), handle, event);
+                && repeats.apply(home.giantsOr(slice, handle), handle, event, home.edition());
     }
 
     private void applyInFull(EventCursor event, long[] identifierKeys) {
@@ -159,11 +166,27 @@ public final class Rules {
             Objects.requireNonNull(steps).once(() -> loadAndApply(decision, event, identifierKeys));
             return;
         }
+        prepare(decision, event.op());
         switch (event.op()) {
-            case LINK, RELEASE, RETRY -> linker(decision).apply(event.op(), event.ts());
+            case LINK, RELEASE, RETRY -> linker(decision).apply(event);
             case UNLINK -> cutter(decision).unlink(event.ts());
             case BLOCK -> cutter(decision).block();
             case UNBLOCK -> unblock(decision.workspace());
+        }
+    }
+
+    /** Only a link or a release teaches a profile an address. */
+    private static void prepare(Decision decision, Op op) {
+        Workspace workspace = decision.workspace();
+        for (int i = 0; i < workspace.endCount(); i++) {
+            End end = workspace.end(i);
+            boolean teaches = (op == Op.LINK || op == Op.RELEASE) && HashedEmails.isAddress(end.array, end.offset);
+            if (!teaches && end.differsFromMember()) {
+                end.spellAsMember();
+            }
+        }
+        for (int i = 0; op != Op.UNBLOCK && i < workspace.draftCount(); i++) {
+            decision.profiles().giveSeenTimes(workspace.draft(i));
         }
     }
 

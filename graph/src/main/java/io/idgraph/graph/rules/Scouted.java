@@ -2,6 +2,7 @@ package io.idgraph.graph.rules;
 
 import io.idgraph.graph.event.Event;
 import io.idgraph.graph.event.EventCursor;
+import io.idgraph.graph.identifier.HashedEmails;
 import io.idgraph.graph.slice.Slice;
 import io.idgraph.graph.table.Keys;
 
@@ -15,24 +16,33 @@ final class Scouted {
     /** The profile in which the event was a likely repeat a moment ago, or {@link Slice#NO_HANDLE}. */
     long likelyProfile;
 
-    /** The key of each identifier, though at first only the weakest's. */
+    /** The key of each identifier, though at first only the {@link #lead}'s. */
     private final long[] keys = new long[Event.IDENTIFIERS_MAX];
 
     private boolean hashed;
+
+    /** The identifier that is looked up first: the weakest whose key costs no SHA-256, if there is one. */
+    int lead;
 
     Scouted(EventCursor event) {
         this.event = event;
     }
 
     /** Must come first for each event. */
-    long hashWeakest(Keys hashes) {
+    long hashLead(Keys hashes) {
         hashed = false;
-        return hash(hashes, event.identifierCount() - 1);
+        lead = event.identifierCount() - 1;
+        while (lead > 0 && HashedEmails.isAddress(event.array(), event.identifierOffset(lead))) {
+            lead--;
+        }
+        return hash(hashes, lead);
     }
 
     long[] keys(Keys hashes) {
-        for (int i = 0; !hashed && i < event.identifierCount() - 1; i++) {
-            hash(hashes, i);
+        for (int i = 0; !hashed && i < event.identifierCount(); i++) {
+            if (i != lead) {
+                hash(hashes, i);
+            }
         }
         hashed = true;
         return keys;

@@ -36,7 +36,7 @@ final class Splitter {
         profiles = decision.profiles();
         changes = decision.changes();
         work = decision.work();
-        leaving = new Draft(home.keys());
+        leaving = new Draft(home);
     }
 
     void beginEvent() {
@@ -70,7 +70,7 @@ final class Splitter {
         draft.openStored(draft.handle, stayer);
         profiles.willChange(draft);
         leaving.openEmpty();
-        leaving.lineage.startFrom(leaver);
+        leaving.lineage.startFrom(leaver, home.edition());
         stayer.takeBackTwin();
         moveOut(new Pieces(stayer, IntList.of()), members);
         steps.once(() -> {
@@ -89,12 +89,12 @@ final class Splitter {
             endsTogether |= countEnds(draft) > 1;
             return;
         }
-        long ownerRank = draft.profile.ownerRank();
+        long ownerRank = home.edition().ownerRank(draft.profile);
         changes.beginSplit(home.counters().position, draft.lineage.id);
         steps.repeat(pieces.leavingCount(), i -> splitOff(draft, pieces, pieces.leaving(i), ownerRank));
         steps.once(() -> {
             draft.profile.replaceLostOwner();
-            savePiece(draft, draft.profile.ownerRank() == ownerRank);
+            savePiece(draft, home.edition().ownerRank(draft.profile) == ownerRank);
             changes.endSplit();
             endsTogether |= countEnds(draft) > 1;
         });
@@ -142,7 +142,7 @@ final class Splitter {
 
     private void saveLeaving(Draft draft, long ownerRank) {
         endsTogether |= releaseMovedEnds(draft) > 1;
-        boolean keepsId = leaving.profile.ownerRank() == ownerRank;
+        boolean keepsId = home.edition().ownerRank(leaving.profile) == ownerRank;
         if (keepsId) {
             Lineage owners = draft.lineage;
             draft.lineage = leaving.lineage;
@@ -169,7 +169,7 @@ final class Splitter {
         if (!home.policy().autoRepair() || piece.heldEnds() == 0) {
             return;
         }
-        Identifier owner = piece.members().get(piece.owner());
+        Identifier owner = piece.members().get(home.edition().ownerOf(piece));
         if (!home.blocklist().isBlocked(owner)) {
             piece.setSplitAt(home.counters().position);
             home.repairs().add(new RepairQueue.Piece(owner, home.counters().position));

@@ -6,6 +6,8 @@ import io.idgraph.graph.profile.IdentifierList;
 import io.idgraph.graph.profile.Profile;
 import io.idgraph.graph.slice.ProfileReader;
 import io.idgraph.graph.slice.Slice;
+import io.idgraph.graph.state.Home;
+import it.unimi.dsi.fastutil.objects.ObjectArrays;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -13,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The current event's identifiers, and the profiles they are in. */
 final class Workspace {
+    private final Home home;
     private final Slice slice;
     private final ProfileStore store;
     private final ProfileReader reader = new ProfileReader();
@@ -23,12 +26,13 @@ final class Workspace {
     private int endCount;
     private int draftCount;
 
-    Workspace(Slice slice, ProfileStore store) {
+    Workspace(Home home, Slice slice, ProfileStore store) {
+        this.home = home;
         this.slice = slice;
         this.store = store;
     }
 
-    /** Looks up each of the event's identifiers. */
+    /** Looks up each of the event's identifiers, and puts them in order of strength. */
     void load(EventCursor event, long[] keys) {
         draftCount = 0;
         endCount = event.identifierCount();
@@ -36,10 +40,14 @@ final class Workspace {
             if (ends[i] == null) {
                 ends[i] = new End();
             }
-            ends[i].pointAt(event.array(), event.identifierOffset(i), event.identifierLength(i), keys[i]);
+            ends[i].pointAt(
+                    event.array(), event.identifierOffset(i), event.identifierLength(i), keys[i], home.edition());
             locate(ends[i]);
             if (ends[i].exists() && ends[i].profile().twin() != null) {
                 placeInItsTwin(ends[i]);
+            }
+            for (int place = i; place > 0 && ends[place].kind.compareTo(ends[place - 1].kind) < 0; place--) {
+                ObjectArrays.swap(ends, place, place - 1);
             }
         }
     }
@@ -161,7 +169,7 @@ final class Workspace {
 
     private Draft takeDraft() {
         if (draftCount == drafts.size()) {
-            drafts.add(new Draft(slice.keys()));
+            drafts.add(new Draft(home));
         }
         return drafts.get(draftCount++);
     }

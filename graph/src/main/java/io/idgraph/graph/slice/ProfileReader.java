@@ -1,5 +1,7 @@
 package io.idgraph.graph.slice;
 
+import io.idgraph.graph.identifier.HashedEmails;
+import io.idgraph.graph.identifier.Kind;
 import io.idgraph.graph.profile.IdentifierList;
 import io.idgraph.graph.profile.PackedProfile;
 import io.idgraph.graph.profile.Profile;
@@ -70,6 +72,24 @@ public final class ProfileReader {
         int member = live.members().indexOf(array, offset, length);
         live = member == IdentifierList.ABSENT ? live : live.holderOf(member);
         return member;
+    }
+
+    /** Like {@link #indexOf}, but an address is absent while the profile knows only its hash. */
+    public int indexOfKnown(byte[] array, int offset, int length) {
+        if (!HashedEmails.isAddress(array, offset)) {
+            return indexOf(array, offset, length);
+        }
+        if (live == null) {
+            return PackedProfile.indexOfSpelling(record.array(), 0, array, offset, offset + length);
+        }
+        IdentifierList members = live.members();
+        int member = indexOf(array, offset, length);
+        return member != IdentifierList.ABSENT && members.kind(member) == Kind.EMAIL ? member : IdentifierList.ABSENT;
+    }
+
+    /** Whether the members of the profile fetched last have seen times. */
+    public boolean hasSeen() {
+        return live == null ? PackedProfile.hasSeen(record.array(), 0) : live.hasSeen();
     }
 
     private ByteReader reader() {

@@ -78,6 +78,14 @@ public final class Blocklist {
         everUnblocked.set(number);
     }
 
+    /** Lists an email by its address from now on, if it is listed at all. */
+    public void learnAddress(byte[] array, int offset, int length) {
+        int number = identifiers.indexOf(array, offset, length);
+        if (number != IdentifierList.ABSENT) {
+            identifiers.respell(number, array, offset, length);
+        }
+    }
+
     public int size() {
         return identifiers.size();
     }

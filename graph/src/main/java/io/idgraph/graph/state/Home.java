@@ -1,5 +1,6 @@
 package io.idgraph.graph.state;
 
+import io.idgraph.graph.policy.Edition;
 import io.idgraph.graph.policy.Limits;
 import io.idgraph.graph.policy.Policy;
 import io.idgraph.graph.policy.PolicyChange;
@@ -51,6 +52,7 @@ public final class Home implements AutoCloseable {
     private LookupCoverage lookupCoverage = LookupCoverage.NONE;
     private Policy policy = Policy.DEFAULT;
     private Limits limits = new Limits(policy);
+    private boolean hasOwnPolicy;
 
     public Home(Keys keys, Memory memory) {
         giants = new Slice(keys, memory);
@@ -110,16 +112,26 @@ public final class Home implements AutoCloseable {
         return policy;
     }
 
+    public Edition edition() {
+        return policy.edition();
+    }
+
     public Counts counts() {
         return new Counts(counters.identifiers, counters.profiles, counters.heldPairs);
     }
 
     /** Why {@link #changePolicy} would turn this change down, in words for the user, or null if it would not. */
     public @Nullable String objectionTo(PolicyChange change) {
-        if (counters.identifiers > 0 && !Objects.equals(change.applyTo(policy).phoneRegion(), policy.phoneRegion())) {
+        Policy before = policyBefore(change);
+        Policy after = change.applyTo(before);
+        if (counters.identifiers > 0 && !Objects.equals(after.phoneRegion(), before.phoneRegion())) {
             return "phone_region cannot change once the tenant has identifiers";
         }
-        return change.objectionGiven(policy);
+        boolean namesAny = counters.identifiers > 0 || blocklist.size() > 0 || !earlyRetractions.isEmpty();
+        if (namesAny && after.hashedEmails() != before.hashedEmails()) {
+            return "hashed_emails cannot change once the tenant has identifiers, blocks or retractions";
+        }
+        return change.objectionGiven(before);
     }
 
     /** Takes the next position. Returns false, and does nothing, if there is an {@link #objectionTo} the change. */
@@ -128,7 +140,7 @@ public final class Home implements AutoCloseable {
             return false;
         }
         counters.position++;
-        setPolicy(change.applyTo(policy));
+        setPolicy(change.applyTo(policyBefore(change)));
         if (!policy.autoRepair()) {
             blocklist.forgetSuspects();
             repairs.clear();
@@ -246,7 +258,12 @@ public final class Home implements AutoCloseable {
         return limits;
     }
 
+    private Policy policyBefore(PolicyChange change) {
+        return hasOwnPolicy ? policy : Policy.defaultOf(change.writtenUnder());
+    }
+
     private void setPolicy(Policy newPolicy) {
+        hasOwnPolicy = true;
         policy = newPolicy;
         limits = new Limits(newPolicy);
     }

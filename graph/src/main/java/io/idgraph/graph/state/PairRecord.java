@@ -1,9 +1,12 @@
 package io.idgraph.graph.state;
 
+import io.idgraph.graph.identifier.HashedEmails;
 import io.idgraph.graph.identifier.Identifier;
+import io.idgraph.graph.identifier.PackedIdentifier;
 import io.idgraph.graph.profile.Holds.PairState;
 import io.idgraph.graph.profile.Marks;
 import io.idgraph.graph.result.HeldPair;
+import io.idgraph.graph.result.Hold;
 import io.idgraph.graph.result.HoldReason;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
@@ -14,33 +17,55 @@ import org.jspecify.annotations.Nullable;
  * has {@link PairState#NONE}: it makes nobody a partner.
  *
  * @param reason null unless the pair is held
+ * @param wasLinked whether it has been held ever since a block cut it. It is stored last, and only if true
  */
-public record PairRecord(PairState state, @Nullable HoldReason reason, long mark) {
-    public static final PairRecord NEVER_SEEN = new PairRecord(PairState.NONE, null, Marks.NONE);
+public record PairRecord(PairState state, @Nullable HoldReason reason, long mark, boolean wasLinked) {
+    public static final PairRecord NEVER_SEEN = retracted(PairState.NONE, Marks.NONE);
 
     private static final PairState[] STATES = PairState.values();
     private static final HoldReason[] REASONS = HoldReason.values();
 
-    public static PairRecord held(HoldReason reason, long mark) {
-        return new PairRecord(PairState.HELD, reason, mark);
+    public static PairRecord held(HoldReason reason, long mark, boolean wasLinked) {
+        return new PairRecord(PairState.HELD, reason, mark, wasLinked);
     }
 
-    /** The pair with this name and value in the pair table, or null if it is retracted. */
-    public static @Nullable HeldPair heldPair(byte[] name, byte[] value) {
-        HoldReason reason = of(value).reason;
+    public static PairRecord retracted(PairState state, long mark) {
+        return new PairRecord(state, null, mark, false);
+    }
+
+    /** The pair with this name and value in the pair table, in its canonical spelling, or null if it is retracted. */
+    public static @Nullable Hold hold(byte[] name, byte[] value) {
+        PairRecord record = of(value);
+        if (record.reason == null) {
+            return null;
+        }
         ByteReader ends = new ByteReader(name);
-        return reason == null ? null : new HeldPair(Identifier.read(ends), Identifier.read(ends), reason);
+        HeldPair pair = HeldPair.of(Identifier.read(ends), Identifier.read(ends), record.reason);
+        return new Hold(pair, record.mark == Marks.NONE ? null : record.mark, record.wasLinked);
     }
 
-    /** A pair's name in the pair table. */
-    public static byte[] name(Identifier stronger, Identifier weaker) {
-        return name(stronger.packed(), 0, stronger.packed().length, weaker.packed(), 0, weaker.packed().length);
+    /** A pair's name in the pair table: the canonical spellings of its ends, in the stored order. */
+    public static byte[] name(byte[] a, int offsetA, byte[] b, int offsetB) {
+        byte[] hash = HashedEmails.canonical(a, offsetA);
+        if (hash != null) {
+            return name(b, offsetB, hash, 0);
+        }
+        if (HashedEmails.isAddress(b, offsetB) || PackedIdentifier.compare(a, offsetA, b, offsetB) > 0) {
+            return name(b, offsetB, a, offsetA);
+        }
+        int lengthA = PackedIdentifier.length(a, offsetA);
+        int lengthB = PackedIdentifier.length(b, offsetB);
+        return new ByteWriter(lengthA + lengthB)
+                .raw(a, offsetA, lengthA)
+                .raw(b, offsetB, lengthB)
+                .array();
     }
 
     public static PairRecord of(byte[] value) {
         ByteReader in = new ByteReader(value);
         PairState state = in.constant(STATES);
-        return new PairRecord(state, state == PairState.HELD ? in.constant(REASONS) : null, in.zigzag());
+        HoldReason reason = state == PairState.HELD ? in.constant(REASONS) : null;
+        return new PairRecord(state, reason, in.zigzag(), in.hasMore() && in.bool());
     }
 
     public boolean isStored() {
@@ -48,17 +73,11 @@ public record PairRecord(PairState state, @Nullable HoldReason reason, long mark
     }
 
     public byte[] toBytes() {
-        ByteWriter out = new ByteWriter(12).constant(state);
+        ByteWriter out = new ByteWriter(13).constant(state);
         if (reason != null) {
             out.constant(reason);
         }
-        return out.zigzag(mark).toBytes();
-    }
-
-    public static byte[] name(byte[] a, int offsetA, int lengthA, byte[] b, int offsetB, int lengthB) {
-        return new ByteWriter(lengthA + lengthB)
-                .raw(a, offsetA, lengthA)
-                .raw(b, offsetB, lengthB)
-                .array();
+        out.zigzag(mark);
+        return (wasLinked ? out.bool(true) : out).toBytes();
     }
 }

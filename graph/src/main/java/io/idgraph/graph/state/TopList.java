@@ -51,6 +51,11 @@ public final class TopList {
         updateFloor();
     }
 
+    /** Shows another identifier for something, if it is listed. */
+    public void rename(long key, Identifier identifier) {
+        entries.replaceAll(entry -> entry.key == key ? new Entry(key, entry.count, identifier) : entry);
+    }
+
     /** Takes something off the list if it is there. Its count, or a higher one, spares most calls the search. */
     public void remove(long key, long count) {
         int place = count + 1 >= floor ? placeOf(key) : -1;

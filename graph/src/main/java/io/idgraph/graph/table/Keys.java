@@ -4,6 +4,7 @@ import com.dynatrace.hash4j.hashing.HashValue128;
 import com.dynatrace.hash4j.hashing.Hasher128;
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
+import io.idgraph.graph.identifier.HashedEmails;
 
 /**
  * A tenant's keyed hashes. Every record has a key of 48 bits, whose top 32 are its <i>point</i> and decide its shard.
@@ -59,8 +60,11 @@ public final class Keys {
         return seed;
     }
 
+    /** An address has the key of its hash, if the two are one identifier. */
     public long identifier(byte[] packed, int offset, int length) {
-        return shorten(shortHash.hashBytesToLong(packed, offset, length));
+        byte[] hash = HashedEmails.canonical(packed, offset);
+        return shorten(
+                hash == null ? shortHash.hashBytesToLong(packed, offset, length) : shortHash.hashBytesToLong(hash));
     }
 
     public long identifier(byte[] packed) {

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.idgraph.graph.event.Event;
 import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.event.Op;
-import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.policy.PolicyChange;
 import io.idgraph.graph.profile.Profile;
 import io.idgraph.graph.result.Changes;
@@ -17,6 +16,7 @@ import io.idgraph.graph.slice.Table;
 import io.idgraph.graph.state.Home;
 import io.idgraph.graph.table.Keys;
 import io.idgraph.graph.table.Memory;
+import io.idgraph.testkit.model.Identifiers;
 import io.idgraph.wire.ByteReader;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -165,6 +165,10 @@ class EpochTest {
     @Test
     void anEpochThatVersion1SavedHalfRunIsFinished() {
         start(1, new Keys(1));
+        for (Home each : List.of(home, spread.home)) {
+            each.changePolicy(PolicyChange.NONE.underFirstEdition());
+            each.skipTo(0, 0); // The saved run is of a tenant without a policy entry.
+        }
         submit(List.of(event(Op.LINK, 10, "login:a", "cookie:b"), event(Op.LINK, 11, "login:c", "cookie:d")));
         Slice slice = new Slice(home.keys(), spread.memory);
         LocalTenant.drain(whole.scan(), slice::apply);
@@ -272,16 +276,24 @@ class EpochTest {
             String[] names = random.ints(0, identifiers)
                     .distinct()
                     .limit(op.fewestIdentifiers() + random.nextInt(3))
-                    .mapToObj(n -> TYPES[n % TYPES.length] + ":" + n)
+                    .mapToObj(this::spell)
                     .toArray(String[]::new);
             event = new Event(
                     op,
                     "e" + sent.size(),
                     ts,
-                    Arrays.stream(names).map(Identifier::of).toList());
+                    Arrays.stream(names).map(LocalTenant::identifier).toList());
         }
         sent.add(event);
         return event;
+    }
+
+    private String spell(int number) {
+        String name = TYPES[number % TYPES.length] + ":" + number;
+        if (!name.startsWith("email:")) {
+            return name;
+        }
+        return random.nextInt(3) == 0 ? name + "@example.com" : Identifiers.hashed(name + "@example.com");
     }
 
     private Op anyOp() {
@@ -294,6 +306,9 @@ class EpochTest {
 
     private static Event event(Op op, long ts, String... identifiers) {
         return new Event(
-                op, "e" + ts, ts, Arrays.stream(identifiers).map(Identifier::of).toList());
+                op,
+                "e" + ts,
+                ts,
+                Arrays.stream(identifiers).map(LocalTenant::identifier).toList());
     }
 }

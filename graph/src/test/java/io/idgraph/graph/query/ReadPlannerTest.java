@@ -41,7 +41,7 @@ class ReadPlannerTest {
         Explanation why = tenant.read(reads -> reads.explain(Identifier.of("cookie:c"), Identifier.of("login:a")));
 
         assertThat(why.path()).map(Identifier::toString).containsExactly("cookie:c", "device:d", "login:a");
-        assertThat(why.links()).extracting(Link::ts).containsExactly(null, 7L);
+        assertThat(why.links()).extracting(Link::ts).containsExactly(9L, 7L);
     }
 
     @Test

@@ -5,9 +5,13 @@ import io.idgraph.graph.event.Event;
 import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.event.Op;
 import io.idgraph.graph.identifier.Identifier;
+import io.idgraph.graph.identifier.Normaliser;
 import io.idgraph.graph.placement.Placement;
 import io.idgraph.graph.placement.ScatterGather;
+import io.idgraph.graph.policy.Policy;
 import io.idgraph.graph.policy.PolicyChange;
+import io.idgraph.graph.profile.IdentifierList;
+import io.idgraph.graph.profile.Profile;
 import io.idgraph.graph.profile.ProfileView;
 import io.idgraph.graph.query.ProfileExport;
 import io.idgraph.graph.query.ReadPlanner;
@@ -16,6 +20,7 @@ import io.idgraph.graph.repair.RepairSearch;
 import io.idgraph.graph.repair.Repairs;
 import io.idgraph.graph.result.Decided;
 import io.idgraph.graph.result.HeldPair;
+import io.idgraph.graph.slice.ProfileReader;
 import io.idgraph.graph.slice.Scan;
 import io.idgraph.graph.slice.Slice;
 import io.idgraph.graph.slice.SliceContent;
@@ -56,7 +61,15 @@ public final class LocalTenant {
     }
 
     public static Event event(Op op, String id, long ts, String... identifiers) {
-        return new Event(op, id, ts, Stream.of(identifiers).map(Identifier::of).toList());
+        return new Event(
+                op, id, ts, Stream.of(identifiers).map(LocalTenant::identifier).toList());
+    }
+
+    /** As a new tenant packs it. */
+    public static Identifier identifier(String text) {
+        return text.startsWith("email:")
+                ? Normaliser.of(Policy.DEFAULT.spelling()).parse(text)
+                : Identifier.of(text);
     }
 
     public static PolicyChange maxProfileSize(int size) {
@@ -86,9 +99,27 @@ public final class LocalTenant {
     }
 
     public ProfileView resolve(String identifier) {
-        return read(reads -> reads.resolve(List.of(Identifier.of(identifier)), true))
+        return read(reads -> reads.resolve(List.of(identifier(identifier)), true))
                 .profiles()
                 .getFirst();
+    }
+
+    public long seen(String text) {
+        return seen(identifier(text));
+    }
+
+    /** No read shows a seen time yet, so this takes it from the record. */
+    public long seen(Identifier identifier) {
+        ProfileReader reader = new ProfileReader();
+        for (int i = 0, count = slice.candidates(keys.identifier(identifier.packed())); i < count; i++) {
+            reader.fetch(home.giantsOr(slice, slice.candidate(i)), slice.candidate(i));
+            Profile profile = reader.unpack(new Profile(keys));
+            int member = profile.members().indexOf(identifier);
+            if (member != IdentifierList.ABSENT) {
+                return profile.seen(member);
+            }
+        }
+        throw new AssertionError(identifier + " is unknown");
     }
 
     public List<ProfileView> export() {
@@ -105,7 +136,7 @@ public final class LocalTenant {
         while (page.cursor() != null) {
             String cursor = page.cursor();
             page = read(reads -> reads.held(identifier, cursor, pageSize));
-            held.addAll(page.held());
+            page.held().forEach(hold -> held.add(hold.pair()));
         }
         return held;
     }

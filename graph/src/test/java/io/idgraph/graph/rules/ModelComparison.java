@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.idgraph.graph.answer.Explanation;
 import io.idgraph.graph.answer.ProfileAnswer;
 import io.idgraph.graph.event.EventBatch;
+import io.idgraph.graph.event.Flags;
 import io.idgraph.graph.event.Op;
 import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.policy.PolicyChange;
@@ -19,6 +20,7 @@ import io.idgraph.graph.result.Counts;
 import io.idgraph.graph.result.Decided;
 import io.idgraph.graph.result.HeldPair;
 import io.idgraph.graph.result.Outcomes;
+import io.idgraph.graph.result.Status;
 import io.idgraph.graph.slice.Table;
 import io.idgraph.graph.table.Keys;
 import io.idgraph.graph.table.Memory;
@@ -43,6 +45,8 @@ import java.util.TreeSet;
  * batch in one piece, and is never restored from a checkpoint, must produce the same bytes.
  */
 final class ModelComparison {
+    private static final long SEEN_TIMES_END = 1L << 47;
+
     final Model model = new Model();
     /** How often each status, hold reason and kind of change has come up. */
     final Map<String, Integer> seen = new TreeMap<>();
@@ -52,6 +56,7 @@ final class ModelComparison {
     private final LocalTenant unbroken;
     private final Random random;
     private final Map<Long, String> idsByModelId = new HashMap<>();
+    private final Map<Identifier, Long> seenTimes = new HashMap<>();
     private final Set<String> idsGiven = new TreeSet<>();
 
     ModelComparison(Keys keys, Memory memory, Random random) {
@@ -66,9 +71,25 @@ final class ModelComparison {
         limits.putAll(policy.limits());
         List<String> weakTypes = List.copyOf(new TreeSet<>(policy.weakTypes()));
         var change = new PolicyChange(policy.maxProfileSize(), limits, weakTypes, policy.autoRepair(), null, null);
-        tenant.home.changePolicy(change);
-        unbroken.home.changePolicy(change);
+        if (policy.firstRules()) {
+            change = change.underFirstEdition();
+        } else {
+            if (model.policy().firstRules()) {
+                change(PolicyChange.upgrade(1));
+            }
+            change = change.withEmails(policy.confirmEmails(), policy.hashedEmails());
+        }
+        change(change);
         model.apply(tenant.home.position(), policy);
+    }
+
+    private void change(PolicyChange change) {
+        assertThat(tenant.home.changePolicy(change)).isTrue();
+        unbroken.home.changePolicy(change);
+    }
+
+    private Identifier identifier(String text) {
+        return model.policy().hashedEmails() ? LocalTenant.identifier(text) : Identifier.of(text);
     }
 
     void apply(List<Event> events) {
@@ -118,6 +139,8 @@ final class ModelComparison {
                         .map(Identifier::toString)
                         .collect(toSet()))
                 .isEqualTo(model.blocked());
+        seenTimes.forEach(
+                (identifier, ts) -> assertThat(tenant.seen(identifier)).isEqualTo(ts));
         idsByModelId.forEach((number, id) -> {
             ProfileAnswer answer = tenant.read(reads -> reads.profile(id, false));
             long leadsTo = model.profile(number).id();
@@ -127,17 +150,21 @@ final class ModelComparison {
     }
 
     void compareReads(String one, String other) {
-        List<Identifier> asked = List.of(Identifier.of(one), Identifier.of(other), Identifier.of(one));
+        List<Identifier> asked = List.of(identifier(one), identifier(other), identifier(one));
         assertThat(WholeResolution.resolve(tenant.home, tenant.slice, new ProfileIds(tenant.keys), asked))
                 .isEqualTo(tenant.read(reads -> reads.resolve(asked, false)));
-        assertThat(describe(tenant.resolve(one))).isEqualTo(describe(model.resolve(one)));
+        assertThat(describe(tenant.read(reads -> reads.resolve(asked, true))
+                        .profiles()
+                        .getFirst()))
+                .isEqualTo(describe(model.resolve(one)));
 
         Map<Pair, io.idgraph.testkit.model.HoldReason> held = new HashMap<>(model.heldPairs());
         held.keySet()
-                .removeIf(pair -> !pair.stronger().equals(one) && !pair.weaker().equals(one));
-        assertThat(describe(tenant.held(Identifier.of(one), 3))).isEqualTo(describe(held));
+                .removeIf(pair -> !pair.stronger().equals(model.shown(one))
+                        && !pair.weaker().equals(model.shown(one)));
+        assertThat(describe(tenant.held(identifier(one), 3))).isEqualTo(describe(held));
 
-        Explanation why = tenant.read(reads -> reads.explain(Identifier.of(one), Identifier.of(other)));
+        Explanation why = tenant.read(reads -> reads.explain(identifier(one), identifier(other)));
         assertThat(
                         why.path() == null
                                 ? OptionalInt.empty()
@@ -160,12 +187,18 @@ final class ModelComparison {
                 .as("%s at %d", event, position)
                 .isEqualTo(expected.status() + " " + describe(expected.held()) + expected.stillConnected());
         note(outcomes.status(i));
+        boolean sees = event.op().name().matches("LINK|RELEASE") && outcomes.status(i) != Status.DUPLICATE;
+        if (sees && model.policy().hashedEmails()) {
+            long ts = Math.clamp(event.ts(), 1 - SEEN_TIMES_END, SEEN_TIMES_END - 1);
+            event.identifiers().forEach(text -> seenTimes.merge(identifier(text).canonical(), ts, Math::max));
+        }
         outcomes.held(i).forEach(pair -> note(pair.reason()));
 
         List<Change> changes = changesOfStep.stream()
                 .filter(change -> change.position() == position)
                 .toList();
         changes.forEach(change -> note(change.kind()));
+        changes.forEach(change -> change.removed().forEach(_ -> seen.merge("RESPELT", 1, Integer::sum)));
         changes.forEach(change -> change.moved().forEach(this::learnId));
         assertThat(sorted(changes.stream().map(ModelComparison::describe).toList()))
                 .as("changes of %s at %d", event, position)
@@ -196,7 +229,7 @@ final class ModelComparison {
 
     private static String describe(Change change) {
         return change.kind() + " " + sorted(change.from()) + sorted(change.to())
-                + sorted(change.moved().entrySet());
+                + sorted(change.moved().entrySet()) + sorted(change.removed());
     }
 
     private String describe(io.idgraph.testkit.model.Change<Long> change) {
@@ -204,7 +237,8 @@ final class ModelComparison {
                 .collect(toMap(Map.Entry::getKey, entry -> String.valueOf(idsByModelId.get(entry.getValue()))));
         return change.kind() + " "
                 + sorted(change.from().stream().map(idsByModelId::get).toList())
-                + sorted(change.to().stream().map(idsByModelId::get).toList()) + sorted(moved.entrySet());
+                + sorted(change.to().stream().map(idsByModelId::get).toList()) + sorted(moved.entrySet())
+                + sorted(change.removed());
     }
 
     private static List<String> describe(List<HeldPair> held) {
@@ -223,12 +257,14 @@ final class ModelComparison {
         return items.stream().map(String::valueOf).sorted().toList();
     }
 
-    private static EventBatch pack(List<Event> events) {
+    private EventBatch pack(List<Event> events) {
         EventBatch.Builder batch = new EventBatch.Builder();
         for (Event event : events) {
             List<Identifier> identifiers =
-                    event.identifiers().stream().map(Identifier::of).toList();
-            batch.add(Op.valueOf(event.op().name()), event.id(), event.ts(), identifiers);
+                    event.identifiers().stream().map(this::identifier).toList();
+            int flags = event.confirmed() ? Flags.CONFIRMED : Flags.NONE;
+            batch.add(new io.idgraph.graph.event.Event(
+                    Op.valueOf(event.op().name()), event.id(), event.ts(), identifiers, flags));
         }
         return batch.build();
     }

@@ -3,6 +3,7 @@ package io.idgraph.graph.rules;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
+import io.idgraph.graph.policy.Edition;
 import io.idgraph.graph.policy.Policy;
 import io.idgraph.graph.policy.PolicyChange;
 import io.idgraph.wire.ByteReader;
@@ -25,7 +26,16 @@ class PolicyChangeTest {
 
         assertThat(changed)
                 .isEqualTo(new Policy(
-                        1000, Map.of("login", 1, "email", 5, "crm", 2), Policy.DEFAULT.weakTypes(), false, "US", 1));
+                        1000,
+                        Map.of("login", 1, "email", 5, "crm", 2),
+                        Policy.DEFAULT.weakTypes(),
+                        false,
+                        "US",
+                        1,
+                        true,
+                        true,
+                        Edition.CURRENT,
+                        0));
     }
 
     @Test

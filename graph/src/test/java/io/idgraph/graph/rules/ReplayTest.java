@@ -34,7 +34,7 @@ class ReplayTest {
     private static long checksum(int seed, boolean restores) {
         Random random = new Random(seed);
         LocalTenant tenant = new LocalTenant();
-        tenant.home.changePolicy(new PolicyChange(100_000, Map.of(), List.of(), false, null, null));
+        tenant.home.changePolicy(new PolicyChange(100_000, Map.of(), List.of(), false, null, null).underFirstEdition());
         for (int i = 1; i < GROUP_SIZE; i++) {
             for (int group = 0; group < GROUPS; group++) {
                 for (int links = 1 + random.nextInt(seed); links > 0; links--) {

@@ -8,6 +8,7 @@ import io.idgraph.graph.slice.Table;
 import io.idgraph.graph.table.Keys;
 import io.idgraph.graph.table.Memory;
 import io.idgraph.testkit.model.Event;
+import io.idgraph.testkit.model.Identifiers;
 import io.idgraph.testkit.model.Op;
 import io.idgraph.testkit.model.Policy;
 import io.idgraph.testkit.traffic.TinyWorld;
@@ -37,7 +38,9 @@ class RulesAgainstModelTest {
             TinyWorld world = new TinyWorld(seed, 0, 6 + random.nextInt(30));
             for (int batch = 0; batch < 40; batch++) {
                 if (batch % 10 == 0) {
-                    comparison.setPolicy(anyPolicy());
+                    // One tenant in four comes from an earlier release, and is upgraded halfway.
+                    Policy policy = anyPolicy().withEmails(random.nextInt(4) > 0, seed % 4 != 3);
+                    comparison.setPolicy(seed % 4 == 3 && batch < 20 ? policy.underFirstRules() : policy);
                 }
                 if (seed % 2 == 1 && batch % 10 == 5) {
                     comparison.moveGiantLine(1 + batch / 20);
@@ -56,9 +59,9 @@ class RulesAgainstModelTest {
         }
         assertThat(seen)
                 .contains("APPLIED", "HELD", "STALE", "DUPLICATE")
-                .contains("BLOCKED", "PROFILE_SIZE", "TYPE_LIMIT", "SHARED")
+                .contains("BLOCKED", "PROFILE_SIZE", "TYPE_LIMIT", "SHARED", "UNCONFIRMED")
                 .contains("CREATED", "GROWN", "MERGED", "SPLIT")
-                .contains("TWINS");
+                .contains("TWINS", "RESPELT");
     }
 
     @Test
@@ -117,21 +120,22 @@ class RulesAgainstModelTest {
         List<Event> build = new ArrayList<>();
         for (int i = 1; i < size; i++) {
             int other = i % 7 == 0 && i < size / 3 ? 0 : Math.max(0, i - 1 - random.nextInt(8) / 7);
-            build.add(Event.link(1, member(i), member(other)));
+            build.add(Event.link(1, spelt(i, 1), spelt(other, 1)));
             if (random.nextInt(size) < 12) {
                 joints.add(build.getLast().identifiers());
             }
         }
         comparison.apply(build);
-        joints.add(List.of(member(0), member(size / 2)));
-        joints.add(List.of(member(size / 4), member(size * 3 / 4), member(size - 1)));
+        joints.add(List.of(member(0), spelt(size / 2, 10)));
+        joints.add(List.of(spelt(size / 4, 5), spelt(size * 3 / 4, 5), spelt(size - 1, 5)));
         int stepsWithGiants = 0;
         for (int step = 2; step < steps; step++) {
             long ts = step;
             comparison.apply(Stream.generate(() -> anyEventAt(joints, ts))
                     .limit(1 + random.nextInt(4))
                     .toList());
-            comparison.compareReads(member(random.nextInt(size)), member(random.nextInt(size)));
+            comparison.apply(List.of(Event.link(ts, spelt(random.nextInt(size), 5))));
+            comparison.compareReads(spelt(random.nextInt(size), 5), spelt(random.nextInt(size), 5));
             stepsWithGiants += comparison.tenant.home.giants().size(Table.PROFILES) > 0 ? 1 : 0;
             if (random.nextInt(25) == 0) {
                 comparison.restart();
@@ -174,11 +178,20 @@ class RulesAgainstModelTest {
 
     private Event withAnyTime(Event event) {
         boolean odd = event.ts() == Event.NO_TS || random.nextInt(100) == 0;
-        long ts = odd ? ODD_TIMES[random.nextInt(ODD_TIMES.length)] : event.ts() - 50;
-        return new Event(event.op(), event.id(), ts, event.identifiers());
+        long ts = odd ? ODD_TIMES[random.nextInt(ODD_TIMES.length)] : event.ts();
+        return new Event(event.op(), event.id(), ts, event.identifiers(), event.confirmed());
     }
 
     private static String member(int number) {
         return (number % 4 == 3 ? "crm:" : "cookie:") + number;
+    }
+
+    /** Some members of large profiles are emails that begin as hashes. */
+    private String spelt(int number, int addressesInTen) {
+        if (number % 4 != 2) {
+            return member(number);
+        }
+        String address = "email:" + number + "@example.com";
+        return random.nextInt(10) < addressesInTen ? address : Identifiers.hashed(address);
     }
 }

@@ -8,6 +8,7 @@ import io.idgraph.cluster.api.IdentityService;
 import io.idgraph.cluster.history.LogEntry;
 import io.idgraph.graph.event.Event;
 import io.idgraph.graph.event.Flags;
+import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.result.Change;
 import io.idgraph.server.http.JsonFields;
 import io.idgraph.server.http.Response;
@@ -98,6 +99,9 @@ record FeedCalls(Tenants tenants, ReadShares shares) {
         switch (entry) {
             case LogEntry.OfPolicy change -> {
                 json.writeStringField("op", "policy");
+                if (change.isUpgrade()) {
+                    json.writeNumberField("ts", change.policy().upgradedAt());
+                }
                 PolicyJson.write(json, change.policy());
             }
             case LogEntry.OfEvent saved -> {
@@ -105,7 +109,12 @@ record FeedCalls(Tenants tenants, ReadShares shares) {
                 json.writeStringField("op", event.op().text());
                 json.writeStringField("id", event.id());
                 json.writeNumberField("ts", event.ts());
-                JsonParts.texts(json, "identifiers", event.identifiers());
+                JsonParts.texts(
+                        json,
+                        "identifiers",
+                        event.identifiers().stream()
+                                .sorted(Identifier.STRONGEST_FIRST)
+                                .toList());
                 if (event.is(Flags.CONFIRMED)) {
                     json.writeBooleanField("confirmed", true);
                 }
@@ -126,5 +135,8 @@ record FeedCalls(Tenants tenants, ReadShares shares) {
             json.writeStringField(moved.getKey().toString(), moved.getValue());
         }
         json.writeEndObject();
+        if (!change.removed().isEmpty()) {
+            JsonParts.texts(json, "removed", change.removed());
+        }
     }
 }

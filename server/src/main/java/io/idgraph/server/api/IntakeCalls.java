@@ -155,7 +155,7 @@ final class IntakeCalls {
         RequestBody body = call.request().body();
         return tenants.withRegion(call, tenant -> {
             long now = intake.nowMillis();
-            var parser = new EventParser(body.array(), body.length(), tenant.regionOrNull(), now);
+            var parser = new EventParser(body.array(), body.length(), tenant.spelling(), now);
             return intake.parse(call, body.length(), () -> parse.apply(parser))
                     .thenCompose(sent -> write(call, tenant, sent)
                             .thenApply(outcomes ->

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.core.io.NumberOutput;
 import io.idgraph.graph.answer.Link;
 import io.idgraph.graph.profile.ProfileView;
 import io.idgraph.graph.result.HeldPair;
+import io.idgraph.graph.result.Hold;
 import io.idgraph.server.intake.Remark;
 import io.idgraph.wire.ByteWriter;
 import java.io.IOException;
@@ -95,10 +96,22 @@ final class JsonParts {
     }
 
     static void held(JsonGenerator json, List<HeldPair> pairs) throws IOException {
-        objects(json, "held", pairs, pair -> {
-            texts(json, "pair", List.of(pair.a(), pair.b()));
-            json.writeStringField("reason", pair.reason().text());
+        objects(json, "held", pairs, pair -> heldPair(json, pair));
+    }
+
+    static void holds(JsonGenerator json, List<Hold> holds, boolean details) throws IOException {
+        objects(json, "held", holds, hold -> {
+            heldPair(json, hold.pair());
+            if (details) {
+                json.writeObjectField("ts", hold.ts());
+                json.writeBooleanField("was_linked", hold.wasLinked());
+            }
         });
+    }
+
+    private static void heldPair(JsonGenerator json, HeldPair pair) throws IOException {
+        texts(json, "pair", List.of(pair.a(), pair.b()));
+        json.writeStringField("reason", pair.reason().text());
     }
 
     static void links(JsonGenerator json, List<Link> links) throws IOException {

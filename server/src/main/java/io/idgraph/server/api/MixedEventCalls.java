@@ -3,6 +3,8 @@ package io.idgraph.server.api;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.idgraph.cluster.api.IdentityService;
+import io.idgraph.graph.identifier.Spelling;
+import io.idgraph.graph.policy.Policy;
 import io.idgraph.graph.result.Outcomes;
 import io.idgraph.rpc.Futures;
 import io.idgraph.server.http.RequestBody;
@@ -55,7 +57,7 @@ final class MixedEventCalls {
         JsonBody.require(timeoutMillis <= TIMEOUT_MILLIS_MAX, "timeout is at most " + TIMEOUT_MILLIS_MAX);
         var request = new MixedRequest(call, EventIntake.formatOf(call), System.currentTimeMillis());
         RequestBody body = call.request().body();
-        var parser = new EventParser(body.array(), body.length(), null, request.now);
+        var parser = new EventParser(body.array(), body.length(), Policy.DEFAULT.spelling(), request.now);
         return shedder.runOrRefuse(
                 call,
                 () -> intake.parse(
@@ -91,8 +93,8 @@ final class MixedEventCalls {
         }
 
         @Override
-        public @Nullable String phoneRegionOf(Tenants.Tenant tenant) {
-            return tenant.regionOrNull();
+        public Spelling spellingOf(Tenants.Tenant tenant) {
+            return tenant.spelling();
         }
 
         boolean isSegment() {
@@ -133,7 +135,7 @@ final class MixedEventCalls {
         private CompletableFuture<?> findAndSend(TenantWrite write, MixedSubmission.Unparsed<Tenants.Tenant> events) {
             return tenants.find(call, events.name())
                     .thenCompose(tenant -> intake.parse(
-                                    call, events.json().length, () -> parse(events, tenant.regionOrNull()))
+                                    call, events.json().length, () -> parse(events, tenant.spelling()))
                             .thenCompose(submission -> {
                                 write.part = new MixedSubmission.Parsed<>(tenant, submission);
                                 return isAnswered || !write.hasEvents()
@@ -146,8 +148,8 @@ final class MixedEventCalls {
                     });
         }
 
-        private Submission parse(MixedSubmission.Unparsed<Tenants.Tenant> events, @Nullable String region) {
-            var parser = new EventParser(events.json(), events.json().length, region, now);
+        private Submission parse(MixedSubmission.Unparsed<Tenants.Tenant> events, Spelling spelling) {
+            var parser = new EventParser(events.json(), events.json().length, spelling, now);
             return isSegment() ? parser.segmentEvents() : parser.nativeEvents(EventIntake.hasWriteKey(call));
         }
 
@@ -169,10 +171,10 @@ final class MixedEventCalls {
             };
         }
 
-        /** Without the tenant's region, only refusals that no spelling could change are certain. */
+        /** Without the tenant's spelling, only refusals that no spelling could change are certain. */
         private EventResults.Part unsaved(MixedSubmission.Unparsed<Tenants.Tenant> events, @Nullable Throwable thrown) {
             try {
-                return unsaved(parse(events, null).withoutRemarksOnSpelling(), thrown);
+                return unsaved(parse(events, Policy.DEFAULT.spelling()).withoutRemarksOnSpelling(), thrown);
             } catch (RequestTooLargeException tooLarge) {
                 return intake.refused(Submission.refusing(events.eventCount(), RefusalReason.REQUEST_TOO_LARGE));
             }

@@ -2,6 +2,7 @@ package io.idgraph.server.api;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.JsonNode;
+import io.idgraph.graph.policy.Edition;
 import io.idgraph.graph.policy.Policy;
 import io.idgraph.graph.policy.PolicyChange;
 import io.idgraph.server.http.HttpError;
@@ -14,20 +15,30 @@ import org.jspecify.annotations.Nullable;
 
 /** A tenant's policy as JSON fields, in both directions. */
 final class PolicyJson {
-    static final List<String> FIELDS =
-            List.of("max_profile_size", "limits", "weak_types", "auto_repair", "phone_region", "partitions");
+    static final List<String> FIELDS = List.of(
+            "max_profile_size",
+            "limits",
+            "weak_types",
+            "auto_repair",
+            "phone_region",
+            "partitions",
+            "confirm_emails",
+            "hashed_emails");
 
     private PolicyJson() {}
 
     static PolicyChange read(JsonNode body) {
         try {
             return new PolicyChange(
-                    field(body, "max_profile_size", value -> integer("max_profile_size", value)),
-                    field(body, "limits", PolicyJson::limits),
-                    field(body, "weak_types", PolicyJson::weakTypes),
-                    field(body, "auto_repair", PolicyJson::autoRepair),
-                    field(body, "phone_region", PolicyJson::phoneRegion),
-                    field(body, "partitions", value -> integer("partitions", value)));
+                            field(body, "max_profile_size", value -> integer("max_profile_size", value)),
+                            field(body, "limits", PolicyJson::limits),
+                            field(body, "weak_types", PolicyJson::weakTypes),
+                            field(body, "auto_repair", value -> bool("auto_repair", value)),
+                            field(body, "phone_region", PolicyJson::phoneRegion),
+                            field(body, "partitions", value -> integer("partitions", value)))
+                    .withEmails(
+                            field(body, "confirm_emails", value -> bool("confirm_emails", value)),
+                            field(body, "hashed_emails", value -> bool("hashed_emails", value)));
         } catch (IllegalArgumentException e) {
             throw HttpError.malformed("" + e.getMessage());
         }
@@ -44,6 +55,10 @@ final class PolicyJson {
         json.writeBooleanField("auto_repair", policy.autoRepair());
         json.writeStringField("phone_region", policy.phoneRegion());
         json.writeNumberField("partitions", policy.partitions());
+        if (policy.edition() == Edition.CURRENT) {
+            json.writeBooleanField("confirm_emails", policy.confirmEmails());
+            json.writeBooleanField("hashed_emails", policy.hashedEmails());
+        }
     }
 
     private static <T> @Nullable T field(JsonNode body, String name, Function<JsonNode, T> read) {
@@ -71,8 +86,8 @@ final class PolicyJson {
         return value.valueStream().map(JsonNode::textValue).toList();
     }
 
-    private static boolean autoRepair(JsonNode value) {
-        JsonBody.require(value.isBoolean(), "auto_repair must be true or false");
+    private static boolean bool(String name, JsonNode value) {
+        JsonBody.require(value.isBoolean(), name + " must be true or false");
         return value.booleanValue();
     }
 

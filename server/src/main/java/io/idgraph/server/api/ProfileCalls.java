@@ -117,9 +117,10 @@ record ProfileCalls(Tenants tenants) {
 
     private CompletableFuture<Response> held(Call call, Tenant tenant) {
         Identifier only = call.text("identifier") == null ? null : identifier(call, tenant, "identifier");
+        boolean details = call.flag("details");
         return read(call, Query.held(only, call.text("cursor"), call.limit(DEFAULT_PAGE, PAGE_MAX)))
                 .thenApply(page -> Response.json(json -> {
-                    JsonParts.held(json, page.held());
+                    JsonParts.holds(json, page.held(), details);
                     json.writeStringField("cursor", page.cursor());
                 }));
     }

@@ -4,6 +4,7 @@ import io.idgraph.cluster.api.IdentityService;
 import io.idgraph.control.api.Administration;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.graph.identifier.Normaliser;
+import io.idgraph.graph.identifier.Spelling;
 import io.idgraph.server.http.Response;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -14,15 +15,14 @@ record Tenants(IdentityService service, Administration administration) {
     /** Each step has its own time limit, and clients are promised an answer to the whole within 8 seconds. */
     private static final long ALL_STEPS_MILLIS = 7_000;
 
-    /** A tenant, with its phone region or the empty string. */
+    /** A tenant, with the code of its {@link Spelling}. */
     record Tenant(TenantEntry entry, String phoneRegion) {
-        @Nullable
-        String regionOrNull() {
-            return phoneRegion.isEmpty() ? null : phoneRegion;
+        Spelling spelling() {
+            return Spelling.of(phoneRegion);
         }
 
         Normaliser normaliser() {
-            return new Normaliser(regionOrNull());
+            return Normaliser.of(spelling());
         }
     }
 

@@ -1,7 +1,7 @@
 package io.idgraph.server.intake;
 
+import io.idgraph.graph.identifier.Spelling;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Turns a request's body into a {@link Submission}. Every method throws {@link MalformedJsonException} if the body as a
@@ -10,13 +10,13 @@ import org.jspecify.annotations.Nullable;
 public final class EventParser {
     private final byte[] body;
     private final int length;
-    private final @Nullable String phoneRegion;
+    private final Spelling spelling;
     private final long nowMillis;
 
-    public EventParser(byte[] body, int length, @Nullable String phoneRegion, long nowMillis) {
+    public EventParser(byte[] body, int length, Spelling spelling, long nowMillis) {
         this.body = body;
         this.length = length;
-        this.phoneRegion = phoneRegion;
+        this.spelling = spelling;
         this.nowMillis = nowMillis;
     }
 
@@ -32,7 +32,7 @@ public final class EventParser {
                 .build();
     }
 
-    /** Reads a JSON array or JSON Lines of events that each name their tenant, whose region then counts. */
+    /** Reads a JSON array or JSON Lines of events that each name their tenant, whose spelling then counts. */
     public <T> MixedSubmission<T> mixedEvents(
             MixedSubmission.Tenants<T> tenants, boolean isSegment, boolean linksOnly) {
         EventFormat format = isSegment ? new SegmentFormat(null, SegmentCall.UNKNOWN) : new NativeFormat(linksOnly);
@@ -56,7 +56,7 @@ public final class EventParser {
     }
 
     private EventSorter single(EventFormat format) {
-        return new EventSorter.Single(new SubmissionBuilder(phoneRegion, nowMillis, length), format);
+        return new EventSorter.Single(new SubmissionBuilder(spelling, nowMillis, length), format);
     }
 
     private <S extends EventSorter> S arrayOrLines(Supplier<S> sorters) {

@@ -1,5 +1,6 @@
 package io.idgraph.server.intake;
 
+import io.idgraph.graph.identifier.Spelling;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -21,8 +22,7 @@ public record MixedSubmission<T>(List<Part<T>> parts, int[] partOfEvent) {
         @Nullable
         T known(String name);
 
-        @Nullable
-        String phoneRegionOf(T tenant);
+        Spelling spellingOf(T tenant);
     }
 
     /** One tenant's events. */

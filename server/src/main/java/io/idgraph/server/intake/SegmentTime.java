@@ -3,6 +3,8 @@ package io.idgraph.server.intake;
 import static io.idgraph.server.intake.Timestamps.ABSENT;
 import static io.idgraph.server.intake.Timestamps.INVALID;
 
+import io.idgraph.graph.event.Event;
+
 /**
  * Chooses among a Segment event's times. The choice must be the same on every delivery, or a retry could outrank its own
  * retraction. So nothing counts that a vendor's server, which leaves receivedAt, has worked out from its own clock.
@@ -23,7 +25,7 @@ final class SegmentTime {
         long device = original == receivedAt ? ABSENT : original;
         long caller =
                 timestamp == receivedAt || isCorrected(timestamp, original, sentAt, receivedAt) ? ABSENT : timestamp;
-        if (isTime(device) && Math.max(device, sentAt) > receivedAt + SubmissionBuilder.AHEAD_MILLIS_MAX) {
+        if (isTime(device) && Math.max(device, sentAt) > receivedAt + Event.AHEAD_MILLIS_MAX) {
             return caller;
         }
         if (isTime(device) && isTime(caller)) {

@@ -12,9 +12,9 @@ import io.idgraph.graph.identifier.Flaw;
 import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.identifier.Normaliser;
 import io.idgraph.graph.identifier.PackedText;
+import io.idgraph.graph.identifier.Spelling;
 import io.idgraph.graph.identifier.Utf8;
 import io.idgraph.wire.ByteWriter;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -31,7 +31,6 @@ final class SubmissionBuilder {
     /** Events can outgrow their body: NFC lengthens some text, and each may inherit a Segment envelope's context. */
     private static final int BYTES_MAX = 8 << 20;
 
-    static final long AHEAD_MILLIS_MAX = Duration.ofHours(24).toMillis();
     private static final int ECHO_BYTES_MAX = 600;
 
     /** Most tenants have an event or two in a mixed body. */
@@ -56,10 +55,10 @@ final class SubmissionBuilder {
     private boolean idInvalid;
     private boolean confirmed;
 
-    SubmissionBuilder(@Nullable String phoneRegion, long nowMillis, int bodyBytes) {
+    SubmissionBuilder(Spelling spelling, long nowMillis, int bodyBytes) {
         // Typical events pack to a third of their JSON.
         this.batch = new EventBatch.Builder(64 + bodyBytes / 8 * 3);
-        this.normaliser = new Normaliser(phoneRegion);
+        this.normaliser = Normaliser.of(spelling);
         this.nowMillis = nowMillis;
         identifiers = new IdentifierSet();
         ignored = new ArrayList<>();
@@ -75,7 +74,7 @@ final class SubmissionBuilder {
         id = other.id;
     }
 
-    /** For another tenant of the same region and body. They share working space, so their events must not overlap. */
+    /** For another tenant of the same spelling and body. They share working space, so their events must not overlap. */
     SubmissionBuilder sibling() {
         return new SubmissionBuilder(this);
     }
@@ -264,7 +263,7 @@ final class SubmissionBuilder {
         if (ts == Timestamps.INVALID) {
             return RefusalReason.INVALID_TS;
         }
-        if (ts > nowMillis + AHEAD_MILLIS_MAX) {
+        if (ts > nowMillis + Event.AHEAD_MILLIS_MAX) {
             return RefusalReason.FUTURE_TS;
         }
         if (op == Op.UNLINK && Timestamps.looksLikeSeconds(ts)) {

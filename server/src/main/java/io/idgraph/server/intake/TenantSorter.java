@@ -2,6 +2,8 @@ package io.idgraph.server.intake;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import io.idgraph.graph.identifier.Spelling;
+import io.idgraph.graph.policy.Policy;
 import io.idgraph.wire.ByteWriter;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
@@ -22,7 +24,7 @@ final class TenantSorter<T> implements EventSorter {
     private final EventFormat format;
     private final long nowMillis;
     private final Map<String, Pile<T>> pilesByName = new HashMap<>();
-    private final Map<@Nullable String, SubmissionBuilder> firstOfRegion = new HashMap<>();
+    private final Map<Spelling, SubmissionBuilder> firstOfSpelling = new HashMap<>();
     private final List<Pile<T>> piles = new ArrayList<>();
     private final IntArrayList pileOfEvent = new IntArrayList();
     private final Pile<T> strays;
@@ -32,7 +34,7 @@ final class TenantSorter<T> implements EventSorter {
         this.tenants = tenants;
         this.format = format;
         this.nowMillis = nowMillis;
-        SubmissionBuilder events = builderFor(null);
+        SubmissionBuilder events = builderFor(Policy.DEFAULT.spelling());
         strays = add(events, new Stray(), () -> new MixedSubmission.Strays<>(events.build()));
         current = strays;
     }
@@ -93,13 +95,13 @@ final class TenantSorter<T> implements EventSorter {
             var kept = new Kept();
             return add(strays.events, kept, () -> new MixedSubmission.Unparsed<>(name, kept.array(), kept.count));
         }
-        SubmissionBuilder events = builderFor(tenants.phoneRegionOf(tenant));
+        SubmissionBuilder events = builderFor(tenants.spellingOf(tenant));
         return add(events, format, () -> new MixedSubmission.Parsed<>(tenant, events.build()));
     }
 
-    private SubmissionBuilder builderFor(@Nullable String phoneRegion) {
-        return firstOfRegion
-                .computeIfAbsent(phoneRegion, region -> new SubmissionBuilder(region, nowMillis, 0))
+    private SubmissionBuilder builderFor(Spelling spelling) {
+        return firstOfSpelling
+                .computeIfAbsent(spelling, _ -> new SubmissionBuilder(spelling, nowMillis, 0))
                 .sibling();
     }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.idgraph.graph.event.Event;
 import io.idgraph.graph.identifier.Flaw;
+import io.idgraph.graph.identifier.Spelling;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -181,7 +182,7 @@ class SegmentFormatTest {
 
     private static Submission batch(String body) {
         byte[] bytes = body.getBytes(UTF_8);
-        return new EventParser(bytes, bytes.length, "US", 100_000_000)
+        return new EventParser(bytes, bytes.length, new Spelling("US", false), 100_000_000)
                 .segmentBatch(new SegmentEnvelope(bytes, bytes.length));
     }
 }

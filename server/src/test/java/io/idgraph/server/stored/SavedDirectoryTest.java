@@ -11,7 +11,9 @@ import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -33,9 +35,15 @@ class SavedDirectoryTest {
             TestClient admin = cluster.admin();
             JsonNode answers = facts.get("answers");
             assertThat(answers.findValues("redirected_from")).isNotEmpty();
-            answers.forEachEntry((path, saved) -> assertThat(Answers.shapedLike(saved, Answers.ask(admin, path)))
-                    .as(path)
-                    .isEqualTo(saved));
+            Map<String, Upgrade> upgrades = new HashMap<>();
+            answers.forEachEntry((path, saved) -> {
+                String tenant = path.replaceFirst("^(/v1/tenants/[^/]+).*", "$1");
+                Upgrade upgrade =
+                        upgrades.computeIfAbsent(tenant, _ -> Upgrade.await(admin, tenant, answers.get(tenant)));
+                assertThat(Answers.shapedLike(saved, upgrade.takenOutOf(Answers.ask(admin, path))))
+                        .as(path)
+                        .isEqualTo(saved);
+            });
             assertThat(admin.get(SaveDirectory.WHOLE).ok().get("shards")).hasSize(1);
             assertThat(admin.get(SaveDirectory.SPREAD).ok().get("shards")).hasSize(4);
             checkKeys(cluster, facts);

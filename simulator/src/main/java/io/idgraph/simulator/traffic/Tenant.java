@@ -6,7 +6,6 @@ import io.idgraph.cluster.api.TenantInfo;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.graph.answer.ProfileLinks;
 import io.idgraph.graph.answer.Resolution;
-import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.ServiceException;
 import io.idgraph.simulated.World;
@@ -119,15 +118,28 @@ public final class Tenant {
     }
 
     public CompletableFuture<Boolean> explain(SimulatedNode via, String from, String to, long atLeast) {
-        return read(via, "explain", Query.explain(Identifier.of(from), Identifier.of(to)), atLeast, (span, found) -> {
-            record(span, atLeast, found.asOf(), new Read.Explained(from, to, Translation.textsOrNull(found.path())));
-        });
+        return read(
+                via,
+                "explain",
+                Query.explain(Translation.identifier(from), Translation.identifier(to)),
+                atLeast,
+                (span, found) -> {
+                    record(
+                            span,
+                            atLeast,
+                            found.asOf(),
+                            new Read.Explained(from, to, Translation.textsOrNull(found.path())));
+                });
     }
 
     /** Not recorded, since the model's answers have no marks. */
     public CompletableFuture<Boolean> links(SimulatedNode via, String identifier, Consumer<ProfileLinks> onAnswer) {
         return read(
-                via, "links", Query.links(Identifier.of(identifier)), position, (_, found) -> onAnswer.accept(found));
+                via,
+                "links",
+                Query.links(Translation.identifier(identifier)),
+                position,
+                (_, found) -> onAnswer.accept(found));
     }
 
     public CompletableFuture<Boolean> changes(SimulatedNode via, long after, int limit) {

@@ -2,7 +2,10 @@ package io.idgraph.simulator.traffic;
 
 import io.idgraph.cluster.history.LogEntry;
 import io.idgraph.graph.event.EventBatch;
+import io.idgraph.graph.event.Flags;
 import io.idgraph.graph.identifier.Identifier;
+import io.idgraph.graph.identifier.Normaliser;
+import io.idgraph.graph.identifier.Spelling;
 import io.idgraph.graph.policy.PolicyChange;
 import io.idgraph.graph.result.Outcomes;
 import io.idgraph.testkit.history.ProfileView;
@@ -34,7 +37,8 @@ final class Translation {
                         io.idgraph.graph.event.Op.valueOf(event.op().name()),
                         event.id(),
                         event.ts() == Event.NO_TS ? receivedMillis : event.ts(),
-                        identifiers(event.identifiers())))
+                        identifiers(event.identifiers()),
+                        event.confirmed() ? Flags.CONFIRMED : Flags.NONE))
                 .toList());
     }
 
@@ -43,11 +47,16 @@ final class Translation {
         Policy.DEFAULT.limits().keySet().forEach(type -> limits.put(type, null));
         limits.putAll(policy.limits());
         List<String> weakTypes = policy.weakTypes().stream().sorted().toList();
-        return new PolicyChange(policy.maxProfileSize(), limits, weakTypes, policy.autoRepair(), null, partitions);
+        return new PolicyChange(policy.maxProfileSize(), limits, weakTypes, policy.autoRepair(), null, partitions)
+                .withEmails(policy.confirmEmails(), null);
     }
 
     static List<Identifier> identifiers(List<String> texts) {
-        return texts.stream().map(Identifier::of).toList();
+        return texts.stream().map(Translation::identifier).toList();
+    }
+
+    static Identifier identifier(String text) {
+        return Normaliser.of(Spelling.of("")).parse(text);
     }
 
     static @Nullable List<String> textsOrNull(@Nullable List<Identifier> identifiers) {
@@ -80,16 +89,26 @@ final class Translation {
                 Change.Kind.valueOf(change.kind().name()),
                 Set.copyOf(change.from()),
                 Set.copyOf(change.to()),
-                moved);
+                moved,
+                Set.copyOf(texts(change.removed())));
     }
 
     static io.idgraph.testkit.history.LogEntry logEntry(LogEntry logged) {
         Entry entry = switch (logged) {
             case LogEntry.OfEvent(var _, var event) ->
-                new Event(Op.valueOf(event.op().name()), event.id(), event.ts(), texts(event.identifiers()));
-            case LogEntry.OfPolicy(var _, var policy) ->
+                new Event(
+                        Op.valueOf(event.op().name()),
+                        event.id(),
+                        event.ts(),
+                        texts(event.identifiers()),
+                        event.is(Flags.CONFIRMED));
+            case LogEntry.OfPolicy(var _, var policy, var _) ->
                 new Policy(
-                        policy.maxProfileSize(), policy.limits(), Set.copyOf(policy.weakTypes()), policy.autoRepair());
+                                policy.maxProfileSize(),
+                                policy.limits(),
+                                Set.copyOf(policy.weakTypes()),
+                                policy.autoRepair())
+                        .withEmails(policy.confirmEmails(), policy.hashedEmails());
         };
         return new io.idgraph.testkit.history.LogEntry(logged.position(), entry);
     }

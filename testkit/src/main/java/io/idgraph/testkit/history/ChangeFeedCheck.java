@@ -62,6 +62,7 @@ final class ChangeFeedCheck {
                             number, Objects.requireNonNull(change.moved().get(identifier)), expected.position()));
             return change.position() == expected.position()
                     && change.kind() == expected.kind()
+                    && change.removed().equals(expected.removed())
                     && agree(expected.from(), change.from())
                     && agree(expected.to(), change.to());
         }

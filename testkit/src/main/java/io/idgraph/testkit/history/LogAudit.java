@@ -118,8 +118,8 @@ final class LogAudit {
         return sent.contains(comparable(logged)) || sent.contains(logged.withoutTs());
     }
 
-    /** Only links and unlinks have a time that means anything. */
+    /** Only links, unlinks and releases have a time that means anything. */
     private static Event comparable(Event event) {
-        return event.op() == Op.LINK || event.op() == Op.UNLINK ? event : event.withoutTs();
+        return event.op() == Op.LINK || event.op() == Op.UNLINK || event.op() == Op.RELEASE ? event : event.withoutTs();
     }
 }

@@ -95,10 +95,7 @@ public final class Replay {
     }
 
     private void verifyCounts(Read.Counts counts) {
-        var expected = new Read.Counts(
-                model.identifierCount(),
-                model.profiles().size(),
-                model.heldPairs().size());
+        var expected = new Read.Counts(model.identifierCount(), model.profiles().size(), model.heldCount());
         if (!counts.equals(expected)) {
             fail(Promise.PREFIX, counts + " should be " + expected);
         }
@@ -129,8 +126,8 @@ public final class Replay {
                 ? distance.isEmpty()
                 : distance.isPresent()
                         && path.size() == distance.getAsInt() + 1
-                        && path.getFirst().equals(explained.from())
-                        && path.getLast().equals(explained.to())
+                        && path.getFirst().equals(model.shown(explained.from()))
+                        && path.getLast().equals(model.shown(explained.to()))
                         && isChain(path);
         if (!right) {
             fail(Promise.PREFIX, explained + " is no shortest chain; the distance is " + distance);

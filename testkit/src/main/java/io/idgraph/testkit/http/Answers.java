@@ -52,7 +52,8 @@ public final class Answers {
                         constant(Change.Kind.class, text(change, "kind")),
                         Set.copyOf(strings(change, "from")),
                         Set.copyOf(strings(change, "to")),
-                        map(change.required("moved"), JsonNode::asText)));
+                        map(change.required("moved"), JsonNode::asText),
+                        Set.copyOf(list(change.path("removed"), JsonNode::asText))));
     }
 
     public static At<Read.Resolved> resolvedOne(String identifier, Response response) {
@@ -105,7 +106,8 @@ public final class Answers {
                 constant(Op.class, json.path("op").asText("link")),
                 json.path("id").textValue(),
                 json.path("ts").asLong(Event.NO_TS),
-                strings(json, "identifiers"));
+                strings(json, "identifiers"),
+                json.path("confirmed").asBoolean());
     }
 
     private static Policy policy(JsonNode json) {
@@ -113,7 +115,10 @@ public final class Answers {
                 (int) number(json, "max_profile_size"),
                 map(json.required("limits"), JsonNode::asInt),
                 Set.copyOf(strings(json, "weak_types")),
-                json.required("auto_repair").asBoolean());
+                json.required("auto_repair").asBoolean(),
+                json.path("confirm_emails").asBoolean(),
+                json.path("hashed_emails").asBoolean(),
+                !json.has("confirm_emails"));
     }
 
     private static Result result(JsonNode json) {

@@ -82,6 +82,9 @@ public final class Json {
             if (event.ts() != Event.NO_TS) {
                 line.put("ts", event.ts());
             }
+            if (event.confirmed()) {
+                line.put("confirmed", true);
+            }
             out.writeBytes(bytes(line.putPOJO("identifiers", event.identifiers())));
             out.write('\n');
         }
@@ -94,6 +97,9 @@ public final class Json {
                 .putPOJO("weak_types", policy.weakTypes())
                 .put("auto_repair", policy.autoRepair())
                 .put("partitions", partitions);
+        if (!policy.equals(Policy.DEFAULT)) { // So that earlier releases can be measured under the default.
+            body.put("confirm_emails", policy.confirmEmails());
+        }
         // A limit that goes unmentioned would stay.
         ObjectNode limits = body.putObject("limits");
         Policy.DEFAULT.limits().keySet().forEach(limits::putNull);

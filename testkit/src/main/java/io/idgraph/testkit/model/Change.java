@@ -8,7 +8,11 @@ import java.util.Set;
  *
  * @param <I> the type of profile IDs: numbers in the model, strings in the system's answers
  */
-public record Change<I>(long position, Kind kind, Set<I> from, Set<I> to, Map<String, I> moved) {
+public record Change<I>(long position, Kind kind, Set<I> from, Set<I> to, Map<String, I> moved, Set<String> removed) {
+    public Change(long position, Kind kind, Set<I> from, Set<I> to, Map<String, I> moved) {
+        this(position, kind, from, to, moved, Set.of());
+    }
+
     /** How many profiles became how many. */
     public enum Kind {
         CREATED,

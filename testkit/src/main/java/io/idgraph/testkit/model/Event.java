@@ -6,7 +6,7 @@ import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** An event. Its identifiers are kept strongest first and without repeats, however they were given. */
-public record Event(Op op, @Nullable String id, long ts, List<String> identifiers) implements Entry {
+public record Event(Op op, @Nullable String id, long ts, List<String> identifiers, boolean confirmed) implements Entry {
     /** The {@code ts} of an event sent without one. */
     public static final long NO_TS = Long.MIN_VALUE;
 
@@ -14,6 +14,10 @@ public record Event(Op op, @Nullable String id, long ts, List<String> identifier
         var sorted = new TreeSet<>(Identifiers.STRONGEST_FIRST);
         sorted.addAll(identifiers);
         identifiers = List.copyOf(sorted);
+    }
+
+    public Event(Op op, @Nullable String id, long ts, List<String> identifiers) {
+        this(op, id, ts, identifiers, false);
     }
 
     public static Event link(long ts, String... identifiers) {
@@ -29,12 +33,20 @@ public record Event(Op op, @Nullable String id, long ts, List<String> identifier
         return new Event(op, id, NO_TS, List.of(identifiers));
     }
 
+    public Event asConfirmed() {
+        return new Event(op, id, ts, identifiers, true);
+    }
+
     /** Every pair of the identifiers, in the order in which they are handled. */
     public List<Pair> pairs() {
+        return pairsOf(identifiers);
+    }
+
+    static List<Pair> pairsOf(List<String> identifiers) {
         var pairs = new ArrayList<Pair>();
         for (int i = 0; i < identifiers.size(); i++) {
             for (int j = i + 1; j < identifiers.size(); j++) {
-                pairs.add(new Pair(identifiers.get(i), identifiers.get(j)));
+                pairs.add(Pair.of(identifiers.get(i), identifiers.get(j)));
             }
         }
         return pairs;
@@ -46,6 +58,6 @@ public record Event(Op op, @Nullable String id, long ts, List<String> identifier
     }
 
     public Event withoutTs() {
-        return ts == NO_TS ? this : new Event(op, id, NO_TS, identifiers);
+        return ts == NO_TS ? this : new Event(op, id, NO_TS, identifiers, confirmed);
     }
 }

@@ -6,5 +6,6 @@ public enum HoldReason {
     PROFILE_SIZE,
     EDGE_LIMIT,
     TYPE_LIMIT,
-    SHARED
+    SHARED,
+    UNCONFIRMED
 }

@@ -10,26 +10,37 @@ import java.util.Map;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** One tenant. Give it the log, entry by entry, and ask it what the system should have answered. */
 public final class Model {
-    private static final int PAIRS_PER_MEMBER = 8;
+    private static final long DAY_MILLIS = 86_400_000;
 
     private final Profiles profiles = new Profiles();
+    private final Spellings spellings = new Spellings();
+
+    // Profiles have identifiers as they are shown, and all of these have their keys.
     private final Map<Pair, Long> marks = new HashMap<>();
     private final Set<Pair> linked = new HashSet<>();
     private final Map<Pair, HoldReason> held = new HashMap<>();
     private final Set<String> blocked = new HashSet<>();
+    private final Map<String, String> listedAs = new HashMap<>();
     private final Set<Event> remembered = new HashSet<>();
     private Policy policy = Policy.DEFAULT;
 
-    /** Applies the next log entry. An unlink must come with the {@code ts} that the log shows for it. */
+    public Model() {
+        spellings.follow(policy);
+    }
+
+    /** Applies the next log entry. An unlink or release must come with the {@code ts} that the log shows for it. */
     public Outcome apply(long position, Entry entry) {
         profiles.beginEvent(position);
         return switch (entry) {
             case Policy newPolicy -> {
                 policy = newPolicy;
+                spellings.follow(policy);
+                profiles.follow(policy);
                 yield Outcome.of(Status.APPLIED);
             }
             case Event event -> applyOnce(event);
@@ -42,7 +53,12 @@ public final class Model {
     }
 
     public @Nullable Profile resolve(String identifier) {
-        return profiles.find(identifier);
+        return profiles.find(shown(identifier));
+    }
+
+    /** The identifier as answers spell it. */
+    public String shown(String identifier) {
+        return spellings.shown(identifier);
     }
 
     /** The profile with this ID, or the one that a merged-away ID redirects to. */
@@ -59,11 +75,17 @@ public final class Model {
     }
 
     public Map<Pair, HoldReason> heldPairs() {
-        return Collections.unmodifiableMap(held);
+        var shown = new HashMap<Pair, HoldReason>();
+        held.forEach((pair, reason) -> shown.put(spellings.shown(pair), reason));
+        return shown;
+    }
+
+    public int heldCount() {
+        return held.size();
     }
 
     public Set<String> blocked() {
-        return Collections.unmodifiableSet(blocked);
+        return blocked.stream().map(key -> listedAs.getOrDefault(key, key)).collect(Collectors.toSet());
     }
 
     public Policy policy() {
@@ -71,82 +93,102 @@ public final class Model {
     }
 
     public boolean isLinked(Pair pair) {
-        return linked.contains(pair);
+        return linked.contains(spellings.key(pair));
     }
 
     /** The number of pairs in a shortest chain between two identifiers, if there is a chain. */
     public OptionalInt distance(String from, String to) {
-        Integer pairs =
-                resolve(from) == null ? null : profiles.reachableFrom(from).get(to);
+        Integer pairs = resolve(from) == null
+                ? null
+                : profiles.reachableFrom(shown(from)).get(shown(to));
         return pairs == null ? OptionalInt.empty() : OptionalInt.of(pairs);
     }
 
     private Outcome applyOnce(Event event) {
-        if (event.op() != Op.LINK && !remembered.add(event.withoutTs())) {
+        List<String> keys = event.identifiers().stream().map(spellings::key).toList();
+        if (event.op() != Op.LINK && !remembered.add(new Event(event.op(), event.id(), Event.NO_TS, keys))) {
             return Outcome.of(Status.DUPLICATE);
         }
+        List<String> named = event.identifiers().stream()
+                .sorted(Identifiers.strongestFirst(policy.firstRules()))
+                .toList();
+        if (event.op() == Op.LINK || event.op() == Op.RELEASE) {
+            named.forEach(this::see);
+        }
+        // In the order of the event's own spelling.
+        List<Pair> pairs =
+                Event.pairsOf(named.stream().map(spellings::key).distinct().toList());
         return switch (event.op()) {
-            case LINK -> link(event);
-            case UNLINK -> unlink(event);
-            case RELEASE -> release(event);
-            case RETRY -> retry(event);
-            case BLOCK -> block(event);
-            case UNBLOCK -> unblock(event);
+            case LINK -> link(pairs, event.ts(), event.confirmed());
+            case UNLINK -> unlink(pairs, event.ts());
+            case RELEASE -> release(pairs, event.ts());
+            case RETRY -> retry(pairs);
+            case BLOCK -> block(named);
+            case UNBLOCK -> unblock(named);
         };
     }
 
-    private Outcome link(Event event) {
-        event.identifiers().forEach(profiles::createIfNew);
-        List<Pair> pairs = event.pairs();
+    private void see(String identifier) {
+        if (spellings.learn(identifier)) {
+            profiles.renameIfKnown(spellings.key(identifier), identifier);
+            listedAs.replace(spellings.key(identifier), identifier);
+        }
+        profiles.createIfNew(shown(identifier));
+    }
+
+    private Outcome link(List<Pair> pairs, long ts, boolean confirmed) {
         for (Pair pair : pairs) {
-            if (raiseMark(pair, event.ts()) && !linked.contains(pair)) {
-                tryPair(pair, false);
+            boolean claimedAgain = held.containsKey(pair) && day(marks.getOrDefault(pair, Long.MIN_VALUE)) < day(ts);
+            if (raiseMark(pair, ts) && !linked.contains(pair)) {
+                tryPair(pair, false, confirmed || claimedAgain);
             }
         }
         return outcomeOf(pairs);
     }
 
-    private Outcome unlink(Event event) {
+    private Outcome unlink(List<Pair> pairs, long ts) {
         var cut = new ArrayList<Pair>();
-        for (Pair pair : event.pairs()) {
-            raiseMark(pair, event.ts());
+        for (Pair pair : pairs) {
+            raiseMark(pair, ts);
             held.remove(pair);
             if (linked.remove(pair)) {
-                cut.add(pair);
+                cut.add(spellings.shown(pair));
             }
         }
         profiles.disconnect(cut);
-        return new Outcome(Status.APPLIED, Map.of(), event.pairs().stream().anyMatch(this::inOneProfile));
+        return new Outcome(Status.APPLIED, Map.of(), pairs.stream().anyMatch(this::inOneProfile));
     }
 
-    private Outcome release(Event event) {
-        event.identifiers().forEach(profiles::createIfNew);
-        for (Pair pair : event.pairs()) {
+    private Outcome release(List<Pair> pairs, long ts) {
+        for (Pair pair : pairs) {
+            if (!policy.firstRules()) {
+                raiseMark(pair, ts);
+            }
             if (!linked.contains(pair)) {
-                tryPair(pair, true);
+                tryPair(pair, true, false);
             }
         }
-        return outcomeOf(event.pairs());
+        return outcomeOf(pairs);
     }
 
-    private Outcome retry(Event event) {
-        for (Pair pair : event.pairs()) {
+    private Outcome retry(List<Pair> pairs) {
+        for (Pair pair : pairs) {
             if (held.containsKey(pair)) {
-                tryPair(pair, false);
+                tryPair(pair, false, false);
             }
         }
-        return outcomeOf(event.pairs());
+        return outcomeOf(pairs);
     }
 
-    private Outcome block(Event event) {
+    private Outcome block(List<String> identifiers) {
         var cut = new ArrayList<Pair>();
-        for (String identifier : event.identifiers()) {
-            blocked.add(identifier);
-            for (String neighbour : profiles.neighbours(identifier)) {
-                Pair pair = Pair.of(identifier, neighbour);
+        for (String identifier : identifiers) {
+            blocked.add(list(identifier));
+            for (String neighbour : profiles.neighbours(shown(identifier))) {
+                Pair pair = spellings.key(Pair.of(identifier, neighbour));
                 held.put(pair, HoldReason.BLOCKED);
                 if (linked.remove(pair)) {
-                    cut.add(pair);
+                    cut.add(spellings.shown(pair));
                 }
             }
         }
@@ -154,9 +196,19 @@ public final class Model {
         return Outcome.of(Status.APPLIED);
     }
 
-    private Outcome unblock(Event event) {
-        event.identifiers().forEach(blocked::remove);
+    private Outcome unblock(List<String> identifiers) {
+        identifiers.forEach(identifier -> blocked.remove(list(identifier)));
         return Outcome.of(Status.APPLIED);
+    }
+
+    /** Returns the identifier's key. One that has no profile is listed as it was spelt. */
+    private String list(String identifier) {
+        listedAs.putIfAbsent(spellings.key(identifier), resolve(identifier) == null ? identifier : shown(identifier));
+        return spellings.key(identifier);
+    }
+
+    private static long day(long ts) {
+        return Math.floorDiv(ts, DAY_MILLIS);
     }
 
     private boolean raiseMark(Pair pair, long ts) {
@@ -168,50 +220,19 @@ public final class Model {
         return true;
     }
 
-    private void tryPair(Pair pair, boolean byOperator) {
-        HoldReason reason = reasonToHold(pair, byOperator);
+    private void tryPair(Pair pair, boolean byOperator, boolean confirmed) {
+        String a = shown(pair.stronger());
+        String b = shown(pair.weaker());
+        HoldReason reason = blocked.contains(pair.stronger()) || blocked.contains(pair.weaker())
+                ? HoldReason.BLOCKED
+                : new Obstacles(policy).between(a, profiles.of(a), b, profiles.of(b), byOperator, confirmed);
         if (reason != null) {
             held.put(pair, reason);
             return;
         }
         held.remove(pair);
         linked.add(pair);
-        profiles.connect(pair);
-    }
-
-    private @Nullable HoldReason reasonToHold(Pair pair, boolean byOperator) {
-        if (blocked.contains(pair.stronger()) || blocked.contains(pair.weaker())) {
-            return HoldReason.BLOCKED;
-        }
-        Profile a = profiles.of(pair.stronger());
-        Profile b = profiles.of(pair.weaker());
-        boolean twoProfiles = a.id != b.id;
-        if (twoProfiles && a.members.size() + b.members.size() > policy.maxProfileSize()) {
-            return HoldReason.PROFILE_SIZE;
-        }
-        int resultingPairs = a.linkedPairs + (twoProfiles ? b.linkedPairs : 0) + 1;
-        if (resultingPairs > PAIRS_PER_MEMBER * policy.maxProfileSize()) {
-            return HoldReason.EDGE_LIMIT;
-        }
-        if (!twoProfiles || byOperator) {
-            return null;
-        }
-        for (var limit : policy.limits().entrySet()) {
-            String type = limit.getKey();
-            if (bothHave(a, b, type) && a.count(type) + b.count(type) > limit.getValue()) {
-                return HoldReason.TYPE_LIMIT;
-            }
-        }
-        boolean weakEnd = isWeak(pair.stronger()) || isWeak(pair.weaker());
-        return weakEnd && (bothHave(a, b, "login") || bothHave(a, b, "email")) ? HoldReason.SHARED : null;
-    }
-
-    private boolean isWeak(String identifier) {
-        return policy.weakTypes().contains(Identifiers.typeOf(identifier));
-    }
-
-    private static boolean bothHave(Profile a, Profile b, String type) {
-        return a.count(type) > 0 && b.count(type) > 0;
+        profiles.connect(Pair.of(a, b));
     }
 
     private boolean inOneProfile(Pair pair) {
@@ -228,7 +249,7 @@ public final class Model {
         for (Pair pair : pairs) {
             HoldReason reason = held.get(pair);
             if (reason != null) {
-                heldNow.put(pair, reason);
+                heldNow.put(spellings.shown(pair), reason);
             }
         }
         return heldNow.isEmpty() ? Outcome.of(Status.STALE) : new Outcome(Status.HELD, heldNow, false);

@@ -18,12 +18,18 @@ final class NetEffect {
     private static final long NO_ID = 0;
 
     private final Map<String, Long> formerIds = new LinkedHashMap<>();
+    private final Map<String, String> replacedHashes = new HashMap<>();
     private long firstNewId = Long.MAX_VALUE;
     private boolean split;
 
     void created(String identifier, long id) {
         formerIds.put(identifier, NO_ID);
         firstNewId = Math.min(firstNewId, id);
+    }
+
+    void respelt(String hash, String address, long id) {
+        formerIds.put(address, id);
+        replacedHashes.put(address, hash);
     }
 
     void mergedAway(List<String> members, long formerId) {
@@ -58,7 +64,13 @@ final class NetEffect {
         }
         var to = new TreeSet<>(moved.values());
         to.add(lastingId);
-        return new Change<>(position, kind(from.size()), from, to, moved);
+        var removed = new TreeSet<String>();
+        replacedHashes.forEach((address, hash) -> {
+            if (moved.containsKey(address)) {
+                removed.add(hash);
+            }
+        });
+        return new Change<>(position, kind(from.size()), from, to, moved, removed);
     }
 
     private Kind kind(int profilesBefore) {

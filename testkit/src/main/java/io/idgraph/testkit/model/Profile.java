@@ -39,6 +39,13 @@ public final class Profile {
         return countsByType.getOrDefault(type, 0);
     }
 
+    void rename(String hash, String address) {
+        members.remove(hash);
+        countsByType.merge(Identifiers.typeOf(hash), -1, Integer::sum);
+        add(address);
+        owner = owner.equals(hash) ? address : owner;
+    }
+
     void add(String identifier) {
         members.add(identifier);
         countsByType.merge(Identifiers.typeOf(identifier).intern(), 1, Integer::sum);

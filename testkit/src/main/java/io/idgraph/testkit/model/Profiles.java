@@ -3,6 +3,7 @@ package io.idgraph.testkit.model;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -16,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 /** The linked pairs and their components, with owners, IDs, redirects and versions. It judges nothing. */
 final class Profiles {
     private static final class Vertex {
-        final String name;
+        String name;
         final long age;
         final List<String> neighbours = new ArrayList<>(2);
         Profile profile;
@@ -30,14 +31,22 @@ final class Profiles {
 
     private final Map<String, Vertex> vertices = new HashMap<>();
     private final Map<Long, Profile> live = new HashMap<>();
-    private final Map<Long, String> ownersWhenMergedAway = new HashMap<>();
+    private final Map<Long, Vertex> ownersWhenMergedAway = new HashMap<>();
     private final Comparator<String> ownerFirst =
-            Comparator.comparing(Identifiers::ownsOnlyAsLastResort).thenComparingLong(name -> vertex(name).age);
+            Comparator.comparing(this::ownsOnlyAsLastResort).thenComparingLong(name -> vertex(name).age);
+    private boolean firstRules;
     private long nextId = 1;
 
     private long position;
     private long firstIdOfEvent;
     private NetEffect effect = new NetEffect();
+
+    void follow(Policy policy) {
+        if (firstRules != policy.firstRules()) {
+            firstRules = policy.firstRules();
+            live.values().forEach(profile -> profile.owner = Collections.min(profile.members, ownerFirst));
+        }
+    }
 
     void beginEvent(long eventPosition) {
         position = eventPosition;
@@ -57,8 +66,8 @@ final class Profiles {
 
     @Nullable
     Profile findById(long id) {
-        String owner = ownersWhenMergedAway.get(id);
-        return owner == null ? live.get(id) : of(owner);
+        Vertex owner = ownersWhenMergedAway.get(id);
+        return owner == null ? live.get(id) : owner.profile;
     }
 
     Profile of(String identifier) {
@@ -86,6 +95,19 @@ final class Profiles {
         live.put(profile.id, profile);
         vertices.put(identifier, new Vertex(identifier, vertices.size(), profile));
         effect.created(identifier, profile.id);
+    }
+
+    /** Gives a member that was known by its hash its address. */
+    void renameIfKnown(String hash, String address) {
+        Vertex vertex = vertices.remove(hash);
+        if (vertex != null) {
+            vertex.name = address;
+            vertices.put(address, vertex);
+            vertex.neighbours.forEach(other -> Collections.replaceAll(vertex(other).neighbours, hash, address));
+            vertex.profile.rename(hash, address);
+            vertex.profile.version = position;
+            effect.respelt(hash, address, vertex.profile.id);
+        }
     }
 
     void connect(Pair pair) {
@@ -132,6 +154,10 @@ final class Profiles {
         return distances;
     }
 
+    private boolean ownsOnlyAsLastResort(String identifier) {
+        return Identifiers.ownsOnlyAsLastResort(identifier, firstRules);
+    }
+
     private boolean survives(Profile a, Profile b) {
         boolean aIsNewborn = a.id >= firstIdOfEvent;
         boolean bIsNewborn = b.id >= firstIdOfEvent;
@@ -152,7 +178,7 @@ final class Profiles {
         live.remove(absorbed.id);
         // Nobody can have seen the ID of a profile that lasted less than one event.
         if (absorbed.id < firstIdOfEvent) {
-            ownersWhenMergedAway.put(absorbed.id, absorbed.owner);
+            ownersWhenMergedAway.put(absorbed.id, vertex(absorbed.owner));
         }
     }
 

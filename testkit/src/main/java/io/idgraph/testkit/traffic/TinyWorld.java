@@ -1,6 +1,7 @@
 package io.idgraph.testkit.traffic;
 
 import io.idgraph.testkit.model.Event;
+import io.idgraph.testkit.model.Identifiers;
 import io.idgraph.testkit.model.Op;
 import io.idgraph.testkit.model.Policy;
 import java.util.ArrayList;
@@ -8,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.stream.LongStream;
 
 /**
  * One client's events over a few identifiers that all clients share, so that races, holds and splits
@@ -18,10 +20,26 @@ public final class TinyWorld {
     public static final Policy POLICY =
             new Policy(7, Map.of("login", 1, "email", 2), Set.of("phone", "device", "cookie"), false);
 
-    private static final List<String> TYPES =
-            List.of("login", "cookie", "email", "device", "cookie", "crm", "email", "phone", "cookie");
+    private static final List<String> TYPES = List.of(
+            "login",
+            "cookie",
+            "email",
+            "device",
+            "cookie",
+            "crm",
+            "email",
+            "phone",
+            "cookie",
+            "phone_sha256",
+            "email",
+            "ga_client_id");
     private static final int EVENTS_PER_DRIFT = 100;
     private static final int EVENTS_PER_TICK = 4;
+    private static final long FIRST_TS = 200_000_000_000L;
+
+    /** So that most identifiers see a midnight or two. */
+    private static final long MILLIS_PER_TICK = 300_000;
+
     private static final int TS_DISORDER = 12;
     private static final int REMEMBERED_MAX = 256;
 
@@ -67,10 +85,23 @@ public final class TinyWorld {
 
     /** One of the identifiers in play, in normal form. */
     public String identifier() {
-        long number = clock / EVENTS_PER_DRIFT + random.nextInt(width);
+        return spell(anyNumber());
+    }
+
+    private long anyNumber() {
+        return clock / EVENTS_PER_DRIFT + random.nextInt(width);
+    }
+
+    /** Of the emails, a third always come as addresses, a third sometimes as hashes, and a third mostly so. */
+    private String spell(long number) {
         String type = TYPES.get((int) (number % TYPES.size()));
         return switch (type) {
-            case "email" -> "email:e" + number + "@example.com";
+            case "email" -> {
+                String address = "email:e" + number + "@example.com";
+                int hashedInTen = List.of(0, 3, 9).get((int) (number / TYPES.size() % 3));
+                yield random.nextInt(10) < hashedInTen ? Identifiers.hashed(address) : address;
+            }
+            case "phone_sha256" -> Identifiers.hashed("phone:+1415" + (5_000_000 + number));
             case "phone" -> "phone:+1415" + (5_000_000 + number);
             default -> type + ":v" + number;
         };
@@ -78,10 +109,10 @@ public final class TinyWorld {
 
     private Event invent() {
         String id = "c" + client + "-" + clock;
-        long ts = clock / EVENTS_PER_TICK + random.nextInt(TS_DISORDER);
+        long ts = FIRST_TS + MILLIS_PER_TICK * (clock / EVENTS_PER_TICK + random.nextInt(TS_DISORDER));
         int dice = random.nextInt(100);
         if (dice < 52) {
-            return new Event(Op.LINK, id, ts, identifiers(1, 3));
+            return new Event(Op.LINK, id, ts, identifiers(1, 3), dice < 8);
         }
         if (dice < 54) {
             return new Event(Op.LINK, id, ts, identifiers(4, 8));
@@ -93,7 +124,7 @@ public final class TinyWorld {
             return new Event(Op.UNLINK, id, Event.NO_TS, identifiers(2, 2));
         }
         if (dice < 81) {
-            return new Event(Op.RELEASE, id, Event.NO_TS, identifiers(2, 3));
+            return new Event(Op.RELEASE, id, dice == 77 ? Event.NO_TS : ts, identifiers(2, 3));
         }
         if (dice < 88) {
             return new Event(Op.RETRY, id, Event.NO_TS, identifiers(2, 4));
@@ -106,13 +137,10 @@ public final class TinyWorld {
 
     private List<String> identifiers(int least, int most) {
         int count = Math.min(width, random.nextInt(least, most + 1));
-        var chosen = new ArrayList<String>();
-        while (chosen.size() < count) {
-            String identifier = identifier();
-            if (!chosen.contains(identifier)) {
-                chosen.add(identifier);
-            }
-        }
-        return chosen;
+        return LongStream.generate(this::anyNumber)
+                .distinct()
+                .limit(count)
+                .mapToObj(this::spell)
+                .toList();
     }
 }

@@ -2,6 +2,7 @@ package io.idgraph.experiments.rocksdb;
 
 import com.sun.management.OperatingSystemMXBean;
 import io.idgraph.graph.event.EventBatch;
+import io.idgraph.graph.policy.Policy;
 import io.idgraph.graph.table.Keys;
 import io.idgraph.server.intake.EventParser;
 import io.idgraph.testkit.traffic.Backfill;
@@ -79,7 +80,7 @@ final class Compare {
         List<EventBatch> batches = new ArrayList<>();
         for (long number = first; number < end; number++) {
             byte[] json = traffic.batch(number).events();
-            batches.add(new EventParser(json, json.length, null, System.currentTimeMillis())
+            batches.add(new EventParser(json, json.length, Policy.DEFAULT.spelling(), System.currentTimeMillis())
                     .nativeEvents(false)
                     .batch());
         }

@@ -1,0 +1,80 @@
+package io.idgraph.cli.graph;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.idgraph.client.Event;
+import io.idgraph.client.Request;
+import io.idgraph.client.Result;
+import io.idgraph.client.Tenant;
+import io.idgraph.graph.identifier.Identifier;
+import io.idgraph.graph.identifier.Kind;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+
+/**
+ * Tries again the pairs that a block was holding. Those that it cut go first, so that whoever provoked the block cannot
+ * take the place of the identifier's owner. Limits still apply, so no two known people are joined.
+ */
+final class Rejoin {
+    private static final int EVENTS_PER_REQUEST = 1000;
+
+    private record Pair(List<String> ends, long ts, boolean wasLinked) {
+        static final Comparator<Pair> ORDER = Comparator.comparing((Pair pair) -> !pair.wasLinked)
+                .thenComparing(pair -> pair.kind(0))
+                .thenComparing(pair -> pair.kind(1))
+                .thenComparingLong(Pair::ts);
+
+        Kind kind(int end) {
+            return Identifier.of(ends.get(end)).countsAs();
+        }
+
+        /** A retry could not bring back a second email, and a link counts only above the mark. */
+        Event event(String id) {
+            return wasLinked ? new Event("link", id, ts + 1, ends).asConfirmed() : new Event("retry", id, ts, ends);
+        }
+    }
+
+    private Rejoin() {}
+
+    /** Returns how many pairs are linked now, and how many are not. */
+    static Map<String, Long> run(Tenant tenant, List<String> unblocked) {
+        String id = "rejoin-" + UUID.randomUUID();
+        List<Event> events = unblocked.stream()
+                .flatMap(identifier -> pairsOf(tenant, identifier).stream())
+                .distinct()
+                .sorted(Pair.ORDER)
+                .map(pair -> pair.event(id))
+                .toList();
+        long linked = 0;
+        for (int from = 0; from < events.size(); from += EVENTS_PER_REQUEST) {
+            linked += tenant.send(events.subList(from, Math.min(events.size(), from + EVENTS_PER_REQUEST))).stream()
+                    .filter(result -> result.status() == Result.Status.APPLIED)
+                    .count();
+        }
+        return Map.of("rejoined", linked, "not_rejoined", events.size() - linked);
+    }
+
+    private static List<Pair> pairsOf(Tenant tenant, String identifier) {
+        List<Pair> pairs = new ArrayList<>();
+        for (String cursor = ""; cursor != null; ) {
+            JsonNode page = tenant.call(Request.get("held")
+                    .with("identifier", identifier)
+                    .with("details", true)
+                    .with("cursor", cursor.isEmpty() ? null : cursor));
+            for (JsonNode held : page.path("held")) {
+                boolean wasLinked = held.path("was_linked").asBoolean();
+                if (wasLinked || held.path("reason").asText().equals("blocked")) {
+                    List<String> ends = held.path("pair")
+                            .valueStream()
+                            .map(JsonNode::asText)
+                            .toList();
+                    pairs.add(new Pair(ends, held.path("ts").asLong(), wasLinked));
+                }
+            }
+            cursor = page.path("cursor").textValue();
+        }
+        return pairs;
+    }
+}

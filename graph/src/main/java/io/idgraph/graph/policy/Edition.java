@@ -1,0 +1,65 @@
+package io.idgraph.graph.policy;
+
+import io.idgraph.graph.identifier.Kind;
+import io.idgraph.graph.identifier.PackedIdentifier;
+import io.idgraph.graph.profile.Profile;
+import io.idgraph.graph.profile.Tally;
+
+/**
+ * Which rules a tenant is under. A log holds events, not effects, so its entries before the upgrade must give for ever
+ * what they gave when they were written. The ordinals are stored.
+ */
+public enum Edition {
+    /** Of releases 0.1.0 and 0.2.0, in which hashes are types like any other, and there are no seen times. */
+    FIRST {
+        @Override
+        public Kind kindOf(byte[] packed, int offset) {
+            return PackedIdentifier.kind(packed, offset);
+        }
+
+        @Override
+        public int count(Tally profile, Kind kind) {
+            return profile.count(kind) - profile.countHashes(kind);
+        }
+
+        @Override
+        public int ownerOf(Profile profile) {
+            int owner = profile.owner();
+            for (int member = 0;
+                    profile.countHashes(Kind.PHONE) > 0
+                            && member < profile.members().slots();
+                    member++) {
+                owner = profile.has(member) && rank(profile, member) < rank(profile, owner) ? member : owner;
+            }
+            return owner;
+        }
+    },
+    CURRENT;
+
+    /** What the identifier counts as. */
+    public Kind kindOf(byte[] packed, int offset) {
+        return PackedIdentifier.countsAs(packed, offset);
+    }
+
+    public final Kind kindOf(Profile profile, int member) {
+        return kindOf(profile.members().array(), profile.members().offset(member));
+    }
+
+    /** The members that count as a built-in type. */
+    public int count(Tally profile, Kind kind) {
+        return profile.count(kind);
+    }
+
+    public int ownerOf(Profile profile) {
+        return profile.owner();
+    }
+
+    /** Of two profiles, the one with the lower rank has the better claim to its ID. */
+    public final long ownerRank(Profile profile) {
+        return rank(profile, ownerOf(profile));
+    }
+
+    final long rank(Profile profile, int member) {
+        return profile.rank(member, kindOf(profile, member));
+    }
+}

@@ -1,0 +1,85 @@
+package io.idgraph.graph.rules;
+
+import static io.idgraph.graph.rules.LocalTenant.event;
+import static io.idgraph.graph.rules.LocalTenant.link;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.idgraph.graph.event.Event;
+import io.idgraph.graph.event.Op;
+import io.idgraph.graph.identifier.Identifier;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.IntToLongFunction;
+import org.junit.jupiter.api.Test;
+
+class HubRateTest {
+    private static final long START = 1_700_000_000_000L;
+    private static final long DAY = Duration.ofDays(1).toMillis();
+    private static final String LOGIN = "login:ada";
+    private static final String EMAIL = "email:ada@example.com";
+
+    private LocalTenant tenant = new LocalTenant();
+
+    @Test
+    void aPersonWithACookieADayForThreeYearsStaysWhole() {
+        for (int day = 0; day < 1100; day++) {
+            tenant.apply(link(START + day * DAY, LOGIN, EMAIL, "cookie:c" + day));
+        }
+
+        assertThat(blocks()).isEmpty();
+        assertThat(tenant.resolve(EMAIL).size()).isEqualTo(1000);
+    }
+
+    @Test
+    void theOrderOfABackfillDoesNotMatter() {
+        visit(1001, i -> START - i * DAY);
+
+        assertThat(blocks()).isEmpty();
+    }
+
+    @Test
+    void cookiesThatAreUnlinkedAtEachLogoutKeepTheirAge() {
+        for (int day = 0; day < 1100; day++) {
+            long ts = START + day * DAY;
+            tenant.apply(link(ts, LOGIN, "cookie:c" + day), event(Op.UNLINK, "out", ts, LOGIN, "cookie:c" + day));
+            tenant = day == 500 ? tenant.restoredCopy() : tenant;
+        }
+
+        assertThat(blocks()).isEmpty();
+    }
+
+    @Test
+    void aPlaceholderIsBlockedEvenIfSomeClocksAreWrong() {
+        visit(1001, i -> i % 50 == 0 ? DAY : START + i * DAY / 12);
+
+        assertThat(blocks()).containsExactly(Identifier.of(LOGIN));
+    }
+
+    @Test
+    void eightADayIsNotFast() {
+        visit(1500, i -> START + i * DAY / 8);
+
+        assertThat(blocks()).isEmpty();
+    }
+
+    @Test
+    void anAutomaticRetryHasItsPairsMark() {
+        tenant.apply(link(1, LOGIN, "cookie:c"), link(7, "login:bob", "cookie:c"));
+        tenant.apply(event(Op.UNLINK, "u", 9, LOGIN, "cookie:c"));
+
+        assertThat(tenant.repair()).extracting(Event::ts).containsExactly(7L);
+    }
+
+    private void visit(int cookies, IntToLongFunction time) {
+        for (int i = 0; i < cookies; i++) {
+            tenant.apply(link(time.applyAsLong(i), LOGIN, "cookie:c" + i));
+        }
+    }
+
+    private List<Identifier> blocks() {
+        return tenant.repair().stream()
+                .filter(event -> event.op() == Op.BLOCK)
+                .flatMap(event -> event.identifiers().stream())
+                .toList();
+    }
+}
