@@ -77,21 +77,29 @@ class ImportTest {
     }
 
     @Test
-    void sendsNothingOfAFileWithAColumnThatWouldMergeStrangers() throws IOException {
+    void joinsPeopleOnlyThroughColumnsThatItKnowsOrIsGiven() throws IOException {
         Tenant tenant = SharedCluster.newTenant("plans", Map.of());
-        String sheet = "email,crm_id,Plan\na@x.org,1,free\nb@x.org,1,\nc@x.org,2,free\n";
+        String sheet = "E-mail,crm_id,Plan\na@x.org,1,free\nb@x.org,1,\nc@x.org,2,free\n";
 
-        Run refused = importing("plans", sheet);
-        assertThat(refused.exitCode()).isEqualTo(Exit.FAILED);
-        assertThat(refused.err())
-                .contains("lines 2, 4", "--ignore \"Plan\"", "--accept \"Plan\"")
-                .doesNotContain("\"crm_id\"");
-        assertThat(tenant.info().identifiers()).isZero();
+        assertThat(importing("plans", sheet).succeeded().err())
+                .contains("\"E-mail\" as email", "Skipping \"crm_id\", \"Plan\"");
+        assertThat(tenant.info().profiles()).isEqualTo(3);
 
-        importing("plans", sheet, "--ignore", "plan").succeeded();
+        importing("plans", sheet, "--only", "E-mail,crm_id").succeeded();
         assertThat(tenant.resolve("email:a@x.org").orElseThrow().size()).isEqualTo(3);
-        importing("plans", sheet, "--accept", "plan").succeeded();
-        assertThat(tenant.info().profiles()).isEqualTo(1);
+        assertThat(tenant.info().profiles()).isEqualTo(2);
+    }
+
+    @Test
+    void aDryRunJudgesByTheTenantsRegionAndSendsNothing() throws IOException {
+        Tenant tenant = SharedCluster.newTenant("dry", Map.of("phone_region", "AU"));
+
+        Run run = importing("dry", "login,phone\na,02 9876 5432\nb,9876 5432\n(not set),\n", "--dry-run");
+
+        assertThat(run.exitCode()).isEqualTo(Exit.REFUSED);
+        assertThat(run.out()).contains("2 to import, 1 refused. Values ignored: 2");
+        assertThat(run.err()).contains("line 3: ignored phone:9876 5432: incomplete_phone", "line 4: refused");
+        assertThat(tenant.info().identifiers()).isZero();
     }
 
     @Test

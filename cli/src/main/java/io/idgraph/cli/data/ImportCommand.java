@@ -7,23 +7,25 @@ import io.idgraph.cli.terminal.Exit;
 import io.idgraph.client.EventFormat;
 import io.idgraph.client.EventWriter;
 import io.idgraph.client.IdgraphException;
+import io.idgraph.client.Request;
+import io.idgraph.connectors.file.ColumnChoice;
 import io.idgraph.connectors.file.CsvOptions;
 import io.idgraph.connectors.file.CsvRows;
+import io.idgraph.connectors.file.DryRun;
 import io.idgraph.connectors.file.ImportSource;
 import io.idgraph.connectors.file.Importer;
 import io.idgraph.connectors.file.JsonLines;
 import io.idgraph.connectors.file.Rows;
-import io.idgraph.connectors.file.SharedValues;
 import io.idgraph.connectors.file.TextFile;
 import io.idgraph.connectors.file.Times;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.charset.Charset;
 import java.time.Duration;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -35,8 +37,9 @@ import picocli.CommandLine.Parameters;
         name = "import",
         description = {
             "Load a CSV or JSON Lines file.",
-            "Each CSV row links its cells, and the column names are the identifier types. A row's time comes from a ts"
-                    + " column, and is 0 without one. Importing a file again changes nothing."
+            "Each CSV row links its values in the columns that are well known, such as Email or user_id, or named"
+                    + " here. A row's time comes from a ts column, and is 0 without one. Importing a file again changes"
+                    + " nothing."
         })
 public final class ImportCommand extends TenantScoped {
     private static final Duration RETRY_FOR = Duration.ofMinutes(2);
@@ -47,15 +50,25 @@ public final class ImportCommand extends TenantScoped {
     @Option(names = "--column", paramLabel = "NAME=TYPE", description = "Read a column as this identifier type, or ts.")
     private Map<String, String> renames = new LinkedHashMap<>();
 
-    @Option(names = "--ignore", split = ",", paramLabel = "NAME", description = "Columns that identify nobody.")
+    @Option(
+            names = "--only",
+            split = ",",
+            paramLabel = "NAME",
+            description = "Read these in place of the well-known columns.")
+    private Set<String> only = new LinkedHashSet<>();
+
+    @Option(names = "--ignore", split = ",", paramLabel = "NAME", description = "Well-known columns to leave out.")
     private Set<String> ignored = new LinkedHashSet<>();
 
     @Option(
             names = "--accept",
             split = ",",
             paramLabel = "NAME",
-            description = "Columns that identify people, even if rows of different people seem to share their values.")
+            description = "Read these columns, and repair none of their values.")
     private Set<String> accepted = new LinkedHashSet<>();
+
+    @Option(names = "--dry-run", description = "Say what would be read, left out and refused, and send nothing.")
+    private boolean dryRun;
 
     @Option(names = "--delimiter", paramLabel = "CHAR", description = "Default: the header's , ; | or tab.")
     private @Nullable Character delimiter;
@@ -77,30 +90,30 @@ public final class ImportCommand extends TenantScoped {
 
     @Override
     public Integer call() throws IOException {
-        try (ImportSource source = new ImportSource(file)) {
-            TextFile text = new TextFile(source.open(), encoding);
-            if (text.looksLikeJson()) {
-                source.readOnlyOnce();
-                return load(new JsonLines(text), format);
-            }
-            CsvRows rows = csv(text);
-            terminal.remark("Columns, from line " + rows.header().line() + ": "
-                    + String.join(", ", rows.header().usedTypes()));
-            SharedValues sharedValues = new SharedValues(rows.header(), accepted);
-            if (sharedValues.hasColumnsToCheck()) {
-                refuseIfAny(sharedValues.findIn(rows));
-                rows = csv(new TextFile(source.reopen(), encoding));
-            } else {
-                source.readOnlyOnce();
-            }
-            return load(rows, EventFormat.NATIVE);
+        try (InputStream bytes = ImportSource.open(file)) {
+            TextFile text = new TextFile(bytes, encoding);
+            boolean isJson = text.looksLikeJson();
+            Rows rows = isJson ? json(text) : csv(text);
+            EventFormat eventFormat = isJson ? format : EventFormat.NATIVE;
+            return dryRun ? rehearse(rows, eventFormat) : load(rows, eventFormat);
         }
     }
 
-    private void refuseIfAny(List<String> objections) throws IOException {
-        if (!objections.isEmpty()) {
-            objections.forEach(terminal::remark);
-            throw new IOException("nothing was imported, because the file would merge different people");
+    private int rehearse(Rows rows, EventFormat eventFormat) throws IOException {
+        ImportReport report = new ImportReport(terminal);
+        new DryRun(phoneRegion(), eventFormat).run(rows, report);
+        return report.rehearsed() ? Exit.OK : Exit.REFUSED;
+    }
+
+    private @Nullable String phoneRegion() throws IOException {
+        try {
+            return patientTenant(Duration.ZERO)
+                    .call(Request.get())
+                    .path("phone_region")
+                    .textValue();
+        } catch (IdgraphException e) {
+            terminal.remark("Phones are judged without a region, since the tenant's cannot be read: " + e.getMessage());
+            return null;
         }
     }
 
@@ -119,7 +132,17 @@ public final class ImportCommand extends TenantScoped {
         return report.done() ? Exit.OK : Exit.REFUSED;
     }
 
-    private CsvRows csv(TextFile text) throws IOException {
-        return new CsvRows(text, new CsvOptions(delimiter, renames, ignored, new Times(timeFormat, timeZone)));
+    private Rows json(TextFile text) throws IOException {
+        if (!renames.isEmpty() || !only.isEmpty() || !ignored.isEmpty() || !accepted.isEmpty()) {
+            throw new IOException("the file is JSON, which has no columns to choose");
+        }
+        return new JsonLines(text, format);
+    }
+
+    private Rows csv(TextFile text) throws IOException {
+        ColumnChoice columns = new ColumnChoice(renames, only, ignored, accepted);
+        CsvRows rows = new CsvRows(text, new CsvOptions(delimiter, columns, new Times(timeFormat, timeZone)));
+        rows.header().describe().forEach(terminal::remark);
+        return rows;
     }
 }

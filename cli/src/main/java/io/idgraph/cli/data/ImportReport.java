@@ -52,6 +52,18 @@ final class ImportReport implements Importer.Listener {
         return tally.count(Result.Status.REFUSED) == 0;
     }
 
+    /** The same after a dry run. */
+    boolean rehearsed() {
+        long refused = tally.count(Result.Status.REFUSED);
+        terminal.say(String.format(
+                Locale.ROOT,
+                "Dry run, nothing was sent. Rows: %,d to import, %,d refused. Values ignored: %,d",
+                tally.total() - refused,
+                refused,
+                ignoredSeen));
+        return refused == 0;
+    }
+
     void stopped() {
         if (tally.total() > 0) {
             terminal.say(tally.toString());

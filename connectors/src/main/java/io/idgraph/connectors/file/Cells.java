@@ -7,13 +7,25 @@ import java.util.regex.Pattern;
 final class Cells {
     private static final Set<String> NO_VALUE =
             Set.of("", "\\N", "#N/A", "#REF!", "#VALUE!", "#NAME?", "#DIV/0!", "#NUM!", "#NULL!", "#ERROR!");
-    private static final Pattern ROUNDED = Pattern.compile("\\d([.,]\\d+)?[Ee]\\+\\d{1,3}");
+    private static final Pattern ROUNDED = Pattern.compile("[+-]?\\d([.,]\\d+)?[Ee]\\+\\d{1,3}");
+
+    private static final Pattern GROUPED =
+            Pattern.compile("[1-9]\\d{0,2}([ .,'\\u2019\\u00A0\\u202F])\\d{3}(\\1\\d{3})*([.,]00?)?");
+    private static final Pattern TOTAL = Pattern.compile("(?i)(grand |sub)?(totals?|sum|summe|gesamt|totaal|totale):?");
 
     private Cells() {}
 
     /** Without padding, or the {@code ="007"} that keeps a spreadsheet from dropping leading zeros. */
     static String text(String cell) {
-        String text = cell.replace('\u00A0', ' ').isBlank() ? "" : cell.strip();
+        int from = 0;
+        int to = cell.length();
+        while (from < to && isPadding(cell.charAt(from))) {
+            from++;
+        }
+        while (from < to && isPadding(cell.charAt(to - 1))) {
+            to--;
+        }
+        String text = cell.substring(from, to);
         return text.length() >= 3 && text.startsWith("=\"") && text.endsWith("\"")
                 ? text.substring(2, text.length() - 1)
                 : text;
@@ -24,8 +36,24 @@ final class Cells {
         return NO_VALUE.contains(text);
     }
 
+    /** A file that was joined to another brings its byte-order mark along. */
+    private static boolean isPadding(char c) {
+        return Character.isWhitespace(c) || Character.isSpaceChar(c) || c == '\uFEFF';
+    }
+
+    /** A number with separators for thousands, as in 10,045. */
+    static boolean isGrouped(String text) {
+        return text.length() > 4
+                && text.charAt(0) <= '9'
+                && GROUPED.matcher(text).matches();
+    }
+
+    static boolean isTotal(String text) {
+        return TOTAL.matcher(text).matches();
+    }
+
     /** A long number that has lost digits, as in 4.15556E+09. */
     static boolean isRounded(String text) {
-        return text.indexOf('+') > 1 && ROUNDED.matcher(text).matches();
+        return text.indexOf('+', 1) > 1 && ROUNDED.matcher(text).matches();
     }
 }

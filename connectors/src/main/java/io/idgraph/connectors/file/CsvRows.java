@@ -19,16 +19,27 @@ public final class CsvRows implements Rows {
     private final Times times;
     private final CSVParser parser;
     private final Iterator<CSVRecord> records;
+    private final int linesAbove;
+    private final int namedWidth;
+    /** That of the first row, since some programs end every row but the header with a delimiter. */
+    private int usualWidth;
 
     public CsvRows(TextFile file, CsvOptions options) throws IOException {
         this.file = file;
-        this.header = CsvHeader.find(file.head(), options);
+        this.header = new CsvHeader(HeadRow.findHeader(file.head(), options), options.columns());
         this.times = options.times();
-        for (int i = 0; i < header.line(); i++) {
+        this.linesAbove = header.row().line() - 1;
+        for (int i = 0; i < linesAbove; i++) {
             file.reader().readLine();
         }
-        this.parser = CsvHeader.format(header.delimiter()).parse(file.reader());
+        this.parser = header.row().format().parse(file.reader());
         this.records = parser.iterator();
+        nextCells(header.row().line());
+        int width = header.columns().size();
+        while (header.columns().get(width - 1).name().isEmpty()) {
+            width--;
+        }
+        this.namedWidth = width;
     }
 
     public CsvHeader header() {
@@ -38,15 +49,17 @@ public final class CsvRows implements Rows {
     @Override
     public @Nullable Row next() throws IOException {
         while (true) {
-            long line = header.line() + parser.getCurrentLineNumber() + 1;
+            long line = linesAbove + parser.getCurrentLineNumber() + 1;
             file.rowStarts(line);
             List<String> cells = nextCells(line);
             if (cells == null) {
                 return null;
             }
             // Files that were joined end to end repeat their header.
-            if (!cells.stream().allMatch(String::isEmpty) && !cells.equals(header.names())) {
-                return toRow(line, cells);
+            if (!cells.stream().allMatch(String::isEmpty)
+                    && !cells.equals(header.row().cells())) {
+                String problem = problemWithShape(cells);
+                return problem == null ? toRow(line, cells) : new Row.Unusable(line, problem);
             }
         }
     }
@@ -62,23 +75,38 @@ public final class CsvRows implements Rows {
         }
     }
 
-    private Row toRow(long line, List<String> cells) {
-        if (cells.size() == 1 && header.types().size() > 1) {
-            return new Row.Unusable(line, "the line has no delimiter; is it a note or a total?");
+    /** A delimiter inside a cell moves the later values into other columns. */
+    private @Nullable String problemWithShape(List<String> cells) {
+        if (cells.size() == 1 && header.columns().size() > 1) {
+            return "the line has no delimiter; is it a note or a total?";
         }
-        List<String> identifiers = new ArrayList<>(cells.size());
+        if (usualWidth == 0) {
+            usualWidth = Math.max(cells.size(), header.columns().size());
+        }
+        for (int column = namedWidth; column < cells.size(); column++) {
+            if (!cells.get(column).isEmpty() || column >= usualWidth) {
+                return "column " + (column + 1)
+                        + ": a value under no column name; quote any cell that contains the delimiter";
+            }
+        }
+        return null;
+    }
+
+    private Row toRow(long line, List<String> cells) {
+        List<String> identifiers = new ArrayList<>();
         long ts = 0;
-        for (int column = 0; column < cells.size(); column++) {
-            String cell = cells.get(column);
-            String type = column < header.types().size() ? header.types().get(column) : CsvHeader.UNNAMED;
-            if (type.equals(CsvHeader.IGNORED) || Cells.isMissing(cell)) {
+        for (int i = 0; i < Math.min(cells.size(), namedWidth); i++) {
+            Column column = header.columns().get(i);
+            String type = column.type();
+            String cell = cells.get(i);
+            if (type == null || Cells.isMissing(cell)) {
                 continue;
             }
-            String problem = problemWith(cell, type);
+            String problem = problemWith(cell, column);
             if (problem != null) {
-                return new Row.Unusable(line, "column " + (column + 1) + ": " + problem);
+                return new Row.Unusable(line, "column " + (i + 1) + ": " + problem);
             }
-            if (type.equals(CsvHeader.TIME)) {
+            if (column.isTime()) {
                 OptionalLong millis = times.millis(cell);
                 if (millis.isEmpty()) {
                     return new Row.Unusable(
@@ -88,23 +116,31 @@ public final class CsvRows implements Rows {
                 }
                 ts = millis.getAsLong();
             } else {
-                identifiers.add(type + ":" + cell);
+                List<String> values = column.isVerbatim() ? List.of(cell) : Repairs.apply(type, cell);
+                values.forEach(value -> identifiers.add(type + ":" + value));
             }
+        }
+        if (identifiers.size() == 1 && header.columns().size() > 1 && Cells.isTotal(cells.getFirst())) {
+            return new Row.Unusable(line, "this is a row of totals");
         }
         return identifiers.isEmpty()
                 ? new Row.Unusable(line, "the row has no identifier")
-                : new Row.Link(line, new Event("link", null, ts, identifiers));
+                : new Row.Link(line, new Event("link", null, ts, identifiers).asConfirmed());
     }
 
-    private @Nullable String problemWith(String cell, String type) {
-        if (type.equals(CsvHeader.UNNAMED)) {
-            return "a value under no column name; quote any cell that contains the delimiter";
-        } else if (TextFile.isGarbled(cell)) {
+    private static @Nullable String problemWith(String cell, Column column) {
+        if (TextFile.isGarbled(cell)) {
             return TextFile.WRONG_ENCODING;
         } else if (Cells.isRounded(cell)) {
             return "a spreadsheet has rounded this number to " + cell + "; save the column as text";
         } else if (cell.indexOf('\n') >= 0 || cell.indexOf('\r') >= 0) {
             return "the cell runs over several lines; is there a stray quote?";
+        } else if (!column.isVerbatim()
+                && !column.isTime()
+                && !"phone".equals(column.type())
+                && Cells.isGrouped(cell)) {
+            return cell + " is formatted as a number with thousands separators; save the column as text,"
+                    + " or keep such values with --accept '" + column.name() + "'";
         }
         return null;
     }

@@ -48,8 +48,7 @@ public final class Importer {
         return switch (row) {
             case Row.Link link -> writer.add(link.event());
             case Row.Json json -> writer.addJson(json.event());
-            case Row.Unusable unusable ->
-                CompletableFuture.completedFuture(Result.refused("bad_row", unusable.reason()));
+            case Row.Unusable unusable -> CompletableFuture.completedFuture(unusable.result());
         };
     }
 

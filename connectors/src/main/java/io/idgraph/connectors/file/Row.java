@@ -1,6 +1,7 @@
 package io.idgraph.connectors.file;
 
 import io.idgraph.client.Event;
+import io.idgraph.client.Result;
 
 /** What one row of a file holds, and the line on which it starts. */
 public sealed interface Row {
@@ -10,5 +11,9 @@ public sealed interface Row {
 
     record Json(long line, byte[] event) implements Row {}
 
-    record Unusable(long line, String reason) implements Row {}
+    record Unusable(long line, String reason) implements Row {
+        Result result() {
+            return Result.refused("bad_row", reason);
+        }
+    }
 }

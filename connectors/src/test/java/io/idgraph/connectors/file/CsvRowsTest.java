@@ -81,8 +81,7 @@ class CsvRowsTest {
     void renamesAndIgnoresColumns() throws IOException {
         CsvOptions options = new CsvOptions(
                 null,
-                Map.of("e-mail", "email", "Seen at", "ts"),
-                Set.of("notes"),
+                new ColumnChoice(Map.of("e-mail", "email", "Seen at", "ts"), Set.of(), Set.of("notes"), Set.of()),
                 new Times("dd.MM.yyyy HH:mm", ZoneId.of("Europe/Berlin")));
         String file = "E-Mail;Notes;Seen at;email\na@x.org;\"two\nlines\";01.01.2026 01:00;b@x.org\n";
 
@@ -120,9 +119,14 @@ class CsvRowsTest {
             delimiter = '|',
             value = {
                 "''                      | line 1: found no header",
-                "login,First Name        | --ignore \"First Name\"",
-                "u1,ada@example.com      | is not an identifier type",
-                "ts                      | needs an identifier type",
+                "Name,Plan/ada,pro       | line 1: no column of identifiers is known or named among \"Name\", \"Plan\"",
+                "User Name,Signup Method/ada,google/ben,email | line 1: no column of identifiers",
+                "Method/google/email/apple | line 1: no column of identifiers",
+                "a,b,c/u1,login,email    | line 1: no column of identifiers",
+                "u1,ada@example.com      | line 1: this row holds data",
+                "web,2026-03-01 18:01:12,view/web,2026-03-01 18:02:12,login | line 1: this row holds data",
+                "web,2026-03-01 18:02:12,login/web,2026-03-01 18:03:12,view | line 1: this row holds data",
+                "ts                      | no column of identifiers",
                 "login,ts,TS             | at most one ts",
                 "login,email/a,b/c,\"d/e | line 3: a quoted cell does not end"
             })
@@ -130,6 +134,61 @@ class CsvRowsTest {
         assertThatThrownBy(() -> read(file.replace('/', '\n')))
                 .isInstanceOf(BadFileException.class)
                 .hasMessageContaining(message);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            email  | mailto:rui@example.com                      | email:rui@example.com
+            email  | Vale, Rui <rui@example.com>;                | email:rui@example.com
+            email  | rui@example.com; R <r@example.org>          | email:rui@example.com, email:r@example.org
+            email  | \u202arui@example.com\u202c\u200b         | email:rui@example.com
+            email  | mia shop@example.com                        | email:mia shop@example.com
+            login  | '6400100200301                              | login:6400100200301
+            login  | 48211.0                                     | login:48211
+            login  | 12345678901234567.0                         | login:12345678901234567.0
+            login  | \uff11\uff10\uff10                       | login:100
+            login  | 1.2                                         | login:1.2
+            cookie | %22c1%22                                    | cookie:c1
+            cookie | \\"c1\\"                                | cookie:c1
+            phone  | '+14155550101                               | phone:+14155550101
+            phone  | +4401614960123                              | phone:+441614960123
+            phone  | +390236618300                               | phone:+390236618300
+            phone  | 4155550101.0                                | phone:4155550101
+            """)
+    void repairsWhatLeavesNoDoubt(String type, String cell, String expected) throws IOException {
+        assertThat(read(type + "\n\"" + cell.replace("\"", "\"\"") + '"')).containsExactly("2 0 [" + expected + "]");
+    }
+
+    @Test
+    void refusesARowWhoseValuesHaveMovedOneColumnOn() throws IOException {
+        assertThat(read("Name,login,Note\nAda,u1,\nDoe, Jane,u2,\n"))
+                .satisfiesExactly(
+                        row -> assertThat(row).isEqualTo("2 0 [login:u1]"),
+                        row -> assertThat(row).contains("quote any cell"));
+    }
+
+    @Test
+    void takesNoRowOfTotalsForAPerson() throws IOException {
+        assertThat(read("login,email,Spent\nTotal,t@x.org,1\nTotal,,1"))
+                .containsExactly("2 0 [login:Total, email:t@x.org]", "3 this is a row of totals");
+    }
+
+    @Test
+    void readsOnlyTheBestOfSeveralSystemsLoginsAndPassesAnIndexAndALongName() throws IOException {
+        assertThat(read(",Customer ID,\"Why did\nyou join?\",user_id\n0,17,-,42\n"))
+                .containsExactly("3 0 [login:42]");
+    }
+
+    @Test
+    void readsWhatTheUserNamesAndNamesEveryMistakeAtOnce() throws IOException {
+        byte[] file = "Email,Phone,Record ID,Card,2nd\na@x.org,1,7,10.045,x".getBytes(UTF_8);
+        var chosen = new ColumnChoice(Map.of(), Set.of("email", "record id"), Set.of(), Set.of("Card"));
+        assertThat(read(file, UTF_8, new CsvOptions(null, chosen, CsvOptions.DEFAULT.times())))
+                .containsExactly("2 0 [email:a@x.org, record_id:7, card:10.045]");
+
+        var wrong = new ColumnChoice(Map.of("Mail", "email"), Set.of("2nd", "Fax"), Set.of(), Set.of());
+        assertThatThrownBy(() -> read(file, UTF_8, new CsvOptions(null, wrong, CsvOptions.DEFAULT.times())))
+                .hasMessageContainingAll("no column is named \"Mail\", \"Fax\"", "give \"2nd\" a type");
     }
 
     @Test

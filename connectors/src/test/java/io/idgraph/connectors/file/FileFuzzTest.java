@@ -4,12 +4,12 @@ import static java.nio.charset.StandardCharsets.UTF_16;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.idgraph.client.EventFormat;
 import io.idgraph.simulated.Mutator;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.Set;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
@@ -25,7 +25,7 @@ class FileFuzzTest {
             SHEET.getBytes(UTF_8),
             SHEET.replace(',', ';').replace("\n", "\r\n").getBytes(UTF_8),
             SHEET.getBytes(UTF_16),
-            "{\"ts\": 1, \"identifiers\": [\"login:a\"]}\n\n{\"op\": \"block\"}\n".getBytes(UTF_8));
+            "{\"ts\": 1, \"identifiers\": [\"login:%22a%22\"]}\n\n{\"op\": \"block\"}\n".getBytes(UTF_8));
 
     @Test
     void aDamagedFileGivesRowsInOrderOrNamesTheLineAtWhichItStops() {
@@ -36,9 +36,6 @@ class FileFuzzTest {
         for (int i = 0; i < 3_000 * Mutator.EFFORT; i++) {
             byte[] file = mutator.mutate(SAMPLES.get(random.nextInt(SAMPLES.size())));
             try {
-                if (open(file) instanceof CsvRows csv) {
-                    new SharedValues(csv.header(), Set.of()).findIn(csv);
-                }
                 rows += count(open(file), file.length);
             } catch (BadFileException explained) {
                 stopped++;
@@ -51,7 +48,7 @@ class FileFuzzTest {
 
     private static Rows open(byte[] file) throws IOException {
         var text = new TextFile(new ByteArrayInputStream(file), UTF_8);
-        return text.looksLikeJson() ? new JsonLines(text) : new CsvRows(text, CsvOptions.DEFAULT);
+        return text.looksLikeJson() ? new JsonLines(text, EventFormat.NATIVE) : new CsvRows(text, CsvOptions.DEFAULT);
     }
 
     private static int count(Rows rows, long linesMax) throws IOException {

@@ -1,0 +1,17 @@
+package io.idgraph.connectors.file;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One column of a CSV file.
+ *
+ * @param type an identifier type, {@link #TIME}, or null if the column is skipped
+ * @param isVerbatim whether its values are taken as they stand
+ */
+record Column(String name, @Nullable String type, boolean isVerbatim) {
+    static final String TIME = "ts";
+
+    boolean isTime() {
+        return TIME.equals(type);
+    }
+}

@@ -1,0 +1,77 @@
+package io.idgraph.connectors.file;
+
+import java.util.Collection;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Which columns are read, and as what. One that is neither well known nor named here is skipped, since a country or a
+ * company's ID would join strangers. Names match in any letter case.
+ *
+ * @param types the identifier type, or {@code ts}, of each of these columns
+ * @param only unless empty, these are read in place of the well-known columns
+ * @param ignored left out
+ * @param verbatim read, with their values as they stand
+ */
+public record ColumnChoice(Map<String, String> types, Set<String> only, Set<String> ignored, Set<String> verbatim) {
+    public static final ColumnChoice KNOWN = new ColumnChoice(Map.of(), Set.of(), Set.of(), Set.of());
+
+    List<Column> apply(List<String> names) {
+        int bestLogin = names.stream()
+                .filter(name -> "login".equals(typeOf(name)))
+                .mapToInt(this::rankAsLogin)
+                .min()
+                .orElse(0);
+        return names.stream()
+                .map(name -> {
+                    String type = typeOf(name);
+                    boolean isOtherLogin = "login".equals(type) && rankAsLogin(name) > bestLogin;
+                    return new Column(name, isOtherLogin ? null : type, has(verbatim, name));
+                })
+                .toList();
+    }
+
+    /** Whether a row with this cell may be the header. */
+    boolean recognises(String name) {
+        return KnownColumns.typeOf(name) != null || named().anyMatch(name::equalsIgnoreCase);
+    }
+
+    List<String> missingFrom(List<String> names) {
+        return named().filter(name -> !has(names, name)).distinct().toList();
+    }
+
+    private Stream<String> named() {
+        return Stream.of(types.keySet(), only, ignored, verbatim)
+                .flatMap(Set::stream)
+                .map(String::strip);
+    }
+
+    private int rankAsLogin(String name) {
+        return has(types.keySet(), name) || name.equalsIgnoreCase("login") ? 0 : KnownColumns.rankAsLogin(name);
+    }
+
+    private @Nullable String typeOf(String name) {
+        if (has(ignored, name)) {
+            return null;
+        }
+        for (Map.Entry<String, String> given : types.entrySet()) {
+            if (given.getKey().strip().equalsIgnoreCase(name)) {
+                return given.getValue().strip().toLowerCase(Locale.ROOT);
+            }
+        }
+        if (has(only, name) || has(verbatim, name)) {
+            return Objects.requireNonNullElse(
+                    KnownColumns.typeOf(name), name.toLowerCase(Locale.ROOT).replace(' ', '_'));
+        }
+        return only.isEmpty() ? KnownColumns.typeOf(name) : null;
+    }
+
+    private static boolean has(Collection<String> names, String name) {
+        return names.stream().anyMatch(other -> other.strip().equalsIgnoreCase(name));
+    }
+}

@@ -1,0 +1,59 @@
+package io.idgraph.connectors.file;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The names under which Shopify, Klaviyo, HubSpot, Salesforce, Segment and most databases export a person's own
+ * identifiers. A billing phone, an account's ID or an owner's email is not among them.
+ */
+final class KnownColumns {
+    /** Best first. Two of these in one file are two systems' numbers, and 17 in each is two people. */
+    private static final List<String> LOGINS = List.of("login", "loginid", "userid", "customerid");
+
+    private static final Map<String, String> NAMES_BY_TYPE = Map.of(
+            "email",
+            "email emailaddress customeremail contactemail useremail personemail primaryemail traitsemail"
+                    + " contexttraitsemail",
+            "phone",
+            "phone phonenumber telephone mobile mobilenumber mobilephone mobilephonenumber cellphone customerphone"
+                    + " personmobilephone traitsphone contexttraitsphone",
+            "cookie",
+            "cookie cookieid anonymousid",
+            "device",
+            "device deviceid contextdeviceid idfa idfv gaid",
+            "email_sha256",
+            "emailsha256 sha256email",
+            "phone_sha256",
+            "phonesha256 sha256phone",
+            "ga_client_id",
+            "gaclientid",
+            Column.TIME,
+            "ts");
+    private static final Map<String, String> TYPES = new HashMap<>();
+
+    static {
+        LOGINS.forEach(name -> TYPES.put(name, "login"));
+        NAMES_BY_TYPE.forEach((type, names) -> List.of(names.split(" ", -1)).forEach(name -> TYPES.put(name, type)));
+    }
+
+    private KnownColumns() {}
+
+    /** Letter case and punctuation do not matter. */
+    static @Nullable String typeOf(String name) {
+        return TYPES.get(fold(name));
+    }
+
+    /** Lower is better. */
+    static int rankAsLogin(String name) {
+        return LOGINS.indexOf(fold(name));
+    }
+
+    /** A question mark or a # stays: "Email?" asks for consent, and holds no address. */
+    private static String fold(String name) {
+        return name.toLowerCase(Locale.ROOT).replaceAll("[\\s\\p{Z}_.$-]", "");
+    }
+}
