@@ -3,7 +3,10 @@ package io.idgraph.client;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.UnaryOperator;
 
 /** Sends JSON events in as few requests as the API allows, one request after another so that order is kept. */
 final class BatchSender {
@@ -12,12 +15,13 @@ final class BatchSender {
     /** Far below the API's limit: a larger request saves nothing more, and makes other tenants wait longer. */
     static final int TARGET_BYTES = 1 << 20;
 
-    private final Tenant tenant;
-    private final EventFormat format;
+    private record Results(List<Result> results) {}
 
-    BatchSender(Tenant tenant, EventFormat format) {
-        this.tenant = tenant;
-        this.format = format;
+    private final UnaryOperator<byte[]> exchange;
+
+    /** The exchange posts a body of JSON Lines, and gives the answer's. */
+    BatchSender(UnaryOperator<byte[]> exchange) {
+        this.exchange = exchange;
     }
 
     List<Result> send(List<byte[]> events) {
@@ -40,11 +44,18 @@ final class BatchSender {
     }
 
     private void post(List<byte[]> events, List<Result> results) {
+        // After a part that must be sent again, the same tenant's later events must wait too.
+        Optional<Result> resend = results.stream().filter(Result::mustBeResent).findAny();
+        if (resend.isPresent()) {
+            results.addAll(Collections.nCopies(events.size(), resend.get()));
+            return;
+        }
         List<Result> answered;
         try {
-            answered = tenant.postEvents(format.request().withBody(lines(events)));
+            answered = Json.read(exchange.apply(lines(events)), Results.class).results();
         } catch (IdgraphException e) {
-            if (e.status() != 400 && e.status() != 413) {
+            // A proxy's refusal says nothing about the event itself.
+            if (e.status() != 413 || (events.size() == 1 && !e.code().equals("too_large"))) {
                 throw e;
             }
             // Nothing was saved. Halving finds the event at fault, so that it takes no others with it.

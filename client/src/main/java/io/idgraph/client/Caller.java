@@ -5,8 +5,7 @@ import java.net.http.HttpResponse.BodyHandler;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Supplier;
 
 /** Repeats a call, on other nodes if need be, until it succeeds, is rejected for good, or has taken too long. */
 final class Caller {
@@ -15,38 +14,51 @@ final class Caller {
 
     private final Http http;
     private final Router router;
-    private final Duration retryFor;
-    private final Consumer<IdgraphException> onRetry;
+    private final RetryPolicy policy;
 
-    Caller(Http http, Router router, Duration retryFor, Consumer<IdgraphException> onRetry) {
+    Caller(Http http, Router router, RetryPolicy policy) {
         this.http = http;
         this.router = router;
-        this.retryFor = retryFor;
-        this.onRetry = onRetry;
+        this.policy = policy;
     }
 
-    <T> T call(@Nullable String tenant, Request request, BodyHandler<T> handler) {
-        long began = System.nanoTime();
+    Router router() {
+        return router;
+    }
+
+    RetryPolicy policy() {
+        return policy;
+    }
+
+    <T> T call(Request request, Class<T> type) {
+        return Json.read(call(router::anyNode, request, Http.WHOLE, policy.deadline(null)), type);
+    }
+
+    <T> T call(Supplier<URI> nodes, Request request, BodyHandler<T> handler, Deadline deadline) {
+        IdgraphException last = null;
         for (long backoff = FIRST_BACKOFF_MILLIS; ; backoff = Math.min(2 * backoff, BACKOFF_MILLIS_MAX)) {
-            URI node = router.nodeFor(tenant);
-            Http.Answer<T> answer = http.send(node, request, handler);
+            URI node = nodes.get();
+            Deadline attemptEnd =
+                    Deadline.in(policy.timeout()).orSooner(deadline).plus(request.longPoll());
+            Http.Answer<T> answer = http.send(node, request, handler, attemptEnd);
             IdgraphException failure = answer.failure();
+            router.heard(node, failure);
             if (failure == null) {
                 return Objects.requireNonNull(answer.body());
             }
             if (!failure.isTemporary()) {
                 throw failure;
             }
-            // Overload belongs to the tenant's shard, so another node would only say the same.
-            if (failure.status() != 429) {
-                router.failed(node);
-            }
             Duration pause =
                     answer.retryAfter().plusMillis(ThreadLocalRandom.current().nextLong(backoff));
-            if (pause.plusNanos(System.nanoTime() - began).compareTo(retryFor) >= 0) {
-                throw failure;
+            if (!policy.allowsRetries() || pause.toNanos() >= deadline.nanosLeft()) {
+                // An attempt that the deadline cut short says less than the one before it.
+                throw last != null && failure.status() == IdgraphException.NO_ANSWER && deadline.hasPassed()
+                        ? last
+                        : failure;
             }
-            onRetry.accept(failure);
+            last = failure;
+            policy.onRetry().accept(failure);
             sleep(pause);
         }
     }

@@ -12,22 +12,37 @@ import java.net.http.HttpResponse.BodyHandler;
 import java.net.http.HttpResponse.BodySubscribers;
 import java.security.cert.CertificateException;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicInteger;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLHandshakeException;
 import org.jspecify.annotations.Nullable;
 
-/** Makes one attempt at a call on one node. */
+/**
+ * Makes one attempt at a call on one node. HTTP/1.1 can cancel a request only by closing its connection, and a new one
+ * costs more than the call. So a request whose caller has stopped waiting is left to finish.
+ */
 final class Http {
     static final String UNREACHABLE = "unreachable";
 
     static final BodyHandler<byte[]> WHOLE = HttpResponse.BodyHandlers.ofByteArray();
     static final BodyHandler<InputStream> STREAMED = HttpResponse.BodyHandlers.ofInputStream();
 
+    /** Just over the time in which nodes answer. */
+    static final Duration ANSWER_TIME = Duration.ofSeconds(10);
+
     private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(3);
+    private static final int ABANDONED_PER_NODE_MAX = 8;
 
     /** Exactly one of {@code body} and {@code failure} is set. */
     record Answer<T>(@Nullable T body, @Nullable IdgraphException failure, Duration retryAfter) {
@@ -39,16 +54,40 @@ final class Http {
     private final HttpClient client;
     private final String authorization;
     private final Duration timeout;
+    private final Map<URI, AtomicInteger> abandoned = new ConcurrentHashMap<>();
 
     Http(String key, @Nullable SSLContext tls, Duration timeout) {
         HttpClient.Builder builder =
                 HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).connectTimeout(CONNECT_TIMEOUT);
         this.client = (tls == null ? builder : builder.sslContext(tls)).build();
         this.authorization = "Bearer " + key;
-        this.timeout = timeout;
+        this.timeout = Collections.max(List.of(timeout, ANSWER_TIME));
     }
 
-    <T> Answer<T> send(URI node, Request request, BodyHandler<T> onSuccess) {
+    <T> Answer<T> send(URI node, Request request, BodyHandler<T> onSuccess, Deadline deadline) {
+        AtomicInteger left = abandoned.computeIfAbsent(node, unused -> new AtomicInteger());
+        if (left.get() >= ABANDONED_PER_NODE_MAX) {
+            return Answer.failed(
+                    noAnswer(node, new IOException("earlier requests are still unanswered")), Duration.ZERO);
+        }
+        CompletableFuture<Answer<T>> answer = start(node, request, onSuccess);
+        try {
+            return answer.get(deadline.nanosLeft(), TimeUnit.NANOSECONDS);
+        } catch (ExecutionException | TimeoutException e) {
+            abandon(answer, left);
+            return Answer.failed(noAnswer(node, e), Duration.ZERO);
+        } catch (InterruptedException e) {
+            if (request.longPoll().isZero()) {
+                abandon(answer, left);
+            } else {
+                answer.cancel(true);
+            }
+            throw IdgraphException.interrupted(e);
+        }
+    }
+
+    /** The future never fails, and completes even if the node stays silent. */
+    <T> CompletableFuture<Answer<T>> start(URI node, Request request, BodyHandler<T> onSuccess) {
         HttpRequest message = HttpRequest.newBuilder(node.resolve(request.target()))
                 .header("Authorization", authorization)
                 .header("Content-Type", "application/json")
@@ -60,19 +99,27 @@ final class Http {
                         ? BodySubscribers.mapping(
                                 onSuccess.apply(head), body -> new Answer<>(body, null, Duration.ZERO))
                         : BodySubscribers.mapping(BodySubscribers.ofByteArray(), body -> rejection(head, body)));
-        try {
-            // HttpRequest's own timeout ends with the headers, and a node can be paused in the middle of a body.
-            return response.get(timeout.plus(request.longPoll()).toMillis(), TimeUnit.MILLISECONDS)
-                    .body();
-        } catch (ExecutionException e) {
-            return Answer.failed(noAnswer(node, e.getCause() == null ? e : e.getCause()), Duration.ZERO);
-        } catch (TimeoutException e) {
-            response.cancel(true);
-            return Answer.failed(noAnswer(node, e), Duration.ZERO);
-        } catch (InterruptedException e) {
-            response.cancel(true);
-            throw IdgraphException.interrupted(e);
-        }
+        // HttpRequest's own timeout ends with the headers, and a node can be paused in the middle of a body.
+        Future<?> limit = Timers.at(Deadline.in(timeout).plus(request.longPoll()), () -> response.cancel(true));
+        return response.handle((answer, thrown) -> {
+            limit.cancel(false);
+            Throwable cause = thrown instanceof CompletionException ? thrown.getCause() : thrown;
+            return cause == null ? answer.body() : Answer.failed(noAnswer(node, cause), Duration.ZERO);
+        });
+    }
+
+    private static <T> void abandon(CompletableFuture<Answer<T>> answer, AtomicInteger count) {
+        count.incrementAndGet();
+        answer.thenAccept(unwanted -> {
+            count.decrementAndGet();
+            if (unwanted.body() instanceof InputStream stream) {
+                try {
+                    stream.close();
+                } catch (IOException e) {
+                    // Nobody is left to tell.
+                }
+            }
+        });
     }
 
     private static IdgraphException noAnswer(URI node, Throwable cause) {
@@ -82,7 +129,9 @@ final class Http {
         }
         String why = cause instanceof ConnectException
                 ? "cannot connect"
-                : cause instanceof TimeoutException ? "timed out" : String.valueOf(cause.getMessage());
+                : cause instanceof TimeoutException || cause instanceof CancellationException
+                        ? "timed out"
+                        : String.valueOf(cause.getMessage());
         return new IdgraphException(
                 IdgraphException.NO_ANSWER, UNREACHABLE, "no answer from " + node + ": " + why, cause);
     }

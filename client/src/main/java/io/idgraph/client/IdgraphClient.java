@@ -13,16 +13,17 @@ import org.jspecify.annotations.Nullable;
 
 /** A connection to one cluster with one key. Thread-safe; make one and share it. */
 public final class IdgraphClient {
-    static final Request CLUSTER = Request.get("v1", "cluster");
-
     private final Caller caller;
+    private final Lookups lookups;
     private final Consistency consistency;
     private final Map<String, Tenant> tenants = new ConcurrentHashMap<>();
 
     private IdgraphClient(Builder settings) {
         Http http = new Http(settings.key, settings.tls, settings.timeout);
         Router router = new Router(http, settings.urls, settings.routeToLeaders);
-        this.caller = new Caller(http, router, settings.retryFor, settings.onRetry);
+        RetryPolicy policy = new RetryPolicy(settings.timeout, settings.retryFor, settings.onRetry);
+        this.caller = new Caller(http, router, policy);
+        this.lookups = new Lookups(http, router, policy, settings.hedgeAfter);
         this.consistency = settings.consistency;
     }
 
@@ -33,7 +34,26 @@ public final class IdgraphClient {
 
     /** Makes no call: the tenant need not exist yet. */
     public Tenant tenant(String name) {
-        return tenants.computeIfAbsent(name, unused -> new Tenant(caller, name, consistency));
+        return tenants.computeIfAbsent(name, unused -> new Tenant(caller, lookups, name, consistency));
+    }
+
+    /** Opens a writer for the events of any tenants that the key may write to. */
+    public MultiTenantWriter writer() {
+        return writer(EventFormat.NATIVE, MultiTenantWriter.DEFAULT_BUFFER_BYTES);
+    }
+
+    /** Opens one that holds at most this many bytes of unacknowledged events. */
+    public MultiTenantWriter writer(EventFormat format, int bufferBytes) {
+        return new MultiTenantWriter(this, caller, format, bufferBytes);
+    }
+
+    /** Fetches the routes now, and uses them. The client does so by itself, but its first calls do not wait for that. */
+    public Routes routes() {
+        Router router = caller.router();
+        Routes routes = Routes.parse(caller.call(
+                router::anyNode, Router.ROUTES, Http.WHOLE, caller.policy().deadline(null)));
+        router.use(routes);
+        return routes;
     }
 
     /** The keys for every tenant. They are managed with the cluster's admin key. */
@@ -42,22 +62,22 @@ public final class IdgraphClient {
     }
 
     public ClusterInfo cluster() {
-        return Json.read(caller.call(null, CLUSTER, Http.WHOLE), ClusterInfo.class);
+        return caller.call(Request.get("v1", "cluster"), ClusterInfo.class);
     }
 
     public Stalls stalls() {
-        return Json.read(caller.call(null, Request.get("v1", "cluster", "stalls"), Http.WHOLE), Stalls.class);
+        return caller.call(Request.get("v1", "cluster", "stalls"), Stalls.class);
     }
 
     /** Promises that these rebooted nodes' disks have not gone back, so that they wait for no absent node. */
     public Stalls vouch(List<String> nodes) {
         Request request = Request.of("POST", "v1", "cluster", "vouch").withJson(Map.of("nodes", nodes));
-        return Json.read(caller.call(null, request, Http.WHOLE), Stalls.class);
+        return caller.call(request, Stalls.class);
     }
 
     /** Makes any call of the API. Its path starts at the root, with {@code v1}. */
     public JsonNode call(Request request) {
-        return Json.read(caller.call(null, request, Http.WHOLE), JsonNode.class);
+        return caller.call(request, JsonNode.class);
     }
 
     /** Settings of a client. */
@@ -65,7 +85,8 @@ public final class IdgraphClient {
         private final List<URI> urls;
         private final String key;
         private @Nullable SSLContext tls;
-        private Duration timeout = Duration.ofSeconds(10);
+        private Duration timeout = Http.ANSWER_TIME;
+        private Duration hedgeAfter = Duration.ofMillis(10);
         private Duration retryFor = Duration.ofMinutes(1);
         private Consumer<IdgraphException> onRetry = failure -> {};
         private boolean routeToLeaders = true;
@@ -99,7 +120,16 @@ public final class IdgraphClient {
             return this;
         }
 
-        /** How long a call is repeated after a 429, a 503 or no answer. The default is one minute. */
+        /**
+         * How long a single lookup waits before it asks a second replica, unless three usual round trips or half its
+         * deadline are a better guide. The default is 10 ms.
+         */
+        public Builder hedgeAfter(Duration delay) {
+            this.hedgeAfter = delay;
+            return this;
+        }
+
+        /** How long a call may take with its retries. The default is one minute. With zero there is one attempt. */
         public Builder retryFor(Duration retryFor) {
             this.retryFor = retryFor;
             return this;

@@ -1,5 +1,6 @@
 package io.idgraph.client;
 
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** A call that the cluster rejected, or that got no answer before the client stopped retrying. */
@@ -18,6 +19,20 @@ public final class IdgraphException extends RuntimeException {
         this.code = code;
     }
 
+    /** The error of one lookup or tenant within an answer, with the status that it would have had alone. */
+    static IdgraphException ofPart(String code, @Nullable String message) {
+        int status = switch (code) {
+            case "malformed" -> 400;
+            case "forbidden" -> 403;
+            case "unknown_tenant" -> 404;
+            case Session.POSITION_AHEAD -> 409;
+            case "too_large" -> 413;
+            case "overloaded" -> 429;
+            default -> 503;
+        };
+        return new IdgraphException(status, code, Objects.requireNonNullElse(message, code), null);
+    }
+
     static IdgraphException unreadable(Throwable cause) {
         return new IdgraphException(NO_ANSWER, "bad_answer", "the answer is cut short or is not idgraph's", cause);
     }
@@ -26,6 +41,16 @@ public final class IdgraphException extends RuntimeException {
     static IdgraphException interrupted(InterruptedException cause) {
         Thread.currentThread().interrupt();
         return new IdgraphException(NO_ANSWER, "interrupted", "interrupted while waiting", cause);
+    }
+
+    /** A new one for each thread that it reaches: try-with-resources cannot add an exception to itself as suppressed. */
+    IdgraphException again() {
+        return new IdgraphException(status, code, String.valueOf(getMessage()), this);
+    }
+
+    /** Whether another node might do better. Overload, and being set aside, belong to the tenant. */
+    boolean blamesNode() {
+        return isTemporary() && status != 429 && !code.equals("set_aside");
     }
 
     /** The HTTP status, or {@link #NO_ANSWER}. */

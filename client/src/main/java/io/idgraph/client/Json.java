@@ -15,7 +15,7 @@ import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
 
-/** The API's JSON conventions. Unknown fields are skipped, so that an old client can talk to a newer cluster. */
+/** The API's JSON conventions. Unknown fields and statuses are tolerated, so that an old client can talk to a newer cluster. */
 final class Json {
     private static final JsonSetter.Value ABSENT_IS_EMPTY = JsonSetter.Value.forValueNulls(Nulls.AS_EMPTY);
 
@@ -28,6 +28,7 @@ final class Json {
     static final ObjectMapper MAPPER = JsonMapper.builder(PARSERS)
             .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
             .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+            .enable(DeserializationFeature.READ_UNKNOWN_ENUM_VALUES_USING_DEFAULT_VALUE)
             .defaultPropertyInclusion(
                     JsonInclude.Value.construct(JsonInclude.Include.NON_NULL, JsonInclude.Include.ALWAYS))
             .withConfigOverride(List.class, lists -> lists.setSetterInfo(ABSENT_IS_EMPTY))

@@ -1,5 +1,6 @@
 package io.idgraph.client;
 
+import com.fasterxml.jackson.annotation.JsonEnumDefaultValue;
 import com.fasterxml.jackson.annotation.JsonValue;
 import java.util.List;
 import java.util.Locale;
@@ -23,14 +24,19 @@ public record Result(
         List<Ignored> ignored,
         boolean stillConnected) {
 
-    /** All but {@link #REFUSED} mean that the event is saved. A write key sees only that and {@link #SAVED}. */
+    static final Result MALFORMED = refused("malformed_json", "an event is one JSON object");
+
+    /** All but {@link #REFUSED} mean that the event is saved. A write key sees {@link #SAVED} for all but a hold. */
     public enum Status {
         APPLIED,
         HELD,
         STALE,
         DUPLICATE,
         SAVED,
-        REFUSED;
+        REFUSED,
+        /** One that a newer cluster gave. {@link #isSaved} still tells whether the event was saved. */
+        @JsonEnumDefaultValue
+        UNKNOWN;
 
         @JsonValue
         public String label() {
@@ -47,6 +53,11 @@ public record Result(
     }
 
     public boolean isSaved() {
-        return status != Status.REFUSED;
+        return status != Status.REFUSED && !mustBeResent();
+    }
+
+    /** The status {@code retry} is never shown to a caller, so it has no constant. It is the one with no position. */
+    boolean mustBeResent() {
+        return status == Status.UNKNOWN && position == 0;
     }
 }

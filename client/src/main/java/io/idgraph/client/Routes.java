@@ -11,6 +11,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 
 /**
  * The answer of {@code GET /v1/routes}: which endpoints serve a call without asking another node. Any endpoint takes
@@ -42,9 +43,11 @@ public final class Routes {
     private final List<Endpoint> endpoints;
     private final Map<String, List<URI>> homes = new HashMap<>();
     private final Map<String, Ranges> spread = new HashMap<>();
+    private final Map<URI, Integer> cells = new HashMap<>();
 
     private Routes(Table table) {
         endpoints = List.copyOf(table.endpoints());
+        endpoints.forEach(endpoint -> cells.put(endpoint.url(), endpoint.cell()));
         List<List<URI>> shards = table.shards().stream()
                 .map(shard ->
                         shard.stream().map(endpoints::get).map(Endpoint::url).toList())
@@ -71,6 +74,15 @@ public final class Routes {
     /** The replicas of the tenant's home, with the leader first. Empty if the tenant is not listed. */
     public List<URI> forWrites(String tenant) {
         return homes.getOrDefault(tenant, List.of());
+    }
+
+    /** The cell that holds the tenant. Empty if it is not listed. */
+    public Optional<Integer> cellOf(String tenant) {
+        return forWrites(tenant).stream().findFirst().map(cells::get);
+    }
+
+    boolean isSpread(String tenant) {
+        return spread.containsKey(tenant);
     }
 
     /** The replicas that hold the answer, with the most up to date first. Empty if the tenant is not listed. */

@@ -1,12 +1,15 @@
 package io.idgraph.client;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.net.http.HttpResponse.BodyHandler;
 import java.time.Duration;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.function.Function;
+import java.util.function.ToLongFunction;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -14,7 +17,12 @@ import org.jspecify.annotations.Nullable;
 public final class Tenant {
     private static final Pattern NAME = Pattern.compile("[a-z0-9][a-z0-9_-]{0,62}");
 
-    private record Results(List<Result> results) {}
+    static final String NAME_RULE = "a tenant's name matches " + NAME;
+
+    record Wanted(
+            List<String> identifiers,
+            boolean members,
+            @Nullable Long atLeast) {}
 
     private record Resolved(long asOf, List<@Nullable Profile> profiles) {}
 
@@ -25,21 +33,22 @@ public final class Tenant {
     private final Caller caller;
     private final String name;
     private final Request path;
-    private final Consistency consistency;
-    private final AtomicLong position = new AtomicLong();
+    private final Lookups lookups;
+    private final Session session;
 
-    Tenant(Caller caller, String name, Consistency consistency) {
-        if (!NAME.matcher(name).matches()) {
-            throw new IllegalArgumentException("a tenant's name matches " + NAME);
+    Tenant(Caller caller, Lookups lookups, String name, Consistency consistency) {
+        if (!isName(name)) {
+            throw new IllegalArgumentException(NAME_RULE);
         }
         this.caller = caller;
+        this.lookups = lookups;
         this.name = name;
-        this.path = pathOf(name);
-        this.consistency = consistency;
+        this.path = Request.get("v1", "tenants", name);
+        this.session = new Session(consistency);
     }
 
-    static Request pathOf(String name) {
-        return Request.get("v1", "tenants", name);
+    static boolean isName(String name) {
+        return NAME.matcher(name).matches();
     }
 
     /** Creates the tenant if it is new, and sets the policy fields given, by their names in the API. */
@@ -57,8 +66,10 @@ public final class Tenant {
 
     /** Saves the events in order and waits for their results, one for each. */
     public List<Result> send(List<Event> events) {
-        return new BatchSender(this, EventFormat.NATIVE)
-                .send(events.stream().map(Json::write).toList());
+        List<Result> results =
+                sender(EventFormat.NATIVE).send(events.stream().map(Json::write).toList());
+        results.forEach(result -> observe(result.position()));
+        return results;
     }
 
     /** Opens a writer for a stream of events. Events of one writer are saved in the order they were added. */
@@ -68,7 +79,7 @@ public final class Tenant {
 
     /** Opens a writer that holds at most this many bytes of unacknowledged events. */
     public EventWriter writer(EventFormat format, int bufferBytes) {
-        return EventWriter.start(new BatchSender(this, format), bufferBytes, "idgraph-writer-" + name);
+        return new EventWriter(name, session, sender(format), caller.policy(), bufferBytes);
     }
 
     /** The identifier's profile, without its members. Empty if the identifier is unknown. */
@@ -76,21 +87,49 @@ public final class Tenant {
         return resolveAll(List.of(identifier), false).get(0);
     }
 
+    public Optional<Profile> resolve(String identifier, LookupOptions options) {
+        CompletableFuture<Optional<Profile>> answer = resolveAsync(identifier, options);
+        try {
+            return answer.get();
+        } catch (ExecutionException e) {
+            throw e.getCause() instanceof IdgraphException failure
+                    ? failure.again()
+                    : new IllegalStateException(e.getCause());
+        } catch (InterruptedException e) {
+            answer.cancel(false);
+            throw IdgraphException.interrupted(e);
+        }
+    }
+
+    /** The same without waiting. The future completes on one of the client's threads, so its callbacks must not block. */
+    public CompletableFuture<Optional<Profile>> resolveAsync(String identifier, LookupOptions options) {
+        return identifier.length() > Lookups.SHARED_LENGTH_MAX
+                ? CompletableFuture.completedFuture(Optional.empty())
+                : Lookup.start(lookups, name, session, identifier, options);
+    }
+
     /** The profiles of up to 1,000 identifiers, all read at one position. */
     public List<Optional<Profile>> resolveAll(List<String> identifiers, boolean members) {
-        Map<String, Object> body = new LinkedHashMap<>(Map.of("identifiers", identifiers, "members", members));
-        Optional.ofNullable(atLeast()).ifPresent(least -> body.put("at_least", least));
-        Resolved answer = call(Request.of("POST", "resolve").withJson(body), Resolved.class);
-        observe(answer.asOf());
+        return resolveAll(identifiers, members, LookupOptions.DEFAULT);
+    }
+
+    public List<Optional<Profile>> resolveAll(List<String> identifiers, boolean members, LookupOptions options) {
+        Resolved answer = read(
+                options,
+                atLeast -> Request.of("POST", "resolve").withJson(new Wanted(identifiers, members, atLeast)),
+                Resolved.class,
+                Resolved::asOf);
         return answer.profiles().stream().map(Optional::<Profile>ofNullable).toList();
     }
 
     /** The profile with this ID, or the one it was merged into. An ID never issued is a 404. */
     public Profile profile(String id, boolean members) {
-        Request request = Request.get("profiles", id).with("members", members).with("at_least", atLeast());
-        Profile profile = call(request, Profile.class);
-        observe(profile.asOf());
-        return profile;
+        return profile(id, members, LookupOptions.DEFAULT);
+    }
+
+    public Profile profile(String id, boolean members, LookupOptions options) {
+        Request request = Request.get("profiles", id).with("members", members);
+        return read(options, atLeast -> request.with("at_least", atLeast), Profile.class, Profile::asOf);
     }
 
     /** A shortest chain of links from one identifier to the other. Empty if they are in different profiles. */
@@ -108,7 +147,8 @@ public final class Tenant {
 
     /** Streams every profile at one position, from which {@link #changes} can carry on. Close it after use. */
     public Export export() {
-        return new Export(caller.call(name, Request.get("export").under(path), Http.STREAMED));
+        return new Export(
+                exchange(Request.get("export"), Http.STREAMED, caller.policy().deadline(null)));
     }
 
     /** Makes any call of the API. Its path starts after the tenant's name. */
@@ -118,25 +158,41 @@ public final class Tenant {
 
     /** The highest position this client has seen. Another client that observes it reads nothing older. */
     public long position() {
-        return position.get();
+        return session.position();
     }
 
     /** Makes later lookups reflect at least this position. */
     public void observe(long seen) {
-        position.accumulateAndGet(seen, Math::max);
+        session.observe(seen);
     }
 
-    List<Result> postEvents(Request request) {
-        List<Result> results = call(request, Results.class).results();
-        observe(results.stream().mapToLong(Result::position).max().orElse(0));
-        return results;
+    private BatchSender sender(EventFormat format) {
+        return new BatchSender(body -> exchange(
+                format.request().withBody(body), Http.WHOLE, caller.policy().deadline(null)));
     }
 
-    private @Nullable Long atLeast() {
-        return consistency == Consistency.SESSION ? position.get() : null;
+    private <T> T read(
+            LookupOptions options, Function<@Nullable Long, Request> request, Class<T> type, ToLongFunction<T> asOf) {
+        Deadline deadline = caller.policy().deadline(options.deadline());
+        while (true) {
+            Long atLeast = session.atLeast(options);
+            try {
+                T answer = Json.read(exchange(request.apply(atLeast), Http.WHOLE, deadline), type);
+                session.admitRead(asOf.applyAsLong(answer), atLeast);
+                return answer;
+            } catch (IdgraphException e) {
+                if (!session.dropIfAhead(e, atLeast, options)) {
+                    throw e;
+                }
+            }
+        }
     }
 
     private <T> T call(Request request, Class<T> type) {
-        return Json.read(caller.call(name, request.under(path), Http.WHOLE), type);
+        return Json.read(exchange(request, Http.WHOLE, caller.policy().deadline(null)), type);
+    }
+
+    private <T> T exchange(Request request, BodyHandler<T> handler, Deadline deadline) {
+        return caller.call(() -> caller.router().nodeFor(name), request.under(path), handler, deadline);
     }
 }

@@ -11,9 +11,12 @@ import java.net.InetSocketAddress;
 import java.net.URI;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** An HTTP server on loopback that answers as a test tells it to, and remembers what it was asked. */
 final class FakeNode implements AutoCloseable {
@@ -26,6 +29,21 @@ final class FakeNode implements AutoCloseable {
 
         static Reply error(int status, String code) {
             return new Reply(status, "{\"error\":\"" + code + "\",\"message\":\"no\"}", "0", false);
+        }
+
+        static Reply never() throws InterruptedException {
+            new CountDownLatch(1).await();
+            throw new AssertionError();
+        }
+
+        /** The tenant {@code shop} has its replicas on these nodes. */
+        static Reply routes(FakeNode... replicas) {
+            return ok("{'endpoints':%s,'shards':[%s],'homes':{'shop':0}}"
+                    .formatted(
+                            Stream.of(replicas)
+                                    .map(node -> "{'cell':0,'url':'" + node.url() + "'}")
+                                    .toList(),
+                            IntStream.range(0, replicas.length).boxed().toList()));
         }
 
         /** Gives each event its own {@code ts} as its position. */

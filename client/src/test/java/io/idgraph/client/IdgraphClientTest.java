@@ -10,7 +10,7 @@ import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CountDownLatch;
+import java.util.Optional;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -29,7 +29,9 @@ class IdgraphClientTest {
     @Test
     void goesStraightToTheLeaderAndBackToAnyNodeWhenItFails() {
         seed.behaviour = this::knowsTheLeader;
-        Tenant tenant = seed.client().routeToLeaders(true).build().tenant("shop");
+        IdgraphClient client = seed.client().routeToLeaders(true).build();
+        client.routes();
+        Tenant tenant = client.tenant("shop");
 
         tenant.send(ONE_LINK);
         assertThat(leader.targets()).containsExactly(EVENTS);
@@ -41,28 +43,29 @@ class IdgraphClientTest {
     }
 
     @Test
-    void aKeyThatMayNotSeeTheClusterAsksOnce() {
-        seed.behaviour = call -> call.target().endsWith("/events") ? Reply.applied(call) : Reply.error(403, "scope");
-        IdgraphClient client = seed.client().routeToLeaders(true).build();
+    void callsDoNotWaitForRoutes() {
+        seed.behaviour = call -> call.target().endsWith("/events") ? Reply.applied(call) : Reply.never();
+        IdgraphClient client = seed.client()
+                .routeToLeaders(true)
+                .timeout(Duration.ofMinutes(5))
+                .build();
 
         client.tenant("shop").send(ONE_LINK);
         client.tenant("other").send(ONE_LINK);
 
-        assertThat(seed.targets()).containsExactly("/v1/cluster", EVENTS, "/v1/tenants/other/events");
+        assertThat(seed.targets()).filteredOn("/v1/routes"::equals).hasSizeLessThan(2);
     }
 
     @Test
     void leavesALeaderThatIsSilent() {
         seed.behaviour = this::knowsTheLeader;
-        leader.behaviour = call -> {
-            new CountDownLatch(1).await();
-            return Reply.applied(call);
-        };
-        Tenant tenant = seed.client()
+        leader.behaviour = call -> Reply.never();
+        IdgraphClient client = seed.client()
                 .routeToLeaders(true)
                 .timeout(Duration.ofSeconds(1))
-                .build()
-                .tenant("shop");
+                .build();
+        client.routes();
+        Tenant tenant = client.tenant("shop");
 
         assertThat(tenant.send(ONE_LINK).get(0).position()).isEqualTo(7);
     }
@@ -81,7 +84,7 @@ class IdgraphClientTest {
     @Test
     void givesUpWithTheLastFailure() {
         seed.behaviour = call -> new Reply(503, "<html>proxy</html>", "0", false);
-        Tenant tenant = seed.client().retryFor(Duration.ofMillis(100)).build().tenant("shop");
+        Tenant tenant = seed.client().retryFor(Duration.ofSeconds(2)).build().tenant("shop");
 
         assertThatThrownBy(() -> tenant.send(ONE_LINK)).isInstanceOfSatisfying(IdgraphException.class, e -> {
             assertThat(e.status()).isEqualTo(503);
@@ -90,12 +93,52 @@ class IdgraphClientTest {
     }
 
     @Test
+    void retryForAlsoEndsAnAttemptUnderWay() {
+        seed.behaviour = call -> Reply.never();
+        Tenant tenant = seed.client()
+                .timeout(Duration.ofMinutes(5))
+                .retryFor(Duration.ofMillis(200))
+                .build()
+                .tenant("shop");
+
+        assertThatThrownBy(tenant::info)
+                .isInstanceOfSatisfying(
+                        IdgraphException.class, e -> assertThat(e.isTemporary()).isTrue());
+    }
+
+    @Test
+    void aShortTimeoutLeavesFewRequestsBehindAndClosesNoConnection() {
+        Tenant tenant = seed.client()
+                .timeout(Duration.ofMillis(10))
+                .retryFor(Duration.ZERO)
+                .build()
+                .tenant("shop");
+        seed.behaviour = call -> Reply.never();
+
+        for (int i = 0; i < 100; i++) {
+            assertThatThrownBy(tenant::info).isInstanceOf(IdgraphException.class);
+        }
+
+        assertThat(seed.calls).hasSizeLessThan(10);
+    }
+
+    @Test
+    void aStatusOfANewerClusterIsTolerated() {
+        seed.behaviour = call -> Reply.ok("{'results':[{'status':'composted','position':4}]}");
+
+        Result result = seed.client().build().tenant("shop").send(ONE_LINK).get(0);
+
+        assertThat(result.status()).isEqualTo(Result.Status.UNKNOWN);
+        assertThat(result.isSaved()).isTrue();
+    }
+
+    @Test
     void sessionReadsCarryTheHighestPositionWrittenOrRead() {
         Tenant tenant = seed.client().consistency(Consistency.SESSION).build().tenant("shop");
         tenant.send(ONE_LINK);
         seed.behaviour = call -> Reply.ok("{'as_of':9,'profile_id':'p','profiles':[null]}");
 
-        assertThat(tenant.resolve("cookie:unknown")).isEmpty();
+        assertThat(tenant.resolveAll(List.of("cookie:unknown"), false)).containsExactly(Optional.empty());
         tenant.profile("a/b c", false);
 
         assertThat(seed.calls.get(1).body()).contains("\"at_least\":7");
@@ -139,12 +182,6 @@ class IdgraphClientTest {
     }
 
     private Reply knowsTheLeader(Call call) {
-        return switch (call.target()) {
-            case "/v1/cluster" ->
-                Reply.ok("{'nodes':[{'id':'b','state':'up','url':'" + leader.url() + "'}],"
-                        + "'shards':[{'id':1,'leader':null},{'id':2,'leader':'b','replicas':['b']}]}");
-            case "/v1/tenants/shop" -> Reply.ok("{'home':2,'shards':[2]}");
-            default -> Reply.applied(call);
-        };
+        return call.target().equals("/v1/routes") ? Reply.routes(leader) : Reply.applied(call);
     }
 }

@@ -5,6 +5,7 @@ import io.idgraph.platform.Loop;
 import io.idgraph.platform.Network;
 import io.idgraph.platform.Platform;
 import io.idgraph.rpc.Calls;
+import io.idgraph.rpc.Futures;
 import io.idgraph.rpc.Method;
 import java.util.List;
 import java.util.TreeSet;
@@ -86,7 +87,7 @@ public final class PeerWatch {
 
     private void readClock(String peer) {
         long asked = loop.millis();
-        calls.call(peer, Method.CONTROL, Ask.CLOCK.request(0), CALL_MILLIS).thenAccept(reading -> {
+        Futures.onSuccess(calls.call(peer, Method.CONTROL, Ask.CLOCK.request(0), CALL_MILLIS), reading -> {
             if (loop.millis() - asked <= CALL_MILLIS) {
                 clock.take(peer, reading, asked);
             }

@@ -1,0 +1,29 @@
+package io.idgraph.client;
+
+import java.time.Duration;
+
+/** A moment on the clock of {@link System#nanoTime}. */
+record Deadline(long nanoTime) {
+    /** As good as for ever, and far from overflowing. */
+    private static final Duration LONGEST = Duration.ofDays(36_500);
+
+    static Deadline in(Duration duration) {
+        return new Deadline(System.nanoTime() + (duration.compareTo(LONGEST) < 0 ? duration : LONGEST).toNanos());
+    }
+
+    Deadline plus(Duration more) {
+        return new Deadline(nanoTime + more.toNanos());
+    }
+
+    Deadline orSooner(Deadline other) {
+        return nanoTime - other.nanoTime <= 0 ? this : other;
+    }
+
+    long nanosLeft() {
+        return nanoTime - System.nanoTime();
+    }
+
+    boolean hasPassed() {
+        return nanosLeft() <= 0;
+    }
+}

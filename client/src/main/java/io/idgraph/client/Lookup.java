@@ -1,0 +1,183 @@
+package io.idgraph.client;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import org.jspecify.annotations.Nullable;
+
+/** One lookup, until its first good answer or its deadline. It asks another replica when one is late or fails. */
+final class Lookup {
+    private static final Duration PAUSE_MAX = Duration.ofSeconds(1);
+
+    private final Lookups lookups;
+    private final String tenant;
+    private final Session session;
+    private final String identifier;
+    private final LookupOptions options;
+    private final Deadline deadline;
+    private final CompletableFuture<Optional<Profile>> result = new CompletableFuture<>();
+    private final List<LookupQueue> tried = new ArrayList<>(2);
+    private volatile boolean isRepeat;
+    private int unanswered;
+    private Duration pause;
+    private @Nullable Future<?> timer;
+    private @Nullable IdgraphException lastFailure;
+
+    private Lookup(Lookups lookups, String tenant, Session session, String identifier, LookupOptions options) {
+        this.lookups = lookups;
+        this.tenant = tenant;
+        this.session = session;
+        this.identifier = identifier;
+        this.options = options;
+        deadline = lookups.policy().deadline(options.deadline());
+        // The second replica needs its share of a short deadline.
+        pause = Duration.ofNanos(Math.max(1, Math.min(lookups.lateAfter().toNanos(), deadline.nanosLeft() / 2)));
+    }
+
+    static CompletableFuture<Optional<Profile>> start(
+            Lookups lookups, String tenant, Session session, String identifier, LookupOptions options) {
+        Lookup lookup = new Lookup(lookups, tenant, session, identifier, options);
+        lookup.result.whenComplete((profile, failure) -> lookup.cancelTimer());
+        lookup.ask(true);
+        return lookup.result;
+    }
+
+    String identifier() {
+        return identifier;
+    }
+
+    boolean isOver() {
+        return result.isDone();
+    }
+
+    /** As late as possible, so that it names the newest position. A repeat has only to catch up with that. */
+    LookupQueue.Asked asked() {
+        boolean catchesUp = isRepeat && options.atLeast() == null;
+        return new LookupQueue.Asked(tenant, identifier, session.atLeast(catchesUp ? options.withAtLeast(0) : options));
+    }
+
+    /** Overlapping lookups can return out of order, and a client must never see a tenant go back. */
+    void answered(Optional<Profile> profile, long asOf, @Nullable Long atLeastSent) {
+        if (isOver()) {
+            return;
+        }
+        if (session.admitRead(asOf, atLeastSent)) {
+            result.complete(profile);
+        } else {
+            isRepeat = true;
+            startOver();
+        }
+    }
+
+    /** The node gave up only because this client told it to. */
+    void tenantWasSlow(IdgraphException failure) {
+        lookups.tenantWasSlow(tenant);
+        synchronized (this) {
+            unanswered--;
+            lastFailure = failure;
+        }
+        ask(false);
+    }
+
+    void failed(IdgraphException failure, @Nullable Long atLeastSent, Duration retryAfter) {
+        if (session.dropIfAhead(failure, atLeastSent, options)) {
+            isRepeat = false;
+            startOver();
+        } else if (!failure.isTemporary() || !lookups.policy().allowsRetries()) {
+            result.completeExceptionally(failure);
+        } else if (!isOver()) {
+            retry(failure, retryAfter);
+        }
+    }
+
+    private void retry(IdgraphException failure, Duration retryAfter) {
+        boolean isOverload = failure.status() == 429;
+        synchronized (this) {
+            unanswered--;
+            lastFailure = failure;
+            if (isOverload && !retryAfter.isZero()) {
+                wakeAfter(retryAfter);
+            }
+        }
+        try {
+            lookups.policy().onRetry().accept(failure);
+        } catch (RuntimeException fromListener) {
+            result.completeExceptionally(fromListener);
+        }
+        if (!isOverload) {
+            ask(false);
+        }
+    }
+
+    private void startOver() {
+        synchronized (this) {
+            unanswered--;
+            tried.clear();
+        }
+        ask(false);
+    }
+
+    /** Only {@code onTimer} may it return to a queue that has failed it, so that failures cannot make it spin. */
+    private void ask(boolean onTimer) {
+        if (isOver()) {
+            return;
+        }
+        if (deadline.hasPassed()) {
+            result.completeExceptionally(timedOut());
+            return;
+        }
+        List<LookupQueue> choices = lookups.queuesFor(tenant, identifier);
+        LookupQueue chosen;
+        synchronized (this) {
+            if (onTimer) {
+                if (unanswered == 0) {
+                    tried.clear();
+                }
+                wakeAfter(pause);
+                pause = Collections.min(List.of(pause.multipliedBy(2), PAUSE_MAX));
+            }
+            chosen = choose(choices);
+            if (chosen == null) {
+                return;
+            }
+            tried.add(chosen);
+            unanswered++;
+        }
+        chosen.add(this);
+    }
+
+    /** A second copy never goes where answers are late already, since under overload it would only add to that. */
+    private @Nullable LookupQueue choose(List<LookupQueue> choices) {
+        choices.removeAll(tried);
+        for (LookupQueue queue : choices) {
+            if (!queue.isLate()) {
+                return queue;
+            }
+        }
+        return unanswered == 0 && !choices.isEmpty() ? choices.get(0) : null;
+    }
+
+    private synchronized void wakeAfter(Duration delay) {
+        cancelTimer();
+        if (!isOver()) {
+            timer = Timers.at(Deadline.in(delay).orSooner(deadline), () -> ask(true));
+        }
+    }
+
+    private synchronized void cancelTimer() {
+        if (timer != null) {
+            timer.cancel(false);
+        }
+    }
+
+    private synchronized IdgraphException timedOut() {
+        return lastFailure != null
+                ? lastFailure
+                : new IdgraphException(
+                        IdgraphException.NO_ANSWER, Http.UNREACHABLE, "no answer before the deadline", null);
+    }
+}

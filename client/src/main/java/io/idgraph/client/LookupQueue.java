@@ -1,0 +1,152 @@
+package io.idgraph.client;
+
+import java.io.IOException;
+import java.net.URI;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The lookups on their way to one node. Few requests are in flight, and the lookups that come meanwhile share the
+ * next. None joins a request that has left, whose answer could be older than the lookup.
+ */
+final class LookupQueue {
+    private static final int REQUESTS_IN_FLIGHT_MAX = 2;
+    private static final int LOOKUPS_MAX = 1_000;
+    private static final int CHARACTERS_MAX = 256 << 10;
+    private static final Request RESOLVE = Request.of("POST", "v1", "resolve");
+
+    record Asked(String tenant, String identifier, @Nullable Long atLeast) {}
+
+    /** A profile's fields, or an error's. */
+    private record Found(
+            String profileId,
+            long version,
+            int size,
+            @Nullable String error,
+            @Nullable String message) {}
+
+    private record Answers(List<@Nullable Found> profiles, Map<String, Long> asOf) {}
+
+    private final Lookups lookups;
+    private final URI node;
+    private final boolean patient;
+    private final Deque<Lookup> waiting = new ArrayDeque<>();
+    /** For each request in flight, when it will count as late. */
+    private final Deque<Deadline> inFlight = new ArrayDeque<>();
+
+    /** Unless {@code patient}, it has the node give up on a slow tenant soon, so that the others need not wait. */
+    LookupQueue(Lookups lookups, URI node, boolean patient) {
+        this.lookups = lookups;
+        this.node = node;
+        this.patient = patient;
+    }
+
+    /** It is judged by requests, which outlast lookups that were cancelled or ran out of time. */
+    synchronized boolean isLate() {
+        return !inFlight.isEmpty() && inFlight.getFirst().hasPassed();
+    }
+
+    void add(Lookup lookup) {
+        synchronized (this) {
+            while (!waiting.isEmpty() && waiting.getFirst().isOver()) {
+                waiting.removeFirst();
+            }
+            waiting.add(lookup);
+        }
+        sendIfRoom();
+    }
+
+    private void sendIfRoom() {
+        List<Lookup> batch;
+        Duration lateAfter = lookups.lateAfter();
+        Deadline late = Deadline.in(lateAfter);
+        synchronized (this) {
+            batch = inFlight.size() < REQUESTS_IN_FLIGHT_MAX ? takeBatch() : List.of();
+            if (batch.isEmpty()) {
+                return;
+            }
+            inFlight.add(late);
+        }
+        List<Asked> asked = batch.stream().map(Lookup::asked).toList();
+        Request request = RESOLVE.with("timeout", patient ? null : Math.max(1, lateAfter.toMillis()))
+                .withJson(Map.of("lookups", asked));
+        long began = System.nanoTime();
+        lookups.send(node, request).thenAccept(answer -> {
+            synchronized (this) {
+                inFlight.remove(late);
+            }
+            sendIfRoom();
+            if (!patient && answer.failure() == null) {
+                lookups.roundTripTook(System.nanoTime() - began);
+            }
+            deliver(batch, asked, answer);
+        });
+    }
+
+    private List<Lookup> takeBatch() {
+        List<Lookup> batch = new ArrayList<>();
+        int characters = 0;
+        while (!waiting.isEmpty() && batch.size() < LOOKUPS_MAX && characters < CHARACTERS_MAX) {
+            Lookup next = waiting.removeFirst();
+            if (!next.isOver()) {
+                batch.add(next);
+                characters += next.identifier().length();
+            }
+        }
+        return batch;
+    }
+
+    private void deliver(List<Lookup> batch, List<Asked> asked, Http.Answer<byte[]> answer) {
+        Answers answers;
+        try {
+            answers = read(answer, batch.size());
+        } catch (IdgraphException failure) {
+            batch.forEach(lookup -> lookup.failed(failure, null, answer.retryAfter()));
+            return;
+        }
+        for (int i = 0; i < batch.size(); i++) {
+            deliver(
+                    batch.get(i),
+                    asked.get(i),
+                    answers.profiles().get(i),
+                    answers.asOf().get(asked.get(i).tenant()));
+        }
+    }
+
+    private static Answers read(Http.Answer<byte[]> answer, int count) {
+        if (answer.failure() != null) {
+            throw answer.failure();
+        }
+        Answers answers = Json.read(Objects.requireNonNull(answer.body()), Answers.class);
+        if (answers == null || answers.profiles().size() != count) {
+            throw IdgraphException.unreadable(new IOException("there is not one answer for each lookup"));
+        }
+        return answers;
+    }
+
+    private void deliver(Lookup lookup, Asked asked, @Nullable Found found, @Nullable Long asOf) {
+        if (found != null && found.error() != null) {
+            IdgraphException failure = IdgraphException.ofPart(found.error(), found.message());
+            if (!patient && failure.blamesNode()) {
+                lookup.tenantWasSlow(failure);
+            } else {
+                lookup.failed(failure, asked.atLeast(), Duration.ZERO);
+            }
+        } else if (asOf == null) {
+            lookup.failed(IdgraphException.unreadable(new IOException("no as_of")), null, Duration.ZERO);
+        } else {
+            lookup.answered(
+                    Optional.ofNullable(found)
+                            .map(it -> new Profile(it.profileId(), it.version(), asOf, it.size(), List.of(), null)),
+                    asOf,
+                    asked.atLeast());
+        }
+    }
+}

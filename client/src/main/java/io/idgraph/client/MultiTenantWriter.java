@@ -1,0 +1,109 @@
+package io.idgraph.client;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Batches a stream of events for any number of tenants, in requests that they share. Thread-safe.
+ *
+ * <p>Each tenant's events are saved in the order they were added, also through retries. A tenant in trouble is retried
+ * apart from the others. If its events fail for good, so do its later ones, and it takes no more until {@link #resume}.
+ * Futures complete on the writer's threads, so their callbacks must not call the writer.
+ */
+public final class MultiTenantWriter implements AutoCloseable {
+    public static final int DEFAULT_BUFFER_BYTES = 32 << 20;
+
+    /** How long healthy tenants wait for a late one in their request. Less would resend much of a busy cluster's work. */
+    private static final int FIRST_ATTEMPT_MILLIS = 1_000;
+
+    private record Cluster(IdgraphClient client, Caller caller, EventFormat format) implements WriteScheduler.Target {
+        @Override
+        public int cellOf(String tenant) {
+            return caller.router().cellOf(tenant);
+        }
+
+        @Override
+        public List<Result> send(WriteScheduler.Group group, List<byte[]> events) {
+            boolean mayWait = group.retrying() || !caller.policy().allowsRetries();
+            Request request =
+                    format.request().under(Request.get("v1")).with("timeout", mayWait ? null : FIRST_ATTEMPT_MILLIS);
+            return new BatchSender(body -> caller.call(
+                            () -> caller.router().nodeIn(group.cell()),
+                            request.withBody(body),
+                            Http.WHOLE,
+                            caller.policy().deadline(null)))
+                    .send(events);
+        }
+
+        @Override
+        public void saved(String tenant, long position) {
+            if (position > 0) {
+                client.tenant(tenant).observe(position);
+            }
+        }
+    }
+
+    private final WriteBuffer buffer;
+    private final WriteScheduler scheduler;
+
+    MultiTenantWriter(IdgraphClient client, Caller caller, EventFormat format, int bufferBytes) {
+        buffer = new WriteBuffer(bufferBytes);
+        scheduler = new WriteScheduler(buffer, new Cluster(client, caller, format), caller.policy());
+    }
+
+    /** Queues an event. Blocks while the buffer is full, and throws if the tenant has failed. */
+    public CompletableFuture<Result> add(String tenant, Event event) {
+        return enqueue(tenant, Json.write(event));
+    }
+
+    /**
+     * The same for an event that is already JSON in UTF-8. A {@code tenant} field of its own does not count. Anything but
+     * one JSON object is refused at once, as {@code malformed_json}.
+     */
+    public CompletableFuture<Result> addJson(String tenant, byte[] event) {
+        return Json.isOneObject(event) ? enqueue(tenant, event) : CompletableFuture.completedFuture(Result.MALFORMED);
+    }
+
+    /** Lets a tenant that has failed take events again. To keep its order, first add again those that failed. */
+    public void resume(String tenant) {
+        buffer.resume(tenant);
+    }
+
+    /** Waits until every event added so far has its result. Then throws if any tenant has failed. */
+    public void flush() {
+        buffer.flush();
+    }
+
+    /** Flushes, and takes no more events. */
+    @Override
+    public void close() {
+        buffer.close();
+    }
+
+    private CompletableFuture<Result> enqueue(String tenant, byte[] object) {
+        return Tenant.isName(tenant)
+                ? scheduler.add(tenant, naming(tenant, object))
+                : CompletableFuture.completedFuture(Result.refused("unknown_tenant", Tenant.NAME_RULE));
+    }
+
+    /** A node goes by the first {@code tenant} of an event. */
+    private static byte[] naming(String tenant, byte[] object) {
+        int rest = skipSpace(object, skipSpace(object, 0) + 1);
+        byte[] head = ("{\"tenant\":\"" + tenant + (object[rest] == '}' ? "\"" : "\",")).getBytes(US_ASCII);
+        return ByteBuffer.allocate(head.length + object.length - rest)
+                .put(head)
+                .put(object, rest, object.length - rest)
+                .array();
+    }
+
+    private static int skipSpace(byte[] json, int from) {
+        int at = from;
+        while (Character.isWhitespace(json[at])) {
+            at++;
+        }
+        return at;
+    }
+}

@@ -1,0 +1,54 @@
+package io.idgraph.client;
+
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
+
+/** One tenant's events in a writer, from being added until they have results. Guarded by its {@link WriteBuffer}. */
+final class TenantBacklog {
+    private static final long FIRST_PAUSE_MILLIS = 25;
+    private static final long PAUSE_MILLIS_MAX = 1_000;
+    /** What an event costs in memory besides its JSON. */
+    private static final int EVENT_OVERHEAD_BYTES = 64;
+
+    /** {@code number} counts all of a writer's events. */
+    record Pending(long number, byte[] json, CompletableFuture<Result> result) {
+        static long cost(byte[] json) {
+            return (long) json.length + EVENT_OVERHEAD_BYTES;
+        }
+    }
+
+    final String tenant;
+    /** Those in flight are the first. */
+    final Deque<Pending> events = new ArrayDeque<>();
+
+    private @Nullable Deadline giveUpAt;
+    private long pauseMillis;
+
+    TenantBacklog(String tenant) {
+        this.tenant = tenant;
+    }
+
+    boolean isRetrying() {
+        return giveUpAt != null;
+    }
+
+    void progressed() {
+        giveUpAt = null;
+    }
+
+    /** How long to wait before the next attempt, or null if it is time to give up. */
+    @Nullable
+    Duration nextPause(RetryPolicy policy) {
+        if (giveUpAt == null) {
+            giveUpAt = Deadline.in(policy.retryFor());
+            pauseMillis = FIRST_PAUSE_MILLIS;
+        }
+        Duration pause = Duration.ofMillis(ThreadLocalRandom.current().nextLong(pauseMillis / 2, pauseMillis));
+        pauseMillis = Math.min(2 * pauseMillis, PAUSE_MILLIS_MAX);
+        return pause.toNanos() < giveUpAt.nanosLeft() ? pause : null;
+    }
+}

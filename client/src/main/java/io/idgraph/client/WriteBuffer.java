@@ -1,0 +1,98 @@
+package io.idgraph.client;
+
+import io.idgraph.client.TenantBacklog.Pending;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The events that a writer holds, by tenant, within a limit on their size. Its monitor guards all of the writer. */
+final class WriteBuffer {
+    private final int bytesMax;
+    private final Map<String, TenantBacklog> backlogs = new HashMap<>();
+    private final Map<String, RuntimeException> failures = new LinkedHashMap<>();
+    private long bytes;
+    private long eventsAdded;
+    private boolean closed;
+
+    WriteBuffer(int bytesMax) {
+        if (bytesMax <= 0) {
+            throw new IllegalArgumentException("the buffer's size must be positive");
+        }
+        this.bytesMax = bytesMax;
+    }
+
+    /** Blocks while it is full. {@code onFirst} gets the tenant's backlog if this event begins it. */
+    synchronized CompletableFuture<Result> add(String tenant, byte[] json, Consumer<TenantBacklog> onFirst) {
+        long cost = Pending.cost(json);
+        await(() -> bytes == 0 || bytes + cost <= bytesMax || failures.containsKey(tenant));
+        rethrow(failures.get(tenant));
+        if (closed) {
+            throw new IllegalStateException("the writer is closed");
+        }
+        Pending event = new Pending(++eventsAdded, json, new CompletableFuture<>());
+        TenantBacklog backlog = backlogs.computeIfAbsent(tenant, TenantBacklog::new);
+        backlog.events.add(event);
+        bytes += cost;
+        if (backlog.events.size() == 1) {
+            onFirst.accept(backlog);
+        }
+        return event.result();
+    }
+
+    /** Frees the backlog's first events, which have their results. Says whether it has more. */
+    synchronized boolean release(TenantBacklog backlog, int count) {
+        for (int i = 0; i < count; i++) {
+            bytes -= Pending.cost(backlog.events.removeFirst().json());
+        }
+        if (backlog.events.isEmpty()) {
+            backlogs.remove(backlog.tenant);
+        }
+        notifyAll();
+        return !backlog.events.isEmpty();
+    }
+
+    /** A later event must not overtake the ones that failed, so the tenant takes no more. */
+    synchronized void fail(TenantBacklog backlog, RuntimeException cause) {
+        failures.put(backlog.tenant, cause);
+        backlog.events.forEach(event -> event.result().completeExceptionally(cause));
+        release(backlog, backlog.events.size());
+    }
+
+    synchronized void resume(String tenant) {
+        failures.remove(tenant);
+    }
+
+    synchronized void flush() {
+        long last = eventsAdded;
+        await(() -> backlogs.values().stream()
+                .allMatch(backlog -> backlog.events.getFirst().number() > last));
+        failures.values().forEach(WriteBuffer::rethrow);
+    }
+
+    synchronized void close() {
+        closed = true;
+        flush();
+    }
+
+    private void await(BooleanSupplier condition) {
+        try {
+            while (!condition.getAsBoolean()) {
+                wait();
+            }
+        } catch (InterruptedException e) {
+            throw IdgraphException.interrupted(e);
+        }
+    }
+
+    private static void rethrow(@Nullable RuntimeException failure) {
+        if (failure instanceof IdgraphException cause) {
+            throw cause.again();
+        } else if (failure != null) {
+            throw new IllegalStateException("the writer has failed", failure);
+        }
+    }
+}

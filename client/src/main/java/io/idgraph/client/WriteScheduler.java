@@ -1,0 +1,186 @@
+package io.idgraph.client;
+
+import io.idgraph.client.TenantBacklog.Pending;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+
+/**
+ * Turns a writer's events into requests. A tenant is in at most one request at a time, so none of its events overtakes
+ * an earlier one that must be sent again. What is added meanwhile waits for the next.
+ */
+final class WriteScheduler {
+    private static final int REQUESTS_PER_LINE_MAX = 4;
+    /** A request that takes longer no longer holds back the tenants that are not in it. */
+    private static final Duration HEAD_START = Duration.ofMillis(50);
+
+    /**
+     * Tenants that may share a request.
+     *
+     * @param retrying those in trouble travel apart, so that they can be waited for without holding up the others
+     */
+    record Group(int cell, boolean retrying) {}
+
+    /** The first events of one tenant's backlog. */
+    record Part(TenantBacklog backlog, List<Pending> events) {}
+
+    /** Where the events go. */
+    interface Target {
+        int cellOf(String tenant);
+
+        /** Blocks until it has one result for each event, or has failed for good. */
+        List<Result> send(Group group, List<byte[]> events);
+
+        void saved(String tenant, long position);
+    }
+
+    private static final class Line {
+        final Deque<TenantBacklog> ready = new ArrayDeque<>();
+        int inFlight;
+        Deadline nextStart = Deadline.in(Duration.ZERO);
+    }
+
+    private static final Executor THREADS = Executors.newCachedThreadPool(Timers.daemons("idgraph-writer"));
+
+    private final WriteBuffer buffer;
+    private final Target target;
+    private final RetryPolicy policy;
+    private final Map<Group, Line> lines = new HashMap<>();
+
+    WriteScheduler(WriteBuffer buffer, Target target, RetryPolicy policy) {
+        this.buffer = buffer;
+        this.target = target;
+        this.policy = policy;
+    }
+
+    CompletableFuture<Result> add(String tenant, byte[] json) {
+        return buffer.add(tenant, json, this::queue);
+    }
+
+    private void queue(TenantBacklog backlog) {
+        Group group = new Group(target.cellOf(backlog.tenant), backlog.isRetrying());
+        synchronized (buffer) {
+            Line line = lines.computeIfAbsent(group, unused -> new Line());
+            line.ready.add(backlog);
+            startIfDue(group, line);
+        }
+    }
+
+    /** Fewer requests are larger, and cost the cluster less for each event. */
+    private void startIfDue(Group group, Line line) {
+        synchronized (buffer) {
+            boolean isDue = line.inFlight == 0 || (line.inFlight < REQUESTS_PER_LINE_MAX && line.nextStart.hasPassed());
+            if (isDue && !line.ready.isEmpty()) {
+                line.inFlight++;
+                line.nextStart = Deadline.in(HEAD_START);
+                Timers.at(line.nextStart, () -> startIfDue(group, line));
+                THREADS.execute(() -> sendNext(group, line));
+            }
+        }
+    }
+
+    private void sendNext(Group group, Line line) {
+        List<Part> parts = take(group, line);
+        List<Result> results = List.of();
+        RuntimeException failure = null;
+        try {
+            results = target.send(
+                    group,
+                    parts.stream()
+                            .flatMap(part -> part.events().stream())
+                            .map(Pending::json)
+                            .toList());
+        } catch (RuntimeException e) {
+            failure = e;
+        }
+        int first = 0;
+        for (Part part : parts) {
+            if (failure != null) {
+                buffer.fail(part.backlog(), failure);
+            } else {
+                settle(part, results.subList(first, first + part.events().size()));
+                first += part.events().size();
+            }
+        }
+        synchronized (buffer) {
+            line.inFlight--;
+            startIfDue(group, line);
+        }
+    }
+
+    private List<Part> take(Group group, Line line) {
+        List<Part> parts = new ArrayList<>();
+        int count = 0;
+        int bytes = 0;
+        synchronized (buffer) {
+            while (!line.ready.isEmpty() && !BatchSender.isFull(count, bytes)) {
+                Part part = new Part(line.ready.removeFirst(), new ArrayList<>());
+                parts.add(part);
+                for (Iterator<Pending> next = part.backlog().events.iterator();
+                        next.hasNext() && !BatchSender.isFull(count, bytes);
+                        count++) {
+                    Pending event = next.next();
+                    part.events().add(event);
+                    bytes += event.json().length;
+                }
+            }
+            if (!line.ready.isEmpty()) {
+                // Waiting would not make a full request any fuller.
+                line.nextStart = Deadline.in(Duration.ZERO);
+                startIfDue(group, line);
+            }
+        }
+        return parts;
+    }
+
+    /** A tenant's saved events are a prefix of its valid ones. All from the first that is not go again. */
+    private void settle(Part part, List<Result> results) {
+        TenantBacklog backlog = part.backlog();
+        int done = (int)
+                results.stream().takeWhile(result -> !result.mustBeResent()).count();
+        target.saved(
+                backlog.tenant,
+                results.stream().mapToLong(Result::position).max().orElse(0));
+        for (int i = 0; i < done; i++) {
+            part.events().get(i).result().complete(results.get(i));
+        }
+        synchronized (buffer) {
+            if (done > 0) {
+                backlog.progressed();
+            }
+            boolean hasMore = buffer.release(backlog, done);
+            if (done < results.size()) {
+                retry(backlog, results.get(done));
+            } else if (hasMore) {
+                queue(backlog);
+            }
+        }
+    }
+
+    private void retry(TenantBacklog backlog, Result answer) {
+        IdgraphException failure = IdgraphException.ofPart(
+                Objects.requireNonNullElse(answer.reason(), "unavailable"),
+                "the events of " + backlog.tenant + " must be sent again: "
+                        + Objects.requireNonNullElse(answer.message(), answer.reason()));
+        Duration pause = backlog.nextPause(policy);
+        if (pause == null) {
+            buffer.fail(backlog, failure);
+            return;
+        }
+        try {
+            policy.onRetry().accept(failure);
+            Timers.at(Deadline.in(pause), () -> queue(backlog));
+        } catch (RuntimeException fromListener) {
+            buffer.fail(backlog, fromListener);
+        }
+    }
+}

@@ -1,0 +1,164 @@
+package io.idgraph.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.idgraph.client.FakeNode.Call;
+import io.idgraph.client.FakeNode.Reply;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CountDownLatch;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(60)
+class LookupTest {
+    private static final Duration NEVER = Duration.ofMinutes(5);
+
+    @AutoClose
+    private final FakeNode first = new FakeNode();
+
+    @AutoClose
+    private final FakeNode second = new FakeNode();
+
+    @Test
+    void lookupsThatCoincideShareARequestButNeverOneThatHasLeft() {
+        CountDownLatch answer = new CountDownLatch(1);
+        first.behaviour = call -> {
+            answer.await();
+            return found(call, 5);
+        };
+        IdgraphClient client = first.client().hedgeAfter(NEVER).build();
+
+        var answers = IntStream.range(0, 500)
+                .mapToObj(i -> client.tenant("t" + i % 7).resolveAsync("cookie:" + i % 250, LookupOptions.DEFAULT))
+                .toList();
+        answer.countDown();
+
+        for (int i = 0; i < 500; i++) {
+            assertThat(answers.get(i).join().orElseThrow().profileId()).isEqualTo("t" + i % 7 + "/cookie:" + i % 250);
+        }
+        assertThat(first.calls).hasSizeLessThan(5);
+        assertThat(first.calls.stream().mapToInt(call -> lookupsOf(call).size()).sum())
+                .isEqualTo(500);
+    }
+
+    @Test
+    void aSecondReplicaIsAskedWhenTheFirstIsLate() {
+        Tenant shop = routedToASilentNode();
+
+        assertThat(shop.resolve("cookie:a", LookupOptions.DEFAULT)).isPresent();
+    }
+
+    @Test
+    void aLateNodeIsPassedOverEvenIfEveryCallerCancelled() throws InterruptedException {
+        Tenant shop = routedToASilentNode();
+        shop.resolveAsync("cookie:a", LookupOptions.DEFAULT).cancel(true);
+        Thread.sleep(400);
+
+        for (int i = 0; i < 20; i++) {
+            assertThat(shop.resolve("cookie:b", LookupOptions.DEFAULT)).isPresent();
+        }
+
+        assertThat(first.calls).noneMatch(call -> call.body().contains("cookie:b"));
+    }
+
+    @Test
+    void deadlinesThatPassOpenNoConnections() {
+        first.behaviour = call -> Reply.never();
+        Tenant shop = first.client().build().tenant("shop");
+        LookupOptions hurried = LookupOptions.DEFAULT.withDeadline(Duration.ofMillis(2));
+
+        for (int i = 0; i < 200; i++) {
+            assertThatThrownBy(() -> shop.resolve("cookie:a", hurried))
+                    .isInstanceOfSatisfying(
+                            IdgraphException.class,
+                            e -> assertThat(e.isTemporary()).isTrue());
+        }
+
+        assertThat(first.calls).hasSizeLessThan(5);
+    }
+
+    @Test
+    void aSlowTenantIsAskedAgainWithTimeToAnswer() {
+        first.behaviour = call ->
+                call.target().contains("timeout") ? Reply.ok("{'profiles':[{'error':'unavailable'}]}") : found(call, 5);
+
+        assertThat(first.client()
+                        .hedgeAfter(NEVER)
+                        .retryFor(Duration.ZERO)
+                        .build()
+                        .tenant("shop")
+                        .resolve("cookie:a", LookupOptions.DEFAULT))
+                .isPresent();
+    }
+
+    @Test
+    void anAnswerOlderThanOneAlreadyGivenIsRepeated() {
+        Tenant shop = first.client().hedgeAfter(NEVER).build().tenant("shop");
+        first.behaviour = call -> found(call, first.calls.size() == 2 ? 8 : 9);
+
+        shop.resolve("cookie:a", LookupOptions.DEFAULT);
+
+        assertThat(shop.resolve("cookie:a", LookupOptions.DEFAULT).orElseThrow().asOf())
+                .isEqualTo(9);
+        assertThat(first.calls.get(2).body()).contains("\"at_least\":9");
+    }
+
+    @Test
+    void aPositionThatTheTenantLacksIsDroppedUnlessTheCallNamedIt() {
+        Tenant shop = first.client()
+                .hedgeAfter(NEVER)
+                .consistency(Consistency.SESSION)
+                .build()
+                .tenant("shop");
+        first.behaviour = call ->
+                call.body().contains("999") ? Reply.ok("{'profiles':[{'error':'position_ahead'}]}") : found(call, 5);
+
+        shop.observe(999);
+        assertThat(shop.resolve("cookie:a", LookupOptions.DEFAULT)).isPresent();
+        assertThat(first.calls.get(1).body()).doesNotContain("at_least");
+        assertThat(shop.position()).isEqualTo(5);
+
+        assertThatThrownBy(() -> shop.resolve("cookie:a", LookupOptions.DEFAULT.withAtLeast(999)))
+                .isInstanceOfSatisfying(
+                        IdgraphException.class, e -> assertThat(e.status()).isEqualTo(409));
+        assertThat(shop.position()).isEqualTo(5);
+    }
+
+    private Tenant routedToASilentNode() {
+        first.behaviour = call -> Reply.never();
+        second.behaviour = call -> call.target().equals("/v1/routes") ? Reply.routes(first, second) : found(call, 5);
+        IdgraphClient client = second.client()
+                .routeToLeaders(true)
+                .timeout(NEVER)
+                .hedgeAfter(Duration.ofMillis(300))
+                .build();
+        client.routes();
+        return client.tenant("shop");
+    }
+
+    /** Each profile's ID is its lookup. */
+    private static Reply found(Call call, long asOf) {
+        List<Map<String, String>> profiles = new ArrayList<>();
+        Map<String, Long> positions = new HashMap<>();
+        for (JsonNode lookup : lookupsOf(call)) {
+            String tenant = lookup.get("tenant").asText();
+            profiles.add(
+                    Map.of("profile_id", tenant + "/" + lookup.get("identifier").asText()));
+            positions.put(tenant, asOf);
+        }
+        return Reply.ok(new String(Json.write(Map.of("profiles", profiles, "as_of", positions)), UTF_8));
+    }
+
+    private static JsonNode lookupsOf(Call call) {
+        return Json.read(call.body().getBytes(UTF_8), JsonNode.class).get("lookups");
+    }
+}

@@ -1,0 +1,136 @@
+package io.idgraph.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.idgraph.client.FakeNode.Call;
+import io.idgraph.client.FakeNode.Reply;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Predicate;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(60)
+class MultiTenantWriterTest {
+    @AutoClose
+    private final FakeNode node = new FakeNode();
+
+    private final Map<String, List<Long>> logs = new HashMap<>();
+
+    @Test
+    void eachTenantKeepsItsOrderThroughRetriesFailuresAndHalvedRequests() {
+        Random random = new Random(1);
+        node.behaviour = call -> {
+            if (call.body().lines().count() > 3_000) {
+                return Reply.error(413, "too_large");
+            }
+            return random.nextInt(10) == 0
+                    ? Reply.error(503, "unavailable")
+                    : save(call, tenant -> random.nextInt(2_000) == 0);
+        };
+        IdgraphClient client = node.client().build();
+        List<CompletableFuture<Result>> results = new ArrayList<>();
+
+        try (MultiTenantWriter writer = client.writer()) {
+            for (int i = 0; i < 30_000; i++) {
+                results.add(writer.add("t" + i % 30, Event.link(1 + i / 30, "cookie:c")));
+            }
+        }
+
+        List<Long> inOrder = LongStream.rangeClosed(1, 1_000).boxed().toList();
+        assertThat(logs).hasSize(30).allSatisfy((tenant, log) -> assertThat(log).isEqualTo(inOrder));
+        for (int i = 0; i < results.size(); i++) {
+            assertThat(results.get(i).join().position()).isEqualTo(1 + i / 30);
+        }
+        assertThat(client.tenant("t7").position()).isEqualTo(1_000);
+    }
+
+    @Test
+    void aTenantInTroubleHoldsUpNoOtherAndCatchesUp() {
+        AtomicBoolean inTrouble = new AtomicBoolean(true);
+        node.behaviour = call -> save(call, tenant -> tenant.equals("sick") && inTrouble.get());
+
+        try (MultiTenantWriter writer = node.client().build().writer()) {
+            CompletableFuture<Result> waiting = writer.add("sick", Event.link(1, "cookie:c"));
+            for (int ts = 1; ts <= 5; ts++) {
+                writer.add("sick", Event.link(1 + ts, "cookie:c"));
+                assertThat(writer.add("well", Event.link(ts, "cookie:c")).join().isSaved())
+                        .isTrue();
+            }
+            assertThat(waiting).isNotDone();
+            inTrouble.set(false);
+        }
+
+        assertThat(logs.get("sick")).containsExactly(1L, 2L, 3L, 4L, 5L, 6L);
+    }
+
+    @Test
+    void aTenantThatFailsForGoodTakesNoMoreUntilItIsResumed() {
+        node.behaviour = call -> save(call, "sick"::equals);
+        MultiTenantWriter writer = node.client().retryFor(Duration.ZERO).build().writer();
+        CompletableFuture<Result> failed = writer.add("sick", Event.link(1, "cookie:c"));
+
+        assertThatThrownBy(writer::flush)
+                .isInstanceOfSatisfying(
+                        IdgraphException.class, e -> assertThat(e.status()).isEqualTo(429));
+        assertThat(failed).isCompletedExceptionally();
+        assertThatThrownBy(() -> writer.add("sick", Event.link(2, "cookie:c"))).isInstanceOf(IdgraphException.class);
+        assertThat(writer.add("well", Event.link(1, "cookie:c")).join().isSaved())
+                .isTrue();
+
+        node.behaviour = call -> save(call, tenant -> false);
+        writer.resume("sick");
+        writer.add("sick", Event.link(1, "cookie:c"));
+        writer.close();
+        assertThat(logs.get("sick")).containsExactly(1L);
+    }
+
+    @Test
+    void theTenantGivenComesFirstInAnEvent() {
+        node.behaviour = call -> Reply.ok("{'results':[{'status':'saved','position':1}]}");
+
+        try (MultiTenantWriter writer = node.client().build().writer(EventFormat.SEGMENT, 1_000)) {
+            writer.addJson("shop", " { }".getBytes(UTF_8)).join();
+            writer.addJson("shop", "{\"tenant\":\"other\"}".getBytes(UTF_8)).join();
+            assertThat(writer.addJson("a\"b", "{}".getBytes(UTF_8)).join().reason())
+                    .isEqualTo("unknown_tenant");
+        }
+
+        assertThat(node.targets()).allMatch(target -> target.startsWith("/v1/events?format=segment"));
+        assertThat(node.calls)
+                .extracting(Call::body)
+                .containsExactly("{\"tenant\":\"shop\"}\n", "{\"tenant\":\"shop\",\"tenant\":\"other\"}\n");
+    }
+
+    /** Saves each tenant's events up to the first for which it stumbles. */
+    private synchronized Reply save(Call call, Predicate<String> stumbles) {
+        Set<String> stopped = new HashSet<>();
+        List<String> results = new ArrayList<>();
+        for (String line : call.body().lines().toList()) {
+            JsonNode event = Json.read(line.getBytes(UTF_8), JsonNode.class);
+            String tenant = event.get("tenant").asText();
+            if (stopped.contains(tenant) || stumbles.test(tenant)) {
+                stopped.add(tenant);
+                results.add("{'status':'retry','reason':'overloaded'}");
+            } else {
+                List<Long> log = logs.computeIfAbsent(tenant, unused -> new ArrayList<>());
+                log.add(event.get("ts").asLong());
+                results.add("{'status':'applied','position':" + log.size() + "}");
+            }
+        }
+        return Reply.ok("{'results':" + results + "}");
+    }
+}
