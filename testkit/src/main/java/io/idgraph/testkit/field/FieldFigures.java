@@ -84,7 +84,7 @@ public final class FieldFigures {
         figures.put("cpu_us_per_" + unit, round(cpuNanos / 1e3 / units));
         figures.put(unit + "s_per_cpu_s", Math.round(units * 1e9 / cpuNanos));
         figures.put("busiest_node_cores", round(tally.get(Count.BUSIEST_NODE_CPU_NANOS) / 1e9 / seconds));
-        if (tally.get(Count.SYNCS) > 0) {
+        if (tally.get(Count.MESSAGES) > 0) {
             figures.put("messages_per_1000_" + unit + "s", round(1000 * tally.get(Count.MESSAGES) / units));
             figures.put("syncs_per_1000_" + unit + "s", round(1000 * tally.get(Count.SYNCS) / units));
         }
