@@ -14,6 +14,11 @@ public interface Network {
     /** Never blocks or fails, and delivers later even to this node. The caller must not change the bytes afterwards. */
     void send(String node, Lane lane, byte[] message);
 
+    /** Like {@link #send}, for what a reader is waiting for. A small message passes whatever is queued for the node. */
+    default void sendExpress(String node, Lane lane, byte[] message) {
+        send(node, lane, message);
+    }
+
     void listen(Lane lane, Receiver receiver);
 
     /** Records where a node can be reached, as {@code host:port}. If that fails, the address it replaced is tried. */

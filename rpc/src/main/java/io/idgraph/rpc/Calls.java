@@ -156,6 +156,8 @@ public final class Calls {
                 .followedBy(body.reader());
         if (method.keepsBeat()) {
             beat.send(node, Network.Lane.CALLS, message);
+        } else if (method.isExpress()) {
+            network.sendExpress(node, Network.Lane.CALLS, message);
         } else {
             network.send(node, Network.Lane.CALLS, message);
         }

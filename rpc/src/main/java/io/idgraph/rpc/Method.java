@@ -33,6 +33,14 @@ public enum Method {
     VIEW,
     WRITE_MIXED;
 
+    /** Whether a lookup may be waiting for it. */
+    boolean isExpress() {
+        return switch (this) {
+            case READ, VIEW, PUBLISH, ASK_SLICE, ASK_HOME -> true;
+            default -> false;
+        };
+    }
+
     /** Whether it is a step of a write, whose messages wait for the node's {@code Beat}. */
     boolean keepsBeat() {
         return switch (this) {

@@ -104,6 +104,11 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
         return state == State.OPEN && channel.isActive();
     }
 
+    /** Whichever end dialed it has said so. */
+    boolean isExpress() {
+        return handshake.local().express() || (claimed != null && claimed.express());
+    }
+
     boolean isRetiring() {
         return state == State.RETIRING;
     }

@@ -25,8 +25,8 @@ final class Gatekeeper {
         this.process = loop.random().nextLong(1, Long.MAX_VALUE);
     }
 
-    Hello hello() {
-        return new Hello(membership.node(), address, membership.cluster(), process, loop.millis());
+    Hello hello(boolean express) {
+        return new Hello(membership.node(), address, membership.cluster(), process, loop.millis(), express);
     }
 
     boolean hasCluster() {

@@ -21,12 +21,14 @@ final class Handshake {
 
     private final byte[] secret;
     private final boolean dialer;
+    private final Hello local;
     private final byte[] hello;
     private byte[] peerHello = new byte[0];
 
     Handshake(byte[] secret, Hello local, boolean dialer) {
         this.secret = secret;
         this.dialer = dialer;
+        this.local = local;
         byte[] nonce = new byte[NONCE_BYTES];
         RANDOM.nextBytes(nonce);
         this.hello = new ByteWriter()
@@ -34,6 +36,10 @@ final class Handshake {
                 .add(local::writeTo)
                 .raw(nonce)
                 .toBytes();
+    }
+
+    Hello local() {
+        return local;
     }
 
     byte[] hello() {

@@ -8,13 +8,14 @@ import io.idgraph.wire.ByteWriter;
  *
  * @param address where it listens
  * @param process drawn at each start
+ * @param express whether this end dialed the connection for express messages
  */
-record Hello(String node, String address, ClusterId cluster, long process, long uptimeMillis) {
+record Hello(String node, String address, ClusterId cluster, long process, long uptimeMillis, boolean express) {
     static Hello read(ByteReader in) {
-        return new Hello(in.string(), in.string(), ClusterId.read(in), in.i64(), in.varint());
+        return new Hello(in.string(), in.string(), ClusterId.read(in), in.i64(), in.varint(), in.bool());
     }
 
     void writeTo(ByteWriter out) {
-        out.string(node).string(address).add(cluster::writeTo).i64(process).varint(uptimeMillis);
+        out.string(node).string(address).add(cluster::writeTo).i64(process).varint(uptimeMillis).bool(express);
     }
 }

@@ -5,7 +5,10 @@ import java.util.ArrayDeque;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
-/** Another node: where it is, the connection to write to, and the messages that wait for it. */
+/**
+ * Another node: where it is, the connection to write to, and the messages that wait for it. A node has a second of these
+ * for express messages, so that they queue neither here nor in the socket behind appends and checkpoints.
+ */
 final class Peer {
     /** A queue below this takes one more message of any size. */
     static final int QUEUE_BYTES_MAX = 32 << 20;
@@ -16,6 +19,7 @@ final class Peer {
     private static final int WRITE_BYTES = 256 << 10;
 
     final String node;
+    final boolean isExpress;
 
     @Nullable
     String address;
@@ -33,7 +37,8 @@ final class Peer {
     private final Queue<Frame> queue = new ArrayDeque<>();
     private long queuedBytes;
 
-    Peer(String node) {
+    Peer(String node, boolean isExpress) {
+        this.isExpress = isExpress;
         this.node = node;
     }
 

@@ -27,6 +27,7 @@ public final class TcpNetwork implements Network {
     private static final Logger LOG = LoggerFactory.getLogger(TcpNetwork.class);
     private static final Lane[] LANES = Lane.values();
     private static final int REDIAL_MILLIS = 100;
+    private static final int EXPRESS_BYTES_MAX = 16 << 10;
     private static final int WARNING_GAP_MILLIS = 10_000;
 
     private final SystemLoop loop;
@@ -36,6 +37,7 @@ public final class TcpNetwork implements Network {
     private final PeerTimeouts timeouts;
     private final PeerSockets sockets;
     private final Map<String, Peer> peers = new HashMap<>();
+    private final Map<String, Peer> expressPeers = new HashMap<>();
     private final Set<Connection> connections = new HashSet<>();
     private final Map<Lane, Receiver> receivers = new EnumMap<>(Lane.class);
     private final List<Consumer<String>> unreachableListeners = new ArrayList<>();
@@ -114,6 +116,22 @@ public final class TcpNetwork implements Network {
         }
     }
 
+    /** The ordinary connection serves until the express one is up, so only that one has to find the node. */
+    @Override
+    public void sendExpress(String node, Lane lane, byte[] message) {
+        Peer express = expressPeer(node);
+        if (express.isConnected() && message.length <= EXPRESS_BYTES_MAX) {
+            express.offer(Frame.message(lane, message));
+            flushSoon(express);
+            return;
+        }
+        send(node, lane, message);
+        Peer ordinary = peer(node);
+        if (!express.isConnected() && ordinary.isConnected() && ordinary.address != null) {
+            dial(express, ordinary.address);
+        }
+    }
+
     @Override
     public void listen(Lane lane, Receiver receiver) {
         receivers.put(lane, receiver);
@@ -149,7 +167,11 @@ public final class TcpNetwork implements Network {
     }
 
     private Peer peer(String node) {
-        return peers.computeIfAbsent(node, Peer::new);
+        return peers.computeIfAbsent(node, name -> new Peer(name, false));
+    }
+
+    private Peer expressPeer(String node) {
+        return expressPeers.computeIfAbsent(node, name -> new Peer(name, true));
     }
 
     private void flushSoon(Peer peer) {
@@ -167,9 +189,15 @@ public final class TcpNetwork implements Network {
             peer.flush();
         } else if (peer.address == null) {
             peer.dropMessages();
-        } else if (peer.hasMessages() && !peer.dialing) {
+        } else if (peer.hasMessages()) {
+            dial(peer, peer.address);
+        }
+    }
+
+    private void dial(Peer peer, String address) {
+        if (!peer.dialing) {
             peer.dialing = true;
-            sockets.dial(peer.address, channel -> adopt(channel, peer), reason -> {
+            sockets.dial(address, channel -> adopt(channel, peer), reason -> {
                 warn("Cannot reach " + peer.node + ": " + reason);
                 dialEnded(peer);
             });
@@ -177,7 +205,7 @@ public final class TcpNetwork implements Network {
     }
 
     private void adopt(Channel channel, @Nullable Peer dialed) {
-        Handshake handshake = new Handshake(secret, gatekeeper.hello(), dialed != null);
+        Handshake handshake = new Handshake(secret, gatekeeper.hello(dialed != null && dialed.isExpress), dialed != null);
         Connection connection =
                 new Connection(channel, handshake, dialed == null ? null : dialed.node, timeouts, events);
         channel.pipeline().addLast(connection);
@@ -194,7 +222,9 @@ public final class TcpNetwork implements Network {
             return;
         }
         peer.tryOtherAddress();
-        reportUnreachable(peer);
+        if (!peer.isExpress || peer.hasMessages()) {
+            reportUnreachable(peer);
+        }
         loop.schedule(REDIAL_MILLIS, () -> {
             peer.dialing = false;
             flushSoon(peer);
@@ -253,7 +283,7 @@ public final class TcpNetwork implements Network {
 
         @Override
         public void authenticated(Connection connection, Hello identity) {
-            Peer peer = peer(identity.node());
+            Peer peer = connection.isExpress() ? expressPeer(identity.node()) : peer(identity.node());
             peer.learn(identity.address());
             peer.connection = connection;
             connection.channel().closeFuture().addListener(closed -> {
@@ -276,6 +306,7 @@ public final class TcpNetwork implements Network {
         @Override
         public void writable(String node) {
             flushSoon(peer(node));
+            flushSoon(expressPeer(node));
         }
 
         @Override

@@ -85,6 +85,31 @@ class TcpNetworkTest {
     }
 
     @Test
+    void anExpressMessagePassesThoseQueuedBeforeIt() throws Exception {
+        TestNode a = start("a", PATIENT);
+        TestNode b = connected(a, "b", PATIENT);
+        int bulky = 6;
+
+        // Until its own connection is up it comes last.
+        int place = bulky;
+        for (int tries = 0; place == bulky && tries < 50; tries++) {
+            a.run(() -> {
+                for (int i = 0; i < bulky; i++) {
+                    a.network.send("b", Lane.CALLS, new byte[4 << 20]);
+                }
+                a.network.sendExpress("b", Lane.CALLS, new byte[1]);
+            });
+            for (int i = 0; i <= bulky; i++) {
+                place = next(b.inbox).message().length == 1 ? i : place;
+            }
+        }
+
+        assertThat(place).isLessThan(bulky);
+        assertThat(b.get(b.network::connectionCount)).isEqualTo(2);
+        assertThat(a.unreachable).isEmpty();
+    }
+
+    @Test
     void deliversToItselfLater() throws Exception {
         TestNode a = start("a", PATIENT);
 

@@ -41,6 +41,8 @@ public record NodeContext(
         byte[] bytes = new Envelope(group, message).encode();
         if (message instanceof Message.Append || message instanceof Message.Appended) {
             platform.beat().send(node, Network.Lane.REPLICATION, bytes);
+        } else if (message instanceof Message.Probe || message instanceof Message.ProbeAck) {
+            platform.network().sendExpress(node, Network.Lane.REPLICATION, bytes);
         } else {
             platform.network().send(node, Network.Lane.REPLICATION, bytes);
         }
