@@ -10,6 +10,7 @@ import io.idgraph.cli.demo.DemoCommand;
 import io.idgraph.cli.graph.EventCommands;
 import io.idgraph.cli.graph.KeysCommand;
 import io.idgraph.cli.graph.LookupCommands;
+import io.idgraph.cli.graph.ResolveAcrossCommand;
 import io.idgraph.cli.graph.ReviewCommands;
 import io.idgraph.cli.graph.RoutesCommand;
 import io.idgraph.cli.graph.TenantCommand;
@@ -59,6 +60,7 @@ import picocli.CommandLine.ScopeType;
             EventCommands.Block.class,
             EventCommands.Unblock.class,
             LookupCommands.Resolve.class,
+            ResolveAcrossCommand.class,
             LookupCommands.ProfileById.class,
             LookupCommands.Explain.class,
             RoutesCommand.class,

@@ -16,6 +16,11 @@ record Hello(String node, String address, ClusterId cluster, long process, long 
     }
 
     void writeTo(ByteWriter out) {
-        out.string(node).string(address).add(cluster::writeTo).i64(process).varint(uptimeMillis).bool(express);
+        out.string(node)
+                .string(address)
+                .add(cluster::writeTo)
+                .i64(process)
+                .varint(uptimeMillis)
+                .bool(express);
     }
 }

@@ -205,7 +205,8 @@ public final class TcpNetwork implements Network {
     }
 
     private void adopt(Channel channel, @Nullable Peer dialed) {
-        Handshake handshake = new Handshake(secret, gatekeeper.hello(dialed != null && dialed.isExpress), dialed != null);
+        Handshake handshake =
+                new Handshake(secret, gatekeeper.hello(dialed != null && dialed.isExpress), dialed != null);
         Connection connection =
                 new Connection(channel, handshake, dialed == null ? null : dialed.node, timeouts, events);
         channel.pipeline().addLast(connection);

@@ -6,7 +6,6 @@ import io.idgraph.control.api.NodeHealth;
 import io.idgraph.graph.identifier.InvalidIdentifierException;
 import io.idgraph.rpc.ServiceException;
 import io.idgraph.server.http.Application;
-import io.idgraph.server.http.Application.Admission;
 import io.idgraph.server.http.HttpError;
 import io.idgraph.server.http.Request;
 import io.idgraph.server.http.Response;
@@ -56,6 +55,7 @@ public final class Api implements Application {
         routes = Stream.of(
                         new IntakeCalls(tenants, authenticator, metrics, intake).routes(),
                         new MixedEventCalls(tenants, intake).routes(),
+                        new LookupCalls(tenants).routes(),
                         new ProfileCalls(tenants).routes(),
                         new FeedCalls(tenants, readShares).routes(),
                         new RouteCalls(backend.service(), backend.administration()).routes(),

@@ -2,6 +2,7 @@ package io.idgraph.server.api;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import io.idgraph.cluster.api.IdentityService;
 import io.idgraph.server.http.HttpError;
 import io.idgraph.server.http.Request;
 import java.util.List;
@@ -23,6 +24,9 @@ record Call(
         List<String> parameters,
         @Nullable Caller caller,
         @Nullable String knownTenant) {
+    /** Clients are promised an answer within 8 seconds. */
+    private static final long TIMEOUT_MILLIS_MAX = 7_000;
+
     String tenant() {
         return Objects.requireNonNull(knownTenant);
     }
@@ -83,6 +87,19 @@ record Call(
             // The message below covers this too.
         }
         throw HttpError.malformed(name + " must be a whole number, " + least + " or more");
+    }
+
+    long atLeast() {
+        return number("at_least", 0, IdentityService.LATEST);
+    }
+
+    /** How long all the steps of the call may take together. */
+    long timeoutMillis() {
+        long millis = number("timeout", 1, TIMEOUT_MILLIS_MAX);
+        if (millis > TIMEOUT_MILLIS_MAX) {
+            throw HttpError.malformed("timeout is at most " + TIMEOUT_MILLIS_MAX);
+        }
+        return millis;
     }
 
     /** A page may always be shorter than asked, so a limit that is too high is lowered. */

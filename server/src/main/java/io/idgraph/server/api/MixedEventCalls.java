@@ -23,7 +23,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Takes the events of many tenants in one call. Each tenant's are saved, or not, whatever becomes of the others'. */
 final class MixedEventCalls {
-    private static final long TIMEOUT_MILLIS_MAX = 7_000;
 
     /** Stands in for the tenant until the body has been read. No tenant can have this name. */
     private static final String EVERY_TENANT = "*";
@@ -53,8 +52,7 @@ final class MixedEventCalls {
     }
 
     private CompletableFuture<Response> events(Call call) {
-        long timeoutMillis = call.number("timeout", 1, TIMEOUT_MILLIS_MAX);
-        JsonBody.require(timeoutMillis <= TIMEOUT_MILLIS_MAX, "timeout is at most " + TIMEOUT_MILLIS_MAX);
+        long timeoutMillis = call.timeoutMillis();
         var request = new MixedRequest(call, EventIntake.formatOf(call), System.currentTimeMillis());
         RequestBody body = call.request().body();
         var parser = new EventParser(body.array(), body.length(), Policy.DEFAULT.spelling(), request.now);

@@ -3,22 +3,27 @@ package io.idgraph.server.api;
 import io.idgraph.cluster.api.IdentityService;
 import io.idgraph.control.api.Administration;
 import io.idgraph.control.api.TenantEntry;
+import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.identifier.Normaliser;
 import io.idgraph.graph.identifier.Spelling;
 import io.idgraph.server.http.Response;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Finds a call's tenant. Once the node knows a tenant, this needs no trip to the loop. */
 record Tenants(IdentityService service, Administration administration) {
-    /** Each step has its own time limit, and clients are promised an answer to the whole within 8 seconds. */
-    private static final long ALL_STEPS_MILLIS = 7_000;
 
     /** A tenant, with the code of its {@link Spelling}. */
     record Tenant(TenantEntry entry, String phoneRegion) {
         Spelling spelling() {
             return Spelling.of(phoneRegion);
+        }
+
+        Identifier identifier(Call call, String parameter) {
+            byte[] text = call.requiredBytes(parameter);
+            return normaliser().parse(text, 0, text.length);
         }
 
         Normaliser normaliser() {
@@ -35,7 +40,7 @@ record Tenants(IdentityService service, Administration administration) {
     <T> CompletableFuture<T> onLoop(Call call, long waitMillis, Function<TenantEntry, CompletableFuture<T>> work) {
         CompletableFuture<T> steps =
                 call.onLoop(() -> service.tenant(call.tenant()).thenCompose(work));
-        return call.request().within(waitMillis + ALL_STEPS_MILLIS, steps);
+        return call.request().within(waitMillis + call.timeoutMillis(), steps);
     }
 
     /** For calls that take identifiers. The work runs on the request's thread. */
@@ -43,10 +48,14 @@ record Tenants(IdentityService service, Administration administration) {
         Tenant known = known(call.tenant());
         return call.request()
                 .within(
-                        ALL_STEPS_MILLIS,
+                        call.timeoutMillis(),
                         known != null
                                 ? work.apply(known)
                                 : find(call, call.tenant()).thenCompose(work));
+    }
+
+    Route.Handler withRegion(BiFunction<Call, Tenant, CompletableFuture<Response>> handler) {
+        return call -> withRegion(call, tenant -> handler.apply(call, tenant));
     }
 
     /** Null unless this node knows the tenant, and that its region can no longer change. Any thread. */

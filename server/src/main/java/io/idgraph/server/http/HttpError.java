@@ -51,12 +51,18 @@ public final class HttpError extends RuntimeException {
         return toResponse(_ -> {});
     }
 
+    public JsonFields fields() {
+        return json -> {
+            json.writeStringField("error", code);
+            // The Python SDKs of Segment and RudderStack read this name.
+            json.writeStringField("code", code);
+            json.writeStringField("message", getMessage());
+        };
+    }
+
     public Response toResponse(JsonFields moreFields) {
         Response response = Response.json(json -> {
-                    json.writeStringField("error", code);
-                    // The Python SDKs of Segment and RudderStack read this name.
-                    json.writeStringField("code", code);
-                    json.writeStringField("message", getMessage());
+                    fields().write(json);
                     moreFields.write(json);
                 })
                 .withStatus(HttpResponseStatus.valueOf(status));

@@ -20,14 +20,12 @@ public record LookupRequest(List<@Nullable Identifier> identifiers, boolean memb
     private static final int IDENTIFIERS_MAX = 1000;
     private static final String NEEDS_IDENTIFIERS = "identifiers must be an array of strings";
     private static final byte[] IDENTIFIERS = "identifiers".getBytes(US_ASCII);
-    private static final byte[] MEMBERS = "members".getBytes(US_ASCII);
-    private static final byte[] AT_LEAST = "at_least".getBytes(US_ASCII);
+    static final byte[] MEMBERS = "members".getBytes(US_ASCII);
+    static final byte[] AT_LEAST = "at_least".getBytes(US_ASCII);
 
     /** Throws a {@link MalformedJsonException} or a {@link RequestTooLargeException}. */
     public static LookupRequest parse(byte[] body, int length, Normaliser normaliser) {
-        require(Utf8.isValid(body, 0, length), "the body is not valid UTF-8");
-        JsonScanner json = new JsonScanner(body, length);
-        require(json.peek() == '{', "the body must be a JSON object");
+        JsonScanner json = openObject(body, length);
         List<@Nullable Identifier> identifiers = null;
         boolean members = false;
         OptionalLong atLeast = OptionalLong.empty();
@@ -39,8 +37,7 @@ public record LookupRequest(List<@Nullable Identifier> identifiers, boolean memb
             } else if (json.textIs(AT_LEAST)) {
                 atLeast = readAtLeast(json);
             } else {
-                throw new MalformedJsonException(
-                        "unknown field " + textOf(json) + "; this call takes [identifiers, members, at_least]");
+                throw unknownField(json, "this call takes [identifiers, members, at_least]");
             }
         }
         json.expectEnd();
@@ -50,14 +47,39 @@ public record LookupRequest(List<@Nullable Identifier> identifiers, boolean memb
         return new LookupRequest(identifiers, members, atLeast);
     }
 
+    public static List<Identifier> valid(List<@Nullable Identifier> identifiers) {
+        List<Identifier> valid = new ArrayList<>(identifiers.size());
+        for (Identifier identifier : identifiers) {
+            if (identifier != null) {
+                valid.add(identifier);
+            }
+        }
+        return valid;
+    }
+
+    static JsonScanner openObject(byte[] body, int length) {
+        require(Utf8.isValid(body, 0, length), "the body is not valid UTF-8");
+        JsonScanner json = new JsonScanner(body, length);
+        require(json.peek() == '{', "the body must be a JSON object");
+        return json;
+    }
+
+    static MalformedJsonException unknownField(JsonScanner json, String known) {
+        return new MalformedJsonException("unknown field " + textOf(json) + "; " + known);
+    }
+
+    static void requireRoom(List<? extends @Nullable Object> lookups) {
+        if (lookups.size() == IDENTIFIERS_MAX) {
+            throw new RequestTooLargeException("a request resolves at most " + IDENTIFIERS_MAX + " identifiers");
+        }
+    }
+
     private static List<@Nullable Identifier> readIdentifiers(JsonScanner json, Normaliser normaliser) {
         require(json.peek() == '[', NEEDS_IDENTIFIERS);
         List<@Nullable Identifier> identifiers = new ArrayList<>();
         for (boolean more = json.enterArray(); more; more = json.nextElement()) {
             require(json.peek() == '"', NEEDS_IDENTIFIERS);
-            if (identifiers.size() == IDENTIFIERS_MAX) {
-                throw new RequestTooLargeException("a request resolves at most " + IDENTIFIERS_MAX + " identifiers");
-            }
+            requireRoom(identifiers);
             json.readString();
             boolean isValid = normaliser.normalise(json.text(), json.textStart(), json.textEnd()) == null;
             identifiers.add(isValid ? Identifier.at(normaliser.packed(), 0) : null);
@@ -65,14 +87,14 @@ public record LookupRequest(List<@Nullable Identifier> identifiers, boolean memb
         return identifiers;
     }
 
-    private static boolean readMembers(JsonScanner json) {
+    static boolean readMembers(JsonScanner json) {
         int first = json.peek();
         require(first == 't' || first == 'f' || first == 'n', "members must be true or false");
         json.skipValue();
         return first == 't';
     }
 
-    private static OptionalLong readAtLeast(JsonScanner json) {
+    static OptionalLong readAtLeast(JsonScanner json) {
         boolean isNull = json.peek() == 'n';
         json.readRaw();
         if (isNull) {
@@ -92,7 +114,7 @@ public record LookupRequest(List<@Nullable Identifier> identifiers, boolean memb
         return new String(json.text(), json.textStart(), json.textLength(), UTF_8);
     }
 
-    private static void require(boolean valid, String message) {
+    static void require(boolean valid, String message) {
         if (!valid) {
             throw new MalformedJsonException(message);
         }

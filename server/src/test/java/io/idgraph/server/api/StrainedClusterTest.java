@@ -12,6 +12,8 @@ import io.idgraph.control.api.KeyEntry;
 import io.idgraph.control.api.KeyHash;
 import io.idgraph.control.api.KeyScope;
 import io.idgraph.control.api.TenantEntry;
+import io.idgraph.graph.answer.ProfileAnswer;
+import io.idgraph.graph.answer.Resolution;
 import io.idgraph.graph.result.Outcomes;
 import io.idgraph.platform.system.SystemLoop;
 import io.idgraph.rpc.Failure;
@@ -94,6 +96,19 @@ class StrainedClusterTest {
         assertThat(answer.findValuesAsText("status")).containsExactly("retry", "refused");
         assertThat(answer.findValuesAsText("reason")).containsExactly(reason, "missing_ts");
         assertThat(answer.get("retry").intValue()).isEqualTo(1);
+    }
+
+    @Test
+    void aLookupThatIsLateEndsWithItsTimeout() {
+        returns.put("resolve", new CompletableFuture<Resolution>());
+        returns.put("read", new CompletableFuture<ProfileAnswer>());
+
+        client.get("/v1/tenants/t/resolve?identifier=login:a&timeout=20").fails(503, "unavailable");
+        client.get("/v1/tenants/t/profiles/p?timeout=20").fails(503, "unavailable");
+        JsonNode answer = client.post("/v1/resolve?timeout=20", "{lookups: [{tenant:'t', identifier:'login:a'}]}")
+                .ok();
+        assertThat(answer.at("/profiles/0/error").asText()).isEqualTo("unavailable");
+        assertThat(answer.get("as_of")).isEmpty();
     }
 
     @Test

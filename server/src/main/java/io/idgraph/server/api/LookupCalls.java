@@ -1,0 +1,67 @@
+package io.idgraph.server.api;
+
+import io.idgraph.cluster.api.IdentityService;
+import io.idgraph.graph.answer.Resolution;
+import io.idgraph.graph.identifier.Flaw;
+import io.idgraph.graph.identifier.Identifier;
+import io.idgraph.graph.identifier.InvalidIdentifierException;
+import io.idgraph.server.api.Tenants.Tenant;
+import io.idgraph.server.http.RequestBody;
+import io.idgraph.server.http.Response;
+import io.idgraph.server.intake.LookupRequest;
+import io.idgraph.server.intake.MixedLookupRequest;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Finds identifiers' profiles. With a least position, on a node that has the answer, all is done within the call. */
+record LookupCalls(Tenants tenants) {
+    private static final int BODY_BYTES_MAX = 4 << 20;
+
+    List<Route> routes() {
+        return List.of(
+                Route.get(Route.TENANT + "/resolve", Access.RESOLVE, tenants.withRegion(this::resolveOne))
+                        .asQuick(),
+                Route.post(Route.TENANT + "/resolve", Access.RESOLVE, tenants.withRegion(this::resolveMany))
+                        .asQuick()
+                        .withBodyUpTo(BODY_BYTES_MAX),
+                Route.post("/v1/resolve", Access.RESOLVE, this::resolveMixed)
+                        .asQuick()
+                        .withBodyUpTo(BODY_BYTES_MAX));
+    }
+
+    private CompletableFuture<Response> resolveOne(Call call, Tenant tenant) {
+        List<Identifier> wanted;
+        try {
+            wanted = List.of(tenant.identifier(call, "identifier"));
+        } catch (InvalidIdentifierException e) {
+            if (e.flaw() != Flaw.PLACEHOLDER) {
+                throw e;
+            }
+            // A placeholder is well formed, and unknown at every position.
+            wanted = List.of();
+        }
+        return resolve(call, tenant, wanted, call.flag("members"), call.atLeast())
+                .thenApply(LookupResults::ofOne);
+    }
+
+    private CompletableFuture<Response> resolveMany(Call call, Tenant tenant) {
+        RequestBody body = call.request().body();
+        LookupRequest asked = LookupRequest.parse(body.array(), body.length(), tenant.normaliser());
+        long atLeast = asked.atLeast().orElse(IdentityService.LATEST);
+        return resolve(call, tenant, LookupRequest.valid(asked.identifiers()), asked.members(), atLeast)
+                .thenApply(found -> LookupResults.of(asked.identifiers(), found, asked.members()));
+    }
+
+    private CompletableFuture<Response> resolveMixed(Call call) {
+        RequestBody body = call.request().body();
+        return new MixedLookups(tenants, call, MixedLookupRequest.parse(body.array(), body.length())).answer();
+    }
+
+    private CompletableFuture<Resolution> resolve(
+            Call call, Tenant tenant, List<Identifier> identifiers, boolean wantsMembers, long atLeast) {
+        boolean members = call.members(wantsMembers);
+        long timeoutMillis = call.timeoutMillis();
+        return call.onLoop(
+                () -> tenants.service().resolve(tenant.entry(), identifiers, members, atLeast, timeoutMillis));
+    }
+}
