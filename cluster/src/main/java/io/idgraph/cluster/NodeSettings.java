@@ -32,6 +32,10 @@ public record NodeSettings(
         return new NodeSettings(replication, changed, shards, beat);
     }
 
+    public NodeSettings withCopiedProfileSizeMax(int members) {
+        return new NodeSettings(replication, control, shards.withCopiedProfileSizeMax(members), beat);
+    }
+
     public NodeSettings withEventsKept(long events) {
         return new NodeSettings(replication, control, shards.withEventsKept(events), beat);
     }

@@ -84,6 +84,13 @@ public final class NodeCommand implements Callable<Integer> {
     private @Nullable Long eventsKept;
 
     @Option(
+            names = "--copy-profiles-up-to",
+            paramLabel = "MEMBERS",
+            description = "Tenants that spread from now on keep the answers for profiles of this size where lookups "
+                    + "arrive. With 0 their writes cost a little less, and most lookups a hop. Default: 64")
+    private @Nullable Integer copiedProfileSizeMax;
+
+    @Option(
             names = "--sync-interval",
             paramLabel = "MS",
             description =
@@ -137,6 +144,7 @@ public final class NodeCommand implements Callable<Integer> {
                 .withSyncIntervalMillis(syncIntervalMillis)
                 .withLongestBeatMillis(beatMillis);
         NodeSettings settings = eventsKept == null ? paced : paced.withEventsKept(eventsKept);
+        settings = copiedProfileSizeMax == null ? settings : settings.withCopiedProfileSizeMax(copiedProfileSizeMax);
         return rebuildAfterSeconds == null
                 ? settings
                 : settings.withControl(settings.control().withRebuildAfterMillis(rebuildAfterSeconds * 1000L));

@@ -1,5 +1,7 @@
 package io.idgraph.cluster.shard;
 
+import io.idgraph.graph.profile.Profile;
+
 /**
  * Limits of the data path. No result depends on them.
  *
@@ -33,6 +35,9 @@ public record ShardSettings(
     public ShardSettings {
         if (eventsKept < 1 || workPerTurn < 1 || epochEventsMax < 1 || chunkBytes < 1) {
             throw new IllegalArgumentException("every shard setting must be positive");
+        }
+        if (copiedProfileSizeMax < 0 || copiedProfileSizeMax > Profile.GIANT_ABOVE) {
+            throw new IllegalArgumentException("profiles of 0 to " + Profile.GIANT_ABOVE + " members can be copied");
         }
     }
 
