@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One call that looks up identifiers of many tenants. Each tenant is read at one position, and fails by itself. */
 final class MixedLookups {
-    private static final HttpError LATE = HttpError.unavailable("no answer in time; send the lookup again");
+    private static final String LATE = "no answer in time; send the lookup again";
 
     private final Tenants tenants;
     private final Call call;
@@ -46,7 +46,7 @@ final class MixedLookups {
         members = call.members(request.members());
         timeoutMillis = call.timeoutMillis();
         results = new LookupResults.Result[lookups.size()];
-        Arrays.fill(results, new LookupResults.Failed(LATE));
+        Arrays.fill(results, new LookupResults.Failed(HttpError.unavailable(LATE)));
     }
 
     CompletableFuture<Response> answer() {
