@@ -22,7 +22,7 @@ public interface Group {
 
     /**
      * Completes with the state machine's result once the entry is durable on a majority and applied here. Entries
-     * proposed in one term commit in the order proposed. It fails at once, even on a leader, while the disk is full or
+     * proposed in one term commit in the order proposed. It fails at once, even on a leader, while its own disk is full or
      * 256 MiB of proposals are waiting.
      */
     CompletableFuture<@Nullable Object> propose(byte[] entry);
@@ -35,6 +35,12 @@ public interface Group {
      * it cannot tell. Holds through pauses and late messages.
      */
     long stalenessMillis();
+
+    /** False while it follows a leader that it cannot show to be only a few seconds ahead. */
+    boolean isCaughtUp();
+
+    /** False on a leader that lacks a majority of disks that take writes. It should start no new writes. */
+    boolean hasRoom();
 
     /** A follower may hear of commits some tens of milliseconds late. This asks for them at once, for a short while. */
     void hurry();
@@ -56,6 +62,6 @@ public interface Group {
      */
     void moveTo(List<String> nodes);
 
-    /** Asks this leader to hand over to another voter, if no other change is under way. */
+    /** Asks this leader to hand over to another voter, if that one is fit and no other change is under way. */
     void transferLeadership(String node);
 }

@@ -39,6 +39,15 @@ public interface Replicas {
      */
     void acceptLoss(Collection<String> gone);
 
+    /** True from the start until the log is read, and each state machine has what this disk knew to be committed. */
+    boolean isLoading();
+
+    /**
+     * Hands each group that this node leads to a voter that has caught up, as soon as there is one, and never stands for
+     * election again. The node goes on voting and storing entries until it stops.
+     */
+    void retire();
+
     /** False while the disk is too full or failing to take writes. */
     boolean canWrite();
 

@@ -2,8 +2,12 @@ package io.idgraph.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Comparator;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class FailingDiskTest {
     private final TestCluster cluster = TestCluster.ofThree(ReplicationSettings.defaults());
@@ -34,15 +38,55 @@ class FailingDiskTest {
         cluster.write(1);
     }
 
+    @ParameterizedTest
+    @CsvSource({"0, false", "33554432, true"})
+    void withBothFollowersFullTheLeaderStaysAndReadsGoOn(long bytesLeft, boolean reserveHasRoom) {
+        cluster.drive("b").fill(bytesLeft);
+        cluster.drive("c").fill(bytesLeft);
+        cluster.world.runFor(250);
+        CompletableFuture<Object> underWay = cluster.propose("a", 0, 1000);
+
+        cluster.world.runFor(30_000);
+
+        assertThat(underWay.isDone()).isEqualTo(reserveHasRoom);
+        assertThat(cluster.group("a", 0).hasRoom()).isFalse();
+        cluster.world.await(cluster.group("a", 0).readBarrier(), 100);
+        assertThat(cluster.group("b", 0).stalenessMillis()).isLessThan(1000);
+        cluster.drive("b").makeRoom();
+        cluster.world.await(underWay, 5000);
+        cluster.await("room", cluster.group("a", 0)::hasRoom);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"log-", "checkpoint-"})
+    void aBadSectorOfTheLeaderStopsNeitherItNorAFollowerThatIsBehind(String file) {
+        TestCluster small = TestCluster.ofThree(ReplicationSettings.tiny());
+        small.machine("c").kill();
+        small.write(0, file.equals("log-") ? 30 : 1000, 300);
+        small.world.runFor(2000);
+        String damaged = small.drive("a").fileNames().stream()
+                .filter(name -> name.startsWith(file))
+                .max(Comparator.comparingInt(small.drive("a")::lastNonZeroByte))
+                .orElseThrow();
+        small.drive("a").breakSector(damaged, small.drive("a").lastNonZeroByte(damaged) / 2);
+
+        small.start("c");
+        small.awaitAgreement();
+        small.machine("a").kill();
+        small.start("a");
+
+        small.awaitAgreement();
+    }
+
     @Test
-    void aProposalThatNoFollowerCanStoreFailsInsteadOfHanging() {
-        cluster.drive("b").fill(0);
-        cluster.drive("c").fill(0);
+    void aFollowerThatGetsNoEntriesIsNotCaughtUp() {
+        cluster.drop((to, message) -> to.equals("c") && TestCluster.isAppend(message));
+        cluster.write(1);
 
-        CompletableFuture<Object> result = cluster.propose("a", 0, 1000);
-        cluster.await("an answer", result::isDone);
+        cluster.world.runFor(10_000);
 
-        assertThat(result).isCompletedExceptionally();
+        assertThat(cluster.group("b", 0).isCaughtUp()).isTrue();
+        assertThat(cluster.group("c", 0).isCaughtUp()).isFalse();
     }
 
     @Test

@@ -20,7 +20,10 @@ import org.jspecify.annotations.Nullable;
 /** Calls a Raft group: finds a replica that will answer, and waits out elections until a deadline. */
 public final class GroupCalls {
     private static final long PAUSE_MILLIS_MAX = 80;
-    private static final long SECOND_OPINION_MILLIS = 400;
+
+    /** This is added to an election, which takes up to 1.3 seconds. */
+    private static final long SECOND_OPINION_MILLIS = 150;
+
     private static final long HEDGE_MILLIS = 20;
 
     private final Loop loop;
@@ -193,7 +196,7 @@ public final class GroupCalls {
                                         nextNode(target),
                                         Method.NAME_LEADER,
                                         new ByteWriter().varint(group),
-                                        SECOND_OPINION_MILLIS)
+                                        3 * SECOND_OPINION_MILLIS)
                                 .thenApply(ByteReader::string),
                         leader -> {
                             if (!leader.isEmpty() && !leader.equals(target) && !reply.isDone()) {

@@ -5,6 +5,7 @@ import io.idgraph.cluster.shard.ShardContext;
 import io.idgraph.cluster.shard.Shards;
 import io.idgraph.graph.event.EventWeight;
 import io.idgraph.platform.Loop;
+import io.idgraph.replication.Group;
 import io.idgraph.replication.Replicas;
 import io.idgraph.rpc.Calls;
 import io.idgraph.rpc.Failure;
@@ -86,7 +87,7 @@ public final class Capacity {
                 room = Math.min(room, report.survey.roomOf(tenant).of(forLinks));
             }
         }
-        boolean diskStops = forLinks ? isShortOfDisk(shard) : !diskTakesWrites();
+        boolean diskStops = !diskTakesWrites() || !majorityTakesWrites(shard) || (forLinks && isShortOfDisk(shard));
         return diskStops ? 0 : room;
     }
 
@@ -108,6 +109,9 @@ public final class Capacity {
 
     /** A leader that cannot write sends the caller to a replica that can, or else refuses. */
     public void requireDiskFor(int shard) {
+        if (!majorityTakesWrites(shard)) {
+            throw outOfRoom();
+        }
         if (!diskTakesWrites()) {
             throw isShortOfDisk(shard) ? outOfRoom() : ServiceException.tryOtherNode();
         }
@@ -115,6 +119,11 @@ public final class Capacity {
 
     public static ServiceException outOfRoom() {
         return new ServiceException(Failure.OVERLOADED, "a shard of this tenant is out of memory or disk; add nodes");
+    }
+
+    private boolean majorityTakesWrites(int shard) {
+        Group group = replicas.group(shard);
+        return group == null || group.hasRoom();
     }
 
     private boolean diskTakesWrites() {

@@ -54,7 +54,7 @@ public final class LocalReplicas {
     Report report(List<Problem> problems) {
         Member member = replicas.self();
         boolean complete = copy.ownGroups().stream()
-                .allMatch(shard -> !shard.open() || !shard.staysOn(self.id()) || replicas.group(shard.id()) != null);
+                .allMatch(shard -> !shard.open() || !shard.staysOn(self.id()) || isCaughtUp(shard.id()));
         return new Report(
                 self,
                 member == null ? OptionalLong.empty() : OptionalLong.of(member.incarnation()),
@@ -67,7 +67,7 @@ public final class LocalReplicas {
     }
 
     boolean isLoading() {
-        return replicas.self() == null;
+        return replicas.isLoading();
     }
 
     /** Whether each shard that is to stay here is at most this far behind its leader. */
@@ -99,6 +99,11 @@ public final class LocalReplicas {
                 group.transferLeadership(handover.to());
             }
         }
+    }
+
+    private boolean isCaughtUp(int id) {
+        Group group = replicas.group(id);
+        return group != null && group.isCaughtUp();
     }
 
     private Stream<ShardEntry> keptShards() {

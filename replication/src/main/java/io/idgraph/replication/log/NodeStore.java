@@ -120,6 +120,11 @@ public final class NodeStore {
         return !log.isFailing() && freeBytes >= settings.reservedDiskBytes();
     }
 
+    /** Part of the reserve is for finishing work under way, and the rest for votes. */
+    public boolean canWriteFromReserve() {
+        return !log.isFailing() && freeBytes >= settings.reservedDiskBytes() / 4;
+    }
+
     /** Whether the reserve is near, though writes may still be taken. */
     public boolean isShortOfSpace() {
         return freeBytes < SHORT_BELOW_RESERVES * settings.reservedDiskBytes();

@@ -43,6 +43,7 @@ public final class SharedLog {
     private final ReplicationSettings settings;
     private final Consumer<ByteWriter> writeAllStates;
     private final EntryCache cache;
+    private final SyncTimes syncTimes = new SyncTimes();
     private final List<Segment> segments = new ArrayList<>();
 
     private Batch gathering = new Batch();
@@ -86,6 +87,12 @@ public final class SharedLog {
     /** Whether the last attempt to write failed. */
     public boolean isFailing() {
         return failing;
+    }
+
+    /** How long syncs have lately taken, or the age of one that has already taken longer than a heartbeat. */
+    public long syncMillis() {
+        long waitedMillis = syncing == null ? 0 : loop.millis() - flushedAtMillis;
+        return Math.max(syncTimes.median(), waitedMillis > settings.heartbeatMillis() ? waitedMillis : 0);
     }
 
     public long unsyncedBytes() {
@@ -236,6 +243,7 @@ public final class SharedLog {
             spareFrame = batch.frame;
         }
         syncing = null;
+        syncTimes.add(loop.millis() - flushedAtMillis);
         crowded = batch.entries.size() + gathering.entries.size() > 1;
         if (!gathering.isEmpty()) {
             flushSoon();

@@ -81,14 +81,14 @@ public record Envelope(int group, Message message) {
             case TakeOver m -> m.last().write(out.constant(Kind.TAKE_OVER).varint(m.term()));
             case Probe m -> {
                 out.constant(Kind.PROBE).varint(m.term()).varint(m.round());
-                write(m.freshAt(), out).varint(m.freshIndex());
+                write(m.freshAt(), out).varint(m.freshIndex()).bool(m.isDraining());
             }
             case ProbeAck m -> {
                 write(m.now(), out.constant(Kind.PROBE_ACK).varint(m.term()).varint(m.round()));
-                out.varint(m.commitIndex())
-                        .varint(m.appliedIndex())
-                        .bool(m.isReady())
-                        .bool(m.canWrite());
+                m.fitness()
+                        .write(out.varint(m.commitIndex())
+                                .varint(m.appliedIndex())
+                                .bool(m.isReady()));
             }
             case Hurry _ -> out.constant(Kind.HURRY);
             case Call m -> m.caller().write(out.constant(Kind.CALL).i64(m.nonce()));
@@ -136,9 +136,16 @@ public record Envelope(int group, Message message) {
                 new VoteRequest(in.smallVarint(), in.constant(Ballot.values()), EntryId.read(in), in.i64());
             case VOTE -> new Vote(in.smallVarint(), in.bool(), in.bool(), in.i64());
             case TAKE_OVER -> new TakeOver(in.smallVarint(), EntryId.read(in));
-            case PROBE -> new Probe(in.smallVarint(), in.varint(), readStamp(in), index(in));
+            case PROBE -> new Probe(in.smallVarint(), in.varint(), readStamp(in), index(in), in.bool());
             case PROBE_ACK ->
-                new ProbeAck(in.smallVarint(), in.varint(), readStamp(in), index(in), index(in), in.bool(), in.bool());
+                new ProbeAck(
+                        in.smallVarint(),
+                        in.varint(),
+                        readStamp(in),
+                        index(in),
+                        index(in),
+                        in.bool(),
+                        Fitness.read(in));
             case HURRY -> new Hurry();
             case CALL -> new Call(in.i64(), ReplicaState.read(in));
             case ANSWER -> new Answer(in.i64(), ReplicaState.read(in), in.bool());

@@ -53,16 +53,20 @@ public sealed interface Message {
         public static final Stamp NONE = new Stamp(0, 0);
     }
 
-    /** A leader's heartbeat. It also says that at {@code freshAt} nothing after {@code freshIndex} was committed. */
-    record Probe(int term, long round, Stamp freshAt, long freshIndex) implements Message {}
+    /**
+     * A leader's heartbeat. It also says that at {@code freshAt} nothing after {@code freshIndex} was committed.
+     *
+     * @param isDraining too few disks have room, so it starts no new work, and followers finish the old from reserve
+     */
+    record Probe(int term, long round, Stamp freshAt, long freshIndex, boolean isDraining) implements Message {}
 
     /**
      * The answer to a probe, sent without waiting for the disk.
      *
-     * @param isReady the replica has caught up on anything it forgot and has its state loaded
+     * @param isReady the replica has its state loaded
      */
     record ProbeAck(
-            int term, long round, Stamp now, long commitIndex, long appliedIndex, boolean isReady, boolean canWrite)
+            int term, long round, Stamp now, long commitIndex, long appliedIndex, boolean isReady, Fitness fitness)
             implements Message {}
 
     /** A reader is waiting at the sender, so its leader should hold back no entries or news of commits. */

@@ -7,6 +7,7 @@ import io.idgraph.replication.Replicas.StateMachineFactory;
 import io.idgraph.replication.ReplicationSettings;
 import io.idgraph.replication.log.NodeStore;
 import io.idgraph.replication.model.Envelope;
+import io.idgraph.replication.model.Fitness;
 import io.idgraph.replication.model.Message;
 
 /** What the replicas of one node share. */
@@ -15,14 +16,23 @@ public record NodeContext(
         ReplicationSettings settings,
         NodeStore store,
         StateMachineFactory machines,
-        RateLimiter fetchRate) {
+        RateLimiter fetchRate,
+        Availability availability) {
     public NodeContext(Platform platform, ReplicationSettings settings, StateMachineFactory machines) {
         this(
                 platform,
                 settings,
                 new NodeStore(platform, settings),
                 machines,
-                new RateLimiter(settings.catchUpBytesPerSecond()));
+                new RateLimiter(settings.catchUpBytesPerSecond()),
+                new Availability());
+    }
+
+    public Fitness fitness() {
+        return new Fitness(
+                store.canWrite(),
+                !availability.isLoading() && !availability.isRetiring(),
+                store.log().syncMillis());
     }
 
     public Loop loop() {

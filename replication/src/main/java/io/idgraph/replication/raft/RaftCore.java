@@ -60,6 +60,7 @@ public final class RaftCore {
     private int syncedTerm;
     private int unsentBallots;
     private long standFromMillis;
+    private long trialCrossesUntilMillis = Long.MIN_VALUE;
     private long nextHurryMillis = Long.MIN_VALUE;
 
     public RaftCore(
@@ -217,7 +218,7 @@ public final class RaftCore {
             // MicroRaft never learns a term from a refused trial vote, so two voters could stay leaderless for ever.
             case Message.Vote m when m.isTrial() && m.term() > state.term() + 1 -> node.toFollower(m.term());
             default -> {
-                if (admits(message)) {
+                if (admits(message) && !losesTie(from, message)) {
                     handling = message;
                     node.handle(LibraryMessages.toLibrary(store.id(), new Endpoint(from), message));
                     executor.execute(() -> afterHandling(from, message));
@@ -245,10 +246,19 @@ public final class RaftCore {
             case Message.Vote m -> m.startId() == startId && (!m.isTrial() || mayStand());
             case Message.TakeOver _ -> mayStand();
             case Message.Append m ->
-                disk.canWrite() || m.entries().stream().noneMatch(entry -> entry.kind() == Entry.Kind.PROPOSAL);
+                owner.takesProposals() || m.entries().stream().noneMatch(entry -> entry.kind() == Entry.Kind.PROPOSAL);
             case Message.Appended m -> m.lastIndex() <= store.log().lastIndex();
             case Message.Refused _ -> true;
         };
+    }
+
+    /** Two equal voters whose trials cross would both stand, and split the vote. The first by name goes on alone. */
+    private boolean losesTie(String rival, Message.Raft message) {
+        return message instanceof Message.VoteRequest request
+                && request.ballot() == Message.Ballot.TRIAL
+                && loop.millis() < trialCrossesUntilMillis
+                && request.last().equals(store.log().last())
+                && self.compareTo(rival) < 0;
     }
 
     /** MicroRaft counts a candidate's own vote even if it is no voter, which can elect two leaders in a term. */
@@ -347,7 +357,11 @@ public final class RaftCore {
                 case AppendEntriesFailureResponse m -> refuse(to, m);
                 case AppendEntriesSuccessResponse m when m.getFlowControlSequenceNumber() == 0 -> {}
                 case PreVoteRequest _ when !mayStand() -> {}
-                case PreVoteRequest _, PreVoteResponse _ -> owner.send(to, translate(message));
+                case PreVoteRequest _ -> {
+                    trialCrossesUntilMillis = loop.millis() + heartbeatMillis / 8;
+                    owner.send(to, translate(message));
+                }
+                case PreVoteResponse _ -> owner.send(to, translate(message));
                 case VoteRequest m -> requestVote(to, translate(m));
                 case VoteResponse m when m.isGranted() -> grantVote(to, translate(m));
                 default -> sendWhenSynced(to, translate(message));

@@ -10,6 +10,9 @@ public interface RaftOwner {
     /** Whether this replica could do a leader's work if it won. */
     boolean isFitToLead();
 
+    /** Whether the disk has room for the leader's proposals. */
+    boolean takesProposals();
+
     /** Whether a follower has answered this leader lately. */
     boolean isAnswering(String follower);
 

@@ -1,5 +1,6 @@
 package io.idgraph.replication.replica;
 
+import io.idgraph.replication.model.Fitness;
 import io.idgraph.replication.model.Message.ProbeAck;
 import io.idgraph.replication.model.Message.Stamp;
 
@@ -9,7 +10,7 @@ final class Follower {
     long round;
     long appliedIndex;
     boolean isReady;
-    boolean canWrite;
+    Fitness fitness = Fitness.UNKNOWN;
 
     /** It has said that it forgot something, and has not caught up since. */
     boolean isRecovering;
@@ -33,7 +34,7 @@ final class Follower {
             stamp = ack.now();
             appliedIndex = ack.appliedIndex();
             isReady = ack.isReady();
-            canWrite = ack.canWrite();
+            fitness = ack.fitness();
             isRecovering &= !isReady;
         }
     }

@@ -10,8 +10,10 @@ import io.idgraph.replication.model.Message.TakeOver;
 import io.idgraph.replication.node.NodeContext;
 import io.idgraph.replication.raft.RaftCore;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -21,8 +23,11 @@ final class Leadership {
     private static final Logger LOG = LoggerFactory.getLogger(Leadership.class);
     private static final long UNSYNCED_BYTES_MAX = 64 << 20;
 
-    /** A leader that commits none of its proposals for this many heartbeats gives up, so that they fail. */
+    /** A leader that commits none of its proposals for this many heartbeats gives up, unless full disks are why. */
     private static final int STALLED_HEARTBEATS_MAX = 20;
+
+    /** A leader hands over once a follower's disk has been much faster than its own for this many heartbeats. */
+    private static final int SLOW_HEARTBEATS_MAX = 4;
 
     /** A follower is caught up if it has applied what was committed this many heartbeats ago. */
     private static final int CAUGHT_UP_HEARTBEATS = 3;
@@ -43,6 +48,7 @@ final class Leadership {
     private long successorDeadline;
     private int heartbeats;
     private int stalledHeartbeats;
+    private int slowHeartbeats;
     private boolean appendScheduled;
     private boolean open;
     private boolean closed;
@@ -80,7 +86,7 @@ final class Leadership {
     }
 
     CompletableFuture<@Nullable Object> propose(byte[] entry) {
-        if (proposals.isOverfull() || !context.store().canWrite()) {
+        if (proposals.isOverfull() || !takesProposals()) {
             return CompletableFuture.failedFuture(new NotLeaderException());
         }
         CompletableFuture<@Nullable Object> result = proposals.add(entry);
@@ -105,11 +111,32 @@ final class Leadership {
     }
 
     void handOver(String voter) {
-        if (successor == null && !isChanging() && isOtherVoter(voter) && isCaughtUp(voter)) {
-            successor = voter;
-            successorDeadline = context.now() + context.settings().silenceMillis();
-            wake();
+        boolean isStepBack = isOtherVoter(voter)
+                && context.fitness().mayLead()
+                && rounds.follower(voter).fitness.isMuchSlowerThan(context.fitness());
+        if (!isStepBack) {
+            beginHandover(voter);
         }
+    }
+
+    /** To the voter that has most of the log, so that proposals wait least. */
+    void handOverIfUnfit() {
+        boolean mayLead = context.fitness().mayLead();
+        if (open && (!mayLead || slowHeartbeats >= SLOW_HEARTBEATS_MAX)) {
+            successors()
+                    .filter(voter -> !mayLead || isMuchFaster(voter))
+                    .max(Comparator.comparingLong(raft::matchIndex))
+                    .ifPresent(this::beginHandover);
+        }
+    }
+
+    boolean hasRoom() {
+        return rounds.hasRoom();
+    }
+
+    boolean takesProposals() {
+        return context.store().canWrite()
+                || (!rounds.hasRoom() && context.store().canWriteFromReserve());
     }
 
     boolean isSettled() {
@@ -126,6 +153,9 @@ final class Leadership {
         } else if (ack.term() == term && store.members().contains(node)) {
             raft.heardFromFollower(node, ack.commitIndex());
             rounds.acknowledged(node, ack);
+            if (context.availability().isRetiring()) {
+                handOverIfUnfit();
+            }
             reconcile();
         }
     }
@@ -157,7 +187,7 @@ final class Leadership {
     }
 
     void heartbeat() {
-        boolean isWaiting = !proposals.isEmpty() && store.commitIndex() == commitIndexOfLate();
+        boolean isWaiting = !proposals.isEmpty() && rounds.hasRoom() && store.commitIndex() == commitIndexOfLate();
         stalledHeartbeats = isWaiting ? stalledHeartbeats + 1 : 0;
         boolean stalled = stalledHeartbeats > STALLED_HEARTBEATS_MAX;
         if (stalled || rounds.hasLostMajority() || context.store().log().isFailing()) {
@@ -170,13 +200,35 @@ final class Leadership {
                 successor = null;
             }
             reconcile();
-            if (!context.store().canWrite()) {
-                store.members().voters().forEach(this::handOver);
-            }
+            slowHeartbeats = successors().anyMatch(this::isMuchFaster) ? slowHeartbeats + 1 : 0;
+            handOverIfUnfit();
             wake();
         }
         recentCommits[heartbeats++ % CAUGHT_UP_HEARTBEATS] =
                 open ? store.commitIndex() : store.log().lastIndex();
+    }
+
+    private void beginHandover(String voter) {
+        if (successor == null && !isChanging() && canSucceed(voter)) {
+            successor = voter;
+            successorDeadline = context.now() + context.settings().silenceMillis();
+            raft.hurry(voter);
+            wake();
+        }
+    }
+
+    private Stream<String> successors() {
+        return store.members().voters().stream().filter(this::canSucceed);
+    }
+
+    private boolean canSucceed(String voter) {
+        return isOtherVoter(voter)
+                && isCaughtUp(voter)
+                && rounds.follower(voter).fitness.mayLead();
+    }
+
+    private boolean isMuchFaster(String voter) {
+        return context.fitness().isMuchSlowerThan(rounds.follower(voter).fitness);
     }
 
     private boolean mayAppend() {
@@ -224,7 +276,7 @@ final class Leadership {
                 LOG.info("Group {} changes to {}", store.id(), members);
                 raft.append(List.of(Entry.of(term, members)));
             }
-            case Reconciler.HandOver(String voter) -> handOver(voter);
+            case Reconciler.HandOver(String voter) -> beginHandover(voter);
             case null -> {}
         }
     }
@@ -255,7 +307,7 @@ final class Leadership {
 
         return rounds.isAnswering(node)
                 && follower.isReady
-                && follower.canWrite
+                && follower.fitness.canWrite()
                 && !follower.isRecovering
                 && follower.appliedIndex >= commitIndexOfLate()
                 && raft.matchIndex(node) >= Math.max(commitIndexOfLate(), change == null ? 1 : change.index());

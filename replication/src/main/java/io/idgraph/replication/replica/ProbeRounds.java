@@ -74,6 +74,19 @@ final class ProbeRounds {
                         > context.settings().silenceMillis();
     }
 
+    /** Whether the disks of a majority, as far as is known, take writes. */
+    boolean hasRoom() {
+        Membership members = store.members();
+        int writable = 0;
+        for (String voter : members.voters()) {
+            boolean canWrite = voter.equals(context.self())
+                    ? context.store().canWrite()
+                    : follower(voter).fitness.canWrite();
+            writable += canWrite ? 1 : 0;
+        }
+        return writable >= members.majority();
+    }
+
     void heartbeat() {
         followers.keySet().removeIf(node -> !store.members().contains(node));
         Map<Follower, Stamp> stamps = new LinkedHashMap<>();
@@ -156,7 +169,8 @@ final class ProbeRounds {
     private void probe(String node) {
         if (!closed && !node.equals(context.self())) {
             Follower follower = follower(node);
-            context.send(node, store.id(), new Probe(term, lastRound, follower.freshAt, follower.freshIndex));
+            context.send(
+                    node, store.id(), new Probe(term, lastRound, follower.freshAt, follower.freshIndex, !hasRoom()));
         }
     }
 

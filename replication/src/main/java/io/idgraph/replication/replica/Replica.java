@@ -32,6 +32,8 @@ import org.slf4j.LoggerFactory;
 final class Replica implements RaftOwner, CheckpointOwner, RecoveryOwner {
     private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
 
+    private static final long CAUGHT_UP_MILLIS = 8_000;
+
     private final NodeContext context;
     private final GroupStore store;
     private final Applier applier;
@@ -45,7 +47,9 @@ final class Replica implements RaftOwner, CheckpointOwner, RecoveryOwner {
     private @Nullable Leadership leadership;
 
     /** It answers only once it has applied as much as it held at its start. */
-    private long answerFromIndex;
+    private long answerFromIndex = Long.MAX_VALUE;
+
+    private boolean leaderIsDraining;
 
     Replica(NodeContext context, GroupStore store) {
         this.context = context;
@@ -90,6 +94,16 @@ final class Replica implements RaftOwner, CheckpointOwner, RecoveryOwner {
         stopRaft();
         applier.wake();
         admission.start();
+    }
+
+    /** Whether the state machine has yet to take in what this disk knows to be committed. */
+    boolean isLoading() {
+        return !applier.isStranded() && applier.appliedIndex() < Math.min(answerFromIndex, store.commitIndex());
+    }
+
+    /** Without a leader there is nobody to be behind. */
+    boolean isCaughtUp() {
+        return admission.isLonely() || group.stalenessMillis() < CAUGHT_UP_MILLIS;
     }
 
     void vouch() {
@@ -173,7 +187,15 @@ final class Replica implements RaftOwner, CheckpointOwner, RecoveryOwner {
     @Override
     public boolean isFitToLead() {
         return !checkpoints.isFetching()
-                && applier.appliedIndex() >= store.settled().index();
+                && !context.availability().isRetiring()
+                && applier.appliedIndex()
+                        >= Math.max(store.settled().index(), Math.min(answerFromIndex, store.commitIndex()));
+    }
+
+    @Override
+    public boolean takesProposals() {
+        return context.store().canWrite()
+                || (leaderIsDraining && context.store().canWriteFromReserve());
     }
 
     @Override
@@ -318,6 +340,7 @@ final class Replica implements RaftOwner, CheckpointOwner, RecoveryOwner {
         if (raft == null) {
             return;
         }
+        leaderIsDraining = probe.isDraining();
         raft.heardFromLeader(leader, probe.term());
         freshness.learn(probe.freshAt(), probe.freshIndex(), applier.appliedIndex());
         send(
@@ -329,7 +352,7 @@ final class Replica implements RaftOwner, CheckpointOwner, RecoveryOwner {
                         store.commitIndex(),
                         applier.appliedIndex(),
                         mayAnswer(),
-                        context.store().canWrite()));
+                        context.fitness()));
     }
 
     private void loseEntry(long index) {

@@ -65,6 +65,17 @@ final class ReplicaGroup implements Group {
     }
 
     @Override
+    public boolean isCaughtUp() {
+        return replica.isCaughtUp();
+    }
+
+    @Override
+    public boolean hasRoom() {
+        Leadership leadership = replica.openLeadership();
+        return leadership == null || leadership.hasRoom();
+    }
+
+    @Override
     public void hurry() {
         replica.askToHurry();
     }

@@ -19,6 +19,7 @@ import io.idgraph.replication.node.NodeContext;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -108,6 +109,17 @@ public final class ReplicaHost implements Replicas {
     }
 
     @Override
+    public boolean isLoading() {
+        return context.availability().isLoading();
+    }
+
+    @Override
+    public void retire() {
+        context.availability().retire();
+        all().stream().map(Replica::openLeadership).filter(Objects::nonNull).forEach(Leadership::handOverIfUnfit);
+    }
+
+    @Override
     public boolean isShortOfSpace() {
         return self != null && store.isShortOfSpace();
     }
@@ -127,6 +139,9 @@ public final class ReplicaHost implements Replicas {
     }
 
     private void heartbeat() {
+        if (isLoading() && replicas.values().stream().noneMatch(Replica::isLoading)) {
+            context.availability().finishedLoading();
+        }
         all().forEach(Replica::heartbeat);
         store.tidy(group -> replica(group.id()).checkpoints().keepAfterIndex());
         startMostUrgentCheckpoint();
