@@ -30,6 +30,13 @@
       <version>${kafka.version}</version>
     </dependency>
     <dependency>
+      <!-- Kafka's OAuth login needs it, and does not declare it. -->
+      <groupId>org.bitbucket.b_c</groupId>
+      <artifactId>jose4j</artifactId>
+      <version>0.9.6</version>
+      <scope>runtime</scope>
+    </dependency>
+    <dependency>
       <groupId>org.slf4j</groupId>
       <artifactId>slf4j-api</artifactId>
     </dependency>

@@ -1,5 +1,6 @@
 package io.idgraph.system;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -12,14 +13,21 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.Properties;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import javax.security.auth.callback.Callback;
+import javax.security.auth.login.AppConfigurationEntry;
 import kafka.server.KafkaConfig;
 import kafka.server.KafkaRaftServer;
 import kafka.tools.StorageTool;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -27,6 +35,10 @@ import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.security.auth.AuthenticateCallbackHandler;
+import org.apache.kafka.common.security.oauthbearer.OAuthBearerLoginModule;
+import org.apache.kafka.common.security.oauthbearer.OAuthBearerValidatorCallback;
+import org.apache.kafka.common.security.oauthbearer.internals.secured.BasicOAuthBearerToken;
 import org.apache.kafka.common.security.plain.PlainLoginModule;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
@@ -35,6 +47,13 @@ import org.apache.kafka.common.utils.Time;
 /** A real Kafka broker on loopback, in this JVM. */
 final class Broker implements AutoCloseable {
     static final String PLAIN_LOGIN = PlainLoginModule.class.getName() + " required";
+    static final String OAUTH_LOGIN = OAuthBearerLoginModule.class.getName() + " required";
+
+    /** The one token that is accepted. It is never checked beyond that. */
+    static final String TOKEN = Stream.of(
+                    "{\"alg\":\"RS256\"}", "{\"sub\":\"ada\",\"exp\":4102444800,\"iat\":1}", "signature")
+            .map(part -> Base64.getUrlEncoder().withoutPadding().encodeToString(part.getBytes(UTF_8)))
+            .collect(Collectors.joining("."));
 
     private final KafkaRaftServer server;
     private final String address;
@@ -60,7 +79,13 @@ final class Broker implements AutoCloseable {
         config.setProperty(
                 "listener.security.protocol.map",
                 "PLAINTEXT:PLAINTEXT,SASL_PLAINTEXT:SASL_PLAINTEXT,CONTROLLER:PLAINTEXT");
-        config.setProperty("sasl.enabled.mechanisms", "PLAIN");
+        config.setProperty("sasl.enabled.mechanisms", "PLAIN,OAUTHBEARER");
+        config.setProperty(
+                "listener.name.sasl_plaintext.oauthbearer.sasl.jaas.config",
+                OAUTH_LOGIN + " unsecuredLoginStringClaim_sub=broker;");
+        config.setProperty(
+                "listener.name.sasl_plaintext.oauthbearer.sasl.server.callback.handler.class",
+                OneToken.class.getName());
         config.setProperty("listener.name.sasl_plaintext.plain.sasl.jaas.config", PLAIN_LOGIN + " user_ada=secret;");
         config.setProperty("log.dirs", directory.resolve("log").toString());
         config.setProperty("log.cleaner.dedupe.buffer.size", "2097152");
@@ -93,19 +118,47 @@ final class Broker implements AutoCloseable {
 
     /** Makes a topic with these records, and the dead-letter topic of the tenant of the same name. */
     void produce(String topic, List<String> values) throws Exception {
+        create(topic, "idgraph-" + topic + "-refused");
+        send(values.stream()
+                .map(value -> new ProducerRecord<String, String>(topic, value))
+                .toList());
+    }
+
+    void create(String... topics) throws Exception {
+        try (Admin admin = Admin.create(config())) {
+            admin.createTopics(Stream.of(topics)
+                            .map(topic -> new NewTopic(topic, 1, (short) 1))
+                            .toList())
+                    .all()
+                    .get();
+        }
+    }
+
+    /** As if the source for the topic of this name had read so far. */
+    void commit(String topic, long offset) throws Exception {
+        try (Admin admin = Admin.create(config())) {
+            admin.alterConsumerGroupOffsets(
+                            "idgraph-" + topic, Map.of(new TopicPartition(topic, 0), new OffsetAndMetadata(offset)))
+                    .all()
+                    .get();
+        }
+    }
+
+    /** As retention does. */
+    void deleteBefore(String topic, long offset) throws Exception {
+        try (Admin admin = Admin.create(config())) {
+            admin.deleteRecords(Map.of(new TopicPartition(topic, 0), RecordsToDelete.beforeOffset(offset)))
+                    .all()
+                    .get();
+        }
+    }
+
+    void send(List<ProducerRecord<String, String>> records) {
         // A new topic may refuse the first request and take the second, after which the first is out of order for ever.
         Map<String, Object> oneAtATime = Map.of(
                 "bootstrap.servers", address, "max.in.flight.requests.per.connection", 1, "compression.type", "zstd");
-        try (Admin admin = Admin.create(config());
-                var producer = new KafkaProducer<>(oneAtATime, new StringSerializer(), new StringSerializer())) {
-            admin.createTopics(List.of(
-                            new NewTopic(topic, 1, (short) 1),
-                            new NewTopic("idgraph-" + topic + "-refused", 1, (short) 1)))
-                    .all()
-                    .get();
-            for (String value : values) {
-                producer.send(new ProducerRecord<>(topic, value));
-            }
+        try (var producer = new KafkaProducer<>(oneAtATime, new StringSerializer(), new StringSerializer())) {
+            records.forEach(producer::send);
         }
     }
 
@@ -140,6 +193,23 @@ final class Broker implements AutoCloseable {
     public void close() {
         server.shutdown();
         server.awaitShutdown();
+    }
+
+    /** The broker's check of OAuth tokens. */
+    public static final class OneToken implements AuthenticateCallbackHandler {
+        @Override
+        public void handle(Callback[] callbacks) {
+            if (callbacks[0] instanceof OAuthBearerValidatorCallback check
+                    && check.tokenValue().equals(TOKEN)) {
+                check.token(new BasicOAuthBearerToken(TOKEN, Set.of(), 4_102_444_800_000L, "ada", 1L));
+            }
+        }
+
+        @Override
+        public void configure(Map<String, ?> settings, String mechanism, List<AppConfigurationEntry> entries) {}
+
+        @Override
+        public void close() {}
     }
 
     private static ServerSocket anyPort() throws IOException {

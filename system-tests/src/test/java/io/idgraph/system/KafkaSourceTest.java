@@ -3,9 +3,13 @@ package io.idgraph.system;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.net.httpserver.HttpServer;
+import io.idgraph.cli.terminal.Exit;
 import io.idgraph.client.Change;
 import io.idgraph.client.Tenant;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -13,13 +17,21 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerInterceptor;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.security.oauthbearer.OAuthBearerLoginCallbackHandler;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
@@ -121,20 +133,203 @@ class KafkaSourceTest {
         assertThat(Files.readString(directory.resolve("segment.log"))).contains("3 events: 1 applied, 2 refused");
     }
 
-    /** Small polls leave room for a kill, and a fixed instance ID lets the next process take over at once. */
+    @Test
+    void oneSourceFeedsEveryTenantInOrderAndOneThatIsUnknownStopsNoOther() throws Exception {
+        List<Tenant> tenants = Stream.of("many-0", "many-1")
+                .map(name -> SharedCluster.newTenant(name, Map.of()))
+                .toList();
+        List<String> events = new ArrayList<>(List.of(link("untold"), inField("many-9", link("unknown"))));
+        for (int i = 0; i < 400; i++) {
+            String pair = "\"identifiers\":[\"login:u%1$d\",\"cookie:c%1$d\"]}".formatted(i);
+            events.add(inField("many-" + i % 2, "{\"op\":\"unlink\",\"id\":\"x\",\"ts\":1," + pair));
+            events.add(inField("many-" + i % 2, "{\"ts\":2," + pair));
+        }
+        broker.produce("many", events);
+
+        startForAll("many", "--tenant-from=field:context.shop", "--topic=many");
+        await(() -> broker.committed("many") == events.size());
+
+        assertThat(tenants)
+                .allMatch(tenant ->
+                        tenant.info().identifiers() == 400 && tenant.info().profiles() == 200);
+        assertThat(broker.consume("idgraph-many-refused"))
+                .map(letter -> header(letter, "idgraph.reason"))
+                .containsExactly("missing_tenant", "unknown_tenant");
+        assertThat(log("many")).contains("found no tenant in the JSON field context.shop");
+    }
+
+    @Test
+    void theTopicNamesTheTenantWhateverTheEventSays() throws Exception {
+        Tenant named = SharedCluster.newTenant("by-topic", Map.of());
+        Tenant other = SharedCluster.newTenant("not-by-topic", Map.of());
+        broker.create("in.by-topic", "in.refused");
+        broker.send(List.of(
+                new ProducerRecord<>("in.by-topic", "not json"),
+                new ProducerRecord<>("in.by-topic", link("a").replace("{", "{\"tenant\":\"not-by-topic\","))));
+
+        start(
+                "topics",
+                List.of(),
+                SharedCluster.command(
+                        "--tenant-from=topic:in.",
+                        "--topic-pattern=in\\..*",
+                        "--group=idgraph-topics",
+                        "--dead-letter-topic=in.refused"));
+        await(() -> broker.committed("topics") == 2);
+
+        assertThat(List.of(named.info().identifiers(), other.info().identifiers()))
+                .containsExactly(1L, 0L);
+        assertThat(broker.consume("in.refused")).hasSize(1);
+    }
+
+    @Test
+    void aTenantInTroubleHoldsBackTheOffsetButNoOtherTenant() throws Exception {
+        broker.produce("trouble", List.of());
+        Set<String> saved = ConcurrentHashMap.newKeySet();
+        AtomicBoolean isSick = new AtomicBoolean(true);
+        try (var node = new StandIn(
+                200,
+                body -> body.lines()
+                        .map(event -> {
+                            if (isSick.get() && event.contains("\"sick\"")) {
+                                return "{\"status\":\"retry\",\"reason\":\"unavailable\"}";
+                            }
+                            saved.add(event.replaceAll(".*login:(\\w+).*", "$1"));
+                            return "{\"status\":\"saved\",\"position\":1}";
+                        })
+                        .collect(Collectors.joining(",", "{\"results\":[", "]}")))) {
+            broker.send(List.of(withHeader("well", "a"), withHeader("sick", "b"), withHeader("well", "c")));
+            start(
+                    "trouble",
+                    List.of(),
+                    "--tenant-from=header",
+                    "--topic=trouble",
+                    "--group=idgraph-trouble",
+                    "--dead-letter-topic=idgraph-trouble-refused",
+                    "--url=" + node.url(),
+                    "--key=k");
+            await(() -> broker.committed("trouble") == 1);
+            broker.send(List.of(withHeader("well", "d")));
+            await(() -> saved.equals(Set.of("a", "c", "d")));
+            assertThat(broker.committed("trouble")).isOne();
+
+            isSick.set(false);
+            await(() -> broker.committed("trouble") == 4);
+            assertThat(saved).contains("b");
+        }
+    }
+
+    @Test
+    void aProxysRefusalStopsTheSourceAndCommitsNothing() throws Exception {
+        broker.produce("proxied", List.of(link("a"), link("b")));
+        try (var proxy = new StandIn(400, _ -> "The plain HTTP request was sent to HTTPS port")) {
+            Run run = Run.of(
+                    "kafka",
+                    "-t=proxied",
+                    "--topic=proxied",
+                    "--brokers=" + broker.address(),
+                    "--url=" + proxy.url(),
+                    "--key=k");
+
+            assertThat(run.exitCode()).isEqualTo(Exit.FAILED);
+            assertThat(run.err()).contains("400");
+        }
+        assertThat(broker.committed("proxied")).isZero();
+        assertThat(broker.consume("idgraph-proxied-refused")).isEmpty();
+    }
+
+    @Test
+    void aMisspeltTopicIsAnError() {
+        Run run = Run.onSharedCluster("kafka", "-t=any", "--topic=evnets", "--brokers=" + broker.address());
+
+        assertThat(run.exitCode()).isEqualTo(Exit.FAILED);
+        assertThat(run.err()).contains("there is no topic evnets");
+    }
+
+    @Test
+    void logsInByOAuthReadsFramedJsonAndSaysWhatRetentionTook() throws Exception {
+        Tenant tenant = SharedCluster.newTenant("framed", Map.of());
+        broker.produce(
+                "framed",
+                List.of(
+                        link("read"),
+                        link("lost"),
+                        link("lost"),
+                        "\ufeff" + link("marked"),
+                        "\0\0\0\0\7" + link("registered"),
+                        "\0\0\0\0\7\2avro"));
+        broker.commit("framed", 1);
+        broker.deleteBefore("framed", 3);
+
+        startSource(
+                "framed",
+                "native",
+                broker.saslAddress(),
+                "security.protocol=SASL_PLAINTEXT",
+                "sasl.mechanism=OAUTHBEARER",
+                "sasl.jaas.config=" + Broker.OAUTH_LOGIN + ";",
+                "sasl.login.callback.handler.class=" + OAuthBearerLoginCallbackHandler.class.getName(),
+                "sasl.oauthbearer.token.endpoint.url=file:"
+                        + Files.writeString(directory.resolve("token"), Broker.TOKEN));
+        await(() -> broker.committed("framed") == 6);
+
+        assertThat(tenant.resolveAll(List.of("login:marked", "login:registered"), false))
+                .allMatch(Optional::isPresent);
+        assertThat(broker.consume("idgraph-framed-refused"))
+                .map(letter -> header(letter, "idgraph.reason"))
+                .containsExactly("not_json");
+        assertThat(log("framed")).contains("Kafka deleted offsets 1 to 2 of framed-0", "Avro or Protobuf");
+    }
+
+    private static String link(String login) {
+        return "{\"ts\":1,\"identifiers\":[\"login:" + login + "\"]}";
+    }
+
+    private static String inField(String tenant, String event) {
+        return event.replace("]}", "],\"context\":{\"shop\":\"" + tenant + "\"}}");
+    }
+
+    private static ProducerRecord<String, String> withHeader(String tenant, String login) {
+        var record = new ProducerRecord<String, String>("trouble", link(login));
+        record.headers().add("tenant", tenant.getBytes(UTF_8));
+        return record;
+    }
+
+    private static String log(String name) throws IOException {
+        return Files.readString(directory.resolve(name + ".log"));
+    }
+
     private void startSource(String name, String format, String brokers, String... settings) throws IOException {
+        start(
+                name,
+                List.of(settings),
+                SharedCluster.command(
+                        "--tenant=" + name, "--topic=" + name, "--format=" + format, "--brokers=" + brokers));
+    }
+
+    private void startForAll(String name, String tenantFrom, String topic) throws IOException {
+        start(
+                name,
+                List.of(),
+                SharedCluster.command(
+                        tenantFrom,
+                        topic,
+                        "--group=idgraph-" + name,
+                        "--dead-letter-topic=idgraph-" + name + "-refused"));
+    }
+
+    /** Small polls leave room for a kill, and a fixed instance ID lets the next process take over at once. */
+    private void start(String name, List<String> settings, String... options) throws IOException {
         Path config = Files.writeString(directory.resolve("source.properties"), """
                 max.poll.records=200
                 group.instance.id=only
                 """ + String.join("\n", settings));
-        String[] arguments = SharedCluster.command(
-                "kafka",
-                "--tenant=" + name,
-                "--topic=" + name,
-                "--format=" + format,
-                "--brokers=" + brokers,
-                "--config=" + config);
-        source = Run.process(SharedCluster.SHORT_LIVED_JVM, List.of(arguments))
+        List<String> arguments = new ArrayList<>(List.of("kafka", "--config=" + config));
+        arguments.addAll(List.of(options));
+        if (arguments.stream().noneMatch(option -> option.startsWith("--brokers"))) {
+            arguments.add("--brokers=" + broker.address());
+        }
+        source = Run.process(SharedCluster.SHORT_LIVED_JVM, arguments)
                 .redirectOutput(directory.resolve(name + ".log").toFile())
                 .start();
     }
@@ -148,6 +343,35 @@ class KafkaSourceTest {
 
     private static String header(ConsumerRecord<?, ?> record, String name) {
         return new String(record.headers().lastHeader(name).value(), UTF_8);
+    }
+
+    /** Answers every POST on loopback, in a node's place. */
+    private static final class StandIn implements AutoCloseable {
+        private final HttpServer server =
+                HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+
+        StandIn(int status, UnaryOperator<String> answer) throws IOException {
+            server.createContext("/", exchange -> {
+                try (exchange) {
+                    byte[] body = answer.apply(
+                                    new String(exchange.getRequestBody().readAllBytes(), UTF_8))
+                            .getBytes(UTF_8);
+                    exchange.sendResponseHeaders(
+                            exchange.getRequestMethod().equals("POST") ? status : 404, body.length);
+                    exchange.getResponseBody().write(body);
+                }
+            });
+            server.start();
+        }
+
+        String url() {
+            return "http://127.0.0.1:" + server.getAddress().getPort();
+        }
+
+        @Override
+        public void close() {
+            server.stop(0);
+        }
     }
 
     /** As every interceptor did before Kafka 4, it passes on the records but not their next offsets. */

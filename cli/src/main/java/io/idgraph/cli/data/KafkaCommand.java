@@ -1,12 +1,15 @@
 package io.idgraph.cli.data;
 
-import io.idgraph.cli.remote.TenantScoped;
+import io.idgraph.cli.remote.Connection;
 import io.idgraph.cli.terminal.Exit;
+import io.idgraph.cli.terminal.Terminal;
 import io.idgraph.client.EventFormat;
-import io.idgraph.client.EventWriter;
+import io.idgraph.client.IdgraphClient;
 import io.idgraph.connectors.Tally;
+import io.idgraph.connectors.kafka.Destination;
 import io.idgraph.connectors.kafka.KafkaSettings;
 import io.idgraph.connectors.kafka.KafkaSource;
+import io.idgraph.connectors.kafka.TenantSource;
 import java.io.IOException;
 import java.io.StringReader;
 import java.nio.file.Files;
@@ -18,69 +21,123 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Properties;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.kafka.common.KafkaException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 @Command(
         name = "kafka",
         description = {
-            "Feed a tenant from Kafka topics, until stopped.",
+            "Feed one tenant, or all, from Kafka topics, until stopped.",
             "Offsets are committed only after the events are saved. Refused events go to a dead-letter topic."
         })
-public final class KafkaCommand extends TenantScoped {
+public final class KafkaCommand implements Callable<Integer> {
     private static final long PROGRESS_NANOS = Duration.ofSeconds(10).toNanos();
     private static final int SHUTDOWN_SECONDS = 10;
+
+    @Option(
+            names = {"-t", "--tenant"},
+            paramLabel = "NAME",
+            description = "The tenant of every event. Default: IDGRAPH_TENANT.")
+    private @Nullable String tenant;
+
+    @Option(
+            names = "--tenant-from",
+            paramLabel = "PLACE",
+            description = "Instead, where each record names its tenant: field[:PATH], header[:NAME] or topic[:PREFIX].")
+    private @Nullable String tenantFrom;
 
     @Option(names = "--brokers", required = true, paramLabel = "HOST:PORT,...", description = "Bootstrap servers.")
     private String brokers = "";
 
-    @Option(names = "--topic", required = true, split = ",", paramLabel = "TOPIC", description = "What to read.")
+    @Option(names = "--topic", split = ",", paramLabel = "TOPIC", description = "What to read.")
     private List<String> topics = List.of();
+
+    @Option(
+            names = "--topic-pattern",
+            paramLabel = "REGEX",
+            description = "Instead, all topics that match, later ones too.")
+    private @Nullable String topicPattern;
 
     @Option(names = "--format", paramLabel = "FORMAT", description = "native (default) or segment.")
     private EventFormat format = EventFormat.NATIVE;
 
-    @Option(names = "--group", paramLabel = "GROUP", description = "The consumer group. Default: idgraph-TENANT")
+    @Option(names = "--group", paramLabel = "GROUP", description = "The consumer group. Default: idgraph[-TENANT]")
     private @Nullable String group;
 
-    @Option(names = "--dead-letter-topic", paramLabel = "TOPIC", description = "Default: idgraph-TENANT-refused")
+    @Option(names = "--dead-letter-topic", paramLabel = "TOPIC", description = "Default: idgraph[-TENANT]-refused")
     private @Nullable String deadLetterTopic;
 
     @Option(names = "--config", paramLabel = "FILE", description = "Kafka client properties, as for TLS and SASL.")
     private @Nullable Path config;
 
+    @Mixin
+    private Terminal terminal = new Terminal();
+
+    @Mixin
+    private Connection connection = new Connection();
+
     private long progressAt = System.nanoTime();
 
     @Override
     public Integer call() throws IOException {
+        if (tenant == null && tenantFrom == null) {
+            tenant = System.getenv("IDGRAPH_TENANT");
+        }
+        if ((tenant == null) == (tenantFrom == null)) {
+            throw new IllegalArgumentException("give either --tenant or --tenant-from");
+        }
+        String name = tenant == null ? "idgraph" : "idgraph-" + tenant;
         KafkaSettings settings = new KafkaSettings(
                 topics,
-                Objects.requireNonNullElse(group, "idgraph-" + tenantName),
-                Objects.requireNonNullElse(deadLetterTopic, "idgraph-" + tenantName + "-refused"),
+                topicPattern,
+                Objects.requireNonNullElse(group, name),
+                Objects.requireNonNullElse(deadLetterTopic, name + "-refused"),
                 properties());
+        KafkaSource source = new KafkaSource(settings, destination());
         CompletableFuture<Boolean> ended = new CompletableFuture<>();
-        try (EventWriter writer =
-                patientTenant(ChronoUnit.FOREVER.getDuration()).writer(format, EventWriter.DEFAULT_BUFFER_BYTES)) {
-            KafkaSource source = new KafkaSource(settings, writer);
-            // Leaving the group in good order hands the partitions over at once, and not after a session timeout.
-            Runtime.getRuntime().addShutdownHook(new Thread(() -> {
-                source.stop();
-                ended.completeOnTimeout(false, SHUTDOWN_SECONDS, TimeUnit.SECONDS)
-                        .join();
-            }));
-            terminal.remark("Reading " + String.join(", ", topics) + "; refusals go to " + settings.deadLetterTopic());
+        // Leaving the group in good order hands the partitions over at once, and not after a session timeout.
+        Runtime.getRuntime().addShutdownHook(new Thread(() -> {
+            source.stop();
+            ended.completeOnTimeout(false, SHUTDOWN_SECONDS, TimeUnit.SECONDS).join();
+        }));
+        try {
+            terminal.remark("Reading " + Objects.requireNonNullElse(topicPattern, String.join(", ", topics))
+                    + "; refusals go to " + settings.deadLetterTopic());
             terminal.say(source.run(this::showProgress).toString());
         } catch (KafkaException e) {
-            String cause = e.getCause() == null ? "" : ": " + e.getCause().getMessage();
-            throw new IOException("Kafka: " + e.getMessage() + cause, e);
+            throw new IOException("Kafka: " + withCauses(e));
         } finally {
             ended.complete(true);
         }
         return Exit.OK;
+    }
+
+    /** The writer is never closed. That would wait for events whose offsets can no longer be committed. */
+    private Destination destination() throws IOException {
+        IdgraphClient client = connection.patientClient(ChronoUnit.FOREVER.getDuration(), terminal);
+        int bufferBytes = 4 * KafkaSource.BACKLOG_BYTES_MAX;
+        return tenantFrom == null
+                ? Destination.oneTenant(
+                        client.tenant(Objects.requireNonNull(tenant)).writer(format, bufferBytes))
+                : Destination.namedBy(TenantSource.parse(tenantFrom), client.writer(format, bufferBytes));
+    }
+
+    /** Kafka wraps the real cause several times over. */
+    private static String withCauses(Throwable failure) {
+        return Stream.iterate(failure, Objects::nonNull, Throwable::getCause)
+                .map(cause -> cause.getMessage() == null || cause instanceof LinkageError
+                        ? cause.toString()
+                        : cause.getMessage())
+                .distinct()
+                .collect(Collectors.joining(": "));
     }
 
     private void showProgress(Tally tally) {

@@ -2,12 +2,14 @@ package io.idgraph.cli.remote;
 
 import io.idgraph.cli.local.ClusterDirectory;
 import io.idgraph.cli.local.DirectoryOption;
+import io.idgraph.cli.terminal.Terminal;
 import io.idgraph.client.IdgraphClient;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -16,6 +18,8 @@ import picocli.CommandLine.Option;
 public final class Connection {
     /** Long enough for one node to time out and another to answer. */
     private static final Duration INTERACTIVE_RETRIES = Duration.ofSeconds(12);
+
+    private static final long RETRY_REMARK_NANOS = Duration.ofSeconds(5).toNanos();
 
     @Option(
             names = "--url",
@@ -77,6 +81,20 @@ public final class Connection {
     public IdgraphClient.Builder builder() throws IOException {
         IdgraphClient.Builder builder = IdgraphClient.builder(urls(), key());
         return caFile == null ? builder : builder.caFile(caFile);
+    }
+
+    /** For long work: routes to leaders, and waits out trouble while saying so now and then. */
+    public IdgraphClient patientClient(Duration retryFor, Terminal terminal) throws IOException {
+        AtomicLong remarkedAt = new AtomicLong(System.nanoTime() - RETRY_REMARK_NANOS);
+        return builder()
+                .retryFor(retryFor)
+                .onRetry(failure -> {
+                    if (System.nanoTime() - remarkedAt.get() >= RETRY_REMARK_NANOS) {
+                        remarkedAt.set(System.nanoTime());
+                        terminal.remark("retrying: " + failure.getMessage());
+                    }
+                })
+                .build();
     }
 
     /** For a command that makes a call or two, and would gain nothing from finding leaders first. */

@@ -3,30 +3,70 @@ package io.idgraph.connectors.kafka;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.clients.producer.ProducerConfig;
+import org.apache.kafka.common.config.SaslConfigs;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a {@link KafkaSource} reads and where its refusals go.
  *
+ * @param topicPattern in place of {@code topics}, a regular expression for whole names, of later topics too
  * @param properties Kafka's own client settings, at least {@code bootstrap.servers}
  */
-public record KafkaSettings(List<String> topics, String group, String deadLetterTopic, Map<String, String> properties) {
+public record KafkaSettings(
+        List<String> topics,
+        @Nullable String topicPattern,
+        String group,
+        String deadLetterTopic,
+        Map<String, String> properties) {
+    private static final String OFFSET_RESET = ConsumerConfig.AUTO_OFFSET_RESET_CONFIG;
+
     public KafkaSettings {
+        if (topics.isEmpty() == (topicPattern == null)) {
+            throw new IllegalArgumentException("give either topics or a pattern for them");
+        }
         if (topics.contains(deadLetterTopic)) {
             throw new IllegalArgumentException("the dead-letter topic cannot be one of the topics that are read");
         }
     }
 
+    /** The pattern, but never for the dead-letter topic. */
+    @Nullable
+    Pattern subscription() {
+        return topicPattern == null
+                ? null
+                : Pattern.compile("(?!" + Pattern.quote(deadLetterTopic) + "$)(?:" + topicPattern + ")");
+    }
+
+    /** Whether a partition with no usable offset is read from its oldest record, which the source sees to itself. */
+    boolean startsAtOldest() {
+        return properties.getOrDefault(OFFSET_RESET, "earliest").strip().equals("earliest");
+    }
+
+    /**
+     * Kafka calls only the token endpoints that a system property lists, to protect hosts that run other people's
+     * settings. These settings are the operator's own. A list that the operator has set stays as it is.
+     */
+    void allowOwnOAuthEndpoint() {
+        String endpoint = properties.get(SaslConfigs.SASL_OAUTHBEARER_TOKEN_ENDPOINT_URL);
+        if (endpoint != null) {
+            System.getProperties().putIfAbsent("org.apache.kafka.sasl.oauthbearer.allowed.urls", endpoint.strip());
+        }
+    }
+
     Map<String, Object> consumer() {
         Map<String, Object> config = new HashMap<>();
-        config.put(ConsumerConfig.AUTO_OFFSET_RESET_CONFIG, "earliest");
         config.put(ConsumerConfig.ISOLATION_LEVEL_CONFIG, "read_committed");
         config.put(ConsumerConfig.MAX_POLL_RECORDS_CONFIG, 50_000);
         config.put(ConsumerConfig.MAX_PARTITION_FETCH_BYTES_CONFIG, 4 << 20);
         config.put(ConsumerConfig.FETCH_MAX_BYTES_CONFIG, 16 << 20);
         config.put(ConsumerConfig.ALLOW_AUTO_CREATE_TOPICS_CONFIG, false);
         config.putAll(properties);
+        if (startsAtOldest()) {
+            config.put(OFFSET_RESET, "none");
+        }
         // The promise that nothing is lost rests on these, so the user's settings cannot change them.
         config.put(ConsumerConfig.GROUP_ID_CONFIG, group);
         config.put(ConsumerConfig.ENABLE_AUTO_COMMIT_CONFIG, false);

@@ -137,6 +137,38 @@ class SegmentCallsTest {
     }
 
     @Test
+    void anInvitationDoesNotJoinTheFriendButAnIdentifyAddsAnEmail() {
+        sendInOrder(
+                "type:'identify', userId:'a', traits:{email:'host@example.com'}",
+                "type:'identify', anonymousId:'g', traits:{email:'friend@example.org'}",
+                "type:'track', userId:'a', properties:{email:'friend@example.org'}",
+                "type:'identify', userId:'friend', anonymousId:'g', traits:{email:'friend@example.org'}",
+                "type:'identify', userId:'a', traits:{email:'x@example.com'}, context:{traits:{email:'y@example.com'}}");
+        assertThat(sizeOfProfile()).isEqualTo(2);
+
+        sendInOrder(
+                "type:'identify', userId:'a', traits:{email:'New@example.com'}, context:{traits:{email:'new@example.com'}}");
+        assertThat(sizeOfProfile()).isEqualTo(3);
+    }
+
+    @Test
+    void aVendorsBrowserIdDoesNotJoinTwoEmails() {
+        String browser = ", context:{externalIds:[{type:'ga_client_id', id:'17.42', collection:'users'}]}";
+        sendInOrder(
+                "type:'identify', userId:'a', traits:{email:'a@example.com'}" + browser,
+                "type:'identify', traits:{email:'b@example.com'}" + browser);
+        assertThat(sizeOfProfile()).isEqualTo(3);
+    }
+
+    private void sendInOrder(String... events) {
+        for (String fields : events) {
+            cluster.client(key)
+                    .post("/v1/batch", "{batch:[{timestamp:'2026-01-01T00:00:00Z', " + fields + "}]}")
+                    .ok();
+        }
+    }
+
+    @Test
     void countsHeldLinks() {
         String batch = "{batch:[" + EVENT + ", " + EVENT.replace("'a'", "'b'") + "]}";
         assertThat(cluster.client(key).post("/v1/batch", batch).ok())
