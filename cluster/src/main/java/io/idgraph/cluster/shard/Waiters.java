@@ -34,8 +34,12 @@ final class Waiters {
         return waiter.met();
     }
 
-    void recheck() {
-        if (waiting.isEmpty()) {
+    boolean isEmpty() {
+return waiting.isEmpty();
+}
+
+void recheck() {
+if (isEmpty()) {
             return;
         }
         for (Waiter waiter : new ArrayList<>(waiting)) {

@@ -1,0 +1,27 @@
+package io.idgraph.graph.rules;
+
+import io.idgraph.graph.event.EventBatch;
+import io.idgraph.graph.slice.Slice;
+import io.idgraph.graph.slice.SlicePrefetch;
+/**
+ * A {@link LookAhead} across tenants. A batch of two events has no cache misses to overlap, but twenty such batches
+ * have. It never changes a result.
+ */
+public final class BatchPrefetch {
+    /** A longer batch overlaps its own misses. */
+    private static final int EVENTS_MAX = 8;
+
+    private final SlicePrefetch slices = new SlicePrefetch();
+
+    public void add(Slice slice, EventBatch batch) {
+        if (batch.count() <= EVENTS_MAX) {
+            for (var next = new Scouted(batch.cursor()); next.event.next(); ) {
+                slices.add(slice, next.hashWeakest(slice.keys()));
+            }
+        }
+    }
+
+    public void load() {
+        slices.load();
+    }
+}
