@@ -77,7 +77,7 @@ public final class Node {
         var helpers =
                 new Helpers(loop, calls, control.directory(), settings.shards().busyEpochBytes());
         var homes =
-                new LeaderContext(loop, settings.shards(), groups, questions, control.directory(), capacity, helpers);
+                new LeaderContext(loop, platform.beat(), settings.shards(), groups, questions, control.directory(), capacity, helpers);
         new Drafting(homes).serve(calls);
         new Delivery(homes).serve(calls);
         var sequencers = new Sequencers(homes);

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * that links do, so they have their own room and go first.
  */
 public final class WriteQueue {
-    private static final long DELAY_MILLIS_MAX = 150;
+    private static final long DELAY_MILLIS_MAX = 400;
     private static final long EXPIRY_MILLIS = 6_000;
     private static final int BYTES_MAX = 8 << 20;
     private static final long WEIGHT_MAX = 32 << 20;

@@ -1,5 +1,6 @@
 package io.idgraph.cluster.epoch;
 
+import io.idgraph.platform.Beat;
 import io.idgraph.cluster.admission.Capacity;
 import io.idgraph.cluster.shard.ShardSettings;
 import io.idgraph.cluster.slice.SliceQuestions;
@@ -9,7 +10,7 @@ import io.idgraph.rpc.GroupCalls;
 
 /** What all the tenants led from this node share. */
 public record LeaderContext(
-        Loop loop,
+        Loop loop, Beat beat,
         ShardSettings settings,
         GroupCalls groups,
         SliceQuestions questions,

@@ -47,8 +47,10 @@ final class EventSender {
         // Retractions go alone, since their tenant's queue puts them first.
         if (tenant.isMeantToBeWhole() && batch.hasLinks() && batch.byteSize() <= PART_BYTES_MAX) {
             gather(write);
-        } else {
-            sendAlone(write);
+        } else if (batch.byteSize() <= PART_BYTES_MAX && beat.periodMillis() > 0) {
+beat.at(Beat.Step.GATHER, () -> sendAlone(write));
+} else {
+sendAlone(write);
         }
         return write.result;
     }

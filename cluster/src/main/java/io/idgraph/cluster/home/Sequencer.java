@@ -43,6 +43,8 @@ public final class Sequencer {
     private static final Logger LOG = LoggerFactory.getLogger(Sequencer.class);
     private static final int BYTES_IN_FLIGHT_MAX = 512 << 10;
     private static final long RETRY_MILLIS = 50;
+private static final int CALM_BYTES_MAX = 2 << 10;
+private static final int EAGER_TICKS = 10;
     private static final long REST_PER_PAUSE = 2;
     private static final long REST_MILLIS_MAX = 1_000;
 
@@ -67,6 +69,8 @@ public final class Sequencer {
     private long lastWritesAt;
     private long movesRestUntil;
     private int bytesInFlight;
+private int bytesSinceTick;
+private int eagerTicks;
 
     /** The tenant's phone region while it is whole and nothing waits, so that a batch may go straight to the log. */
     private @Nullable String openForRegion;
@@ -103,7 +107,8 @@ public final class Sequencer {
             return false;
         }
         bytesInFlight += bytes;
-        return true;
+bytesSinceTick += bytes;
+return true;
     }
 
     void batchEnded(int bytes, boolean succeeded) {
@@ -118,6 +123,7 @@ public final class Sequencer {
         var write = new Write(batch, request, phoneRegion, context.loop().millis());
         requireRoomFor(batch, write.weight());
         queue.add(write);
+eagerTicks = EAGER_TICKS;
         advance();
         return write.result();
     }
@@ -150,7 +156,14 @@ public final class Sequencer {
     }
 
     /** Looks for work that no request announces. */
-    void tick() {
+    /** Whether it can do with fewer ticks: it is whole, and lately has had nothing but a few small batches. */
+boolean isCalm() {
+return openForRegion != null && eagerTicks == 0 && bytesSinceTick < CALM_BYTES_MAX;
+}
+
+void tick() {
+bytesSinceTick = 0;
+eagerTicks = Math.max(0, eagerTicks - 1);
         supervise(this::lookForWork);
     }
 
@@ -343,6 +356,7 @@ public final class Sequencer {
 
     private void step(Supplier<CompletableFuture<?>> work) {
         inStep = true;
+eagerTicks = EAGER_TICKS;
         openForRegion = null;
         Futures.whenDone(Futures.attempt(() -> work.get().thenAccept(_ -> {})), (_, thrown) -> {
             Runnable next = () -> {

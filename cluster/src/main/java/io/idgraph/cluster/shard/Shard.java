@@ -67,7 +67,12 @@ public final class Shard implements StateMachine {
         return tenants.values();
     }
 
-    public @Nullable TenantReplica tenant(int tenantId) {
+    /** A copy. */
+public int[] tenantIds() {
+return tenants.keySet().toIntArray();
+}
+
+public @Nullable TenantReplica tenant(int tenantId) {
         return tenants.get(tenantId);
     }
 

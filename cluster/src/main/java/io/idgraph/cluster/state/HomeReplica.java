@@ -27,6 +27,9 @@ public final class HomeReplica {
     private final LostPositions lost = new LostPositions();
     private View view;
 
+/** Asked for every batch, and four cache misses away in the view. */
+private boolean isOnlySlice = true;
+
     /** Waits for the next entry, so that the tenant's position is always that of an entry. */
     private @Nullable Leap pendingLeap;
 
@@ -72,11 +75,8 @@ public final class HomeReplica {
 
     /** Whether the only slice is on this shard, so that batches need no epochs. Only epochs keep a lookup table. */
     public boolean isWhole() {
-        List<Integer> shards = view.placement().shards();
-        return shards.size() == 1
-                && shards.getFirst() == shard
-                && !rules.lookupCoverage().hasBegun();
-    }
+return isOnlySlice && !rules.lookupCoverage().hasBegun();
+}
 
     public RecentEpochs recent() {
         return recent;
@@ -191,7 +191,7 @@ public final class HomeReplica {
         if (ownPart != null) {
             own.take(epoch, WriteSet.read(new ByteReader(ownPart)));
         }
-        view = new View(rules.position(), epoch, movesRange ? epoch : view.placedEpoch(), placement, sliceEpochs);
+        setView(new View(rules.position(), epoch, movesRange ? epoch : view.placedEpoch(), placement, sliceEpochs));
     }
 
     /** Ends with an empty epoch on the own slice, by which the successor can tell a replica that has everything. */
@@ -230,7 +230,7 @@ public final class HomeReplica {
         }
         ledgerRestored = true;
         var in = new ByteReader(chunk);
-        view = View.read(in, null);
+        setView(View.read(in, null));
         formerHomes.addAll(in.list(FormerHome::read));
         Outbox ofVersion1 = Outbox.read(view.epoch(), in);
         if (in.hasMore()) {
@@ -245,7 +245,12 @@ public final class HomeReplica {
         }
     }
 
-    private static ByteReader noMutations() {
+    private void setView(View next) {
+view = next;
+isOnlySlice = next.placement().shards().equals(List.of(shard));
+}
+
+private static ByteReader noMutations() {
         return new ByteReader(new byte[0]);
     }
 

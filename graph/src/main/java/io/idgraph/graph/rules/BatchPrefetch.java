@@ -16,7 +16,7 @@ public final class BatchPrefetch {
     public void add(Slice slice, EventBatch batch) {
         if (batch.count() <= EVENTS_MAX) {
             for (var next = new Scouted(batch.cursor()); next.event.next(); ) {
-                slices.add(slice, next.hashWeakest(slice.keys()));
+                slices.add(slice, next.hashLead(slice.keys()));
             }
         }
     }

@@ -1,5 +1,6 @@
 package io.idgraph.graph.rules;
 
+import io.idgraph.graph.event.Event;
 import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.event.EventCursor;
 import io.idgraph.graph.slice.Slice;
@@ -30,9 +31,9 @@ final class LookAhead {
     private final Scouted[] window;
 
     // The identifiers to fetch next: each one's key, its event's place in the window, and then its profile.
-    private final long[] wanted = new long[Slice.TOUCH_KEYS];
-    private final byte[] wantedBy = new byte[Slice.TOUCH_KEYS];
-    private final long[] handles = new long[Slice.TOUCH_KEYS];
+    private final long[] wanted;
+private final byte[] wantedBy;
+private final long[] handles;
     private int wantedCount;
 
     private int scouted;
@@ -48,7 +49,11 @@ final class LookAhead {
         this.settled = settled;
         EventCursor first = batch.cursor(firstEvent);
         window = new Scouted[Math.clamp(batch.count() - firstEvent, 1, EVENTS_MAX)];
-        Arrays.setAll(window, i -> new Scouted(i == 0 ? first : first.sibling()));
+        int keysMax = Math.clamp(4L * window.length, Event.IDENTIFIERS_MAX, Slice.TOUCH_KEYS);
+wanted = new long[keysMax];
+wantedBy = new byte[keysMax];
+handles = new long[keysMax];
+Arrays.setAll(window, i -> new Scouted(i == 0 ? first : first.sibling()));
     }
 
     /** Null after the last event. */
