@@ -102,10 +102,11 @@ public final class Changes {
         /** Without room for what follows a long list, a buffer that had just grown to fit the list would double. */
         private static final int TAIL_BYTES = 64;
 
-        private final ByteWriter out = new ByteWriter(1024);
+        /** Most batches are a repeat or two, and change nothing. */
+private final ByteWriter out = new ByteWriter(0);
 
         public void created(long position, Profile profile) {
-            out.varint(position).varint(0);
+            begin(position).varint(0);
             writeWhole(profile);
             out.varint(ProfileIds.NONE);
         }
@@ -118,7 +119,7 @@ public final class Changes {
                 int gainedCount,
                 ByteWriter gained,
                 List<Identifier> removed) {
-            out.varint(position).varint(formerIds.size());
+            begin(position).varint(formerIds.size());
             for (int i = 0; i < formerIds.size(); i++) {
                 out.varint(formerIds.getLong(i));
             }
@@ -131,7 +132,7 @@ public final class Changes {
         }
 
         public void beginSplit(long position, long id) {
-            out.varint(position).varint(1).varint(id);
+            begin(position).varint(1).varint(id);
             out.varint(id).varint(0);
         }
 
@@ -144,7 +145,12 @@ public final class Changes {
             out.varint(ProfileIds.NONE);
         }
 
-        public byte[] toBytes() {
+        private ByteWriter begin(long position) {
+out.reserve(2 * TAIL_BYTES);
+return out.varint(position);
+}
+
+public byte[] toBytes() {
             return out.toBytes();
         }
 

@@ -16,8 +16,12 @@ final class Scouted {
     /** The profile in which the event was a likely repeat a moment ago, or {@link Slice#NO_HANDLE}. */
     long likelyProfile;
 
-    /** The key of each identifier, though at first only the {@link #lead}'s. */
-    private final long[] keys = new long[Event.IDENTIFIERS_MAX];
+    private static final long[] NO_KEYS = {};
+
+/** The key of each identifier. A repeat never needs them. */
+private long[] keys = NO_KEYS;
+
+private long leadKey;
 
     private boolean hashed;
 
@@ -35,21 +39,22 @@ final class Scouted {
         while (lead > 0 && HashedEmails.isAddress(event.array(), event.identifierOffset(lead))) {
             lead--;
         }
-        return hash(hashes, lead);
+        leadKey = hash(hashes, lead);
+return leadKey;
     }
 
     long[] keys(Keys hashes) {
-        for (int i = 0; !hashed && i < event.identifierCount(); i++) {
-            if (i != lead) {
-                hash(hashes, i);
-            }
+        if (keys.length < event.identifierCount()) {
+keys = new long[event.identifierCount()];
+}
+for (int i = 0; !hashed && i < event.identifierCount(); i++) {
+keys[i] = i == lead ? leadKey : hash(hashes, i);
         }
         hashed = true;
         return keys;
     }
 
     private long hash(Keys hashes, int i) {
-        keys[i] = hashes.identifier(event.array(), event.identifierOffset(i), event.identifierLength(i));
-        return keys[i];
+        return hashes.identifier(event.array(), event.identifierOffset(i), event.identifierLength(i));
     }
 }

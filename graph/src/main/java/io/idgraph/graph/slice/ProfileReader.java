@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Fetches profiles from slices, one at a time: a small one as a copy of its bytes, a big one as its live object. */
 public final class ProfileReader {
-    private final ByteWriter record = new ByteWriter(256);
+    private final ByteWriter record = new ByteWriter(0);
     private @Nullable Profile live;
 
     /** Returns false if the slice has no such profile. A big profile that was stored as bytes is live from now on. */
