@@ -76,8 +76,8 @@ public final class Node {
         var capacity = new Capacity(context, shards, calls, groups, replicas, self.memoryBytes());
         var helpers =
                 new Helpers(loop, calls, control.directory(), settings.shards().busyEpochBytes());
-        var homes =
-                new LeaderContext(loop, platform.beat(), settings.shards(), groups, questions, control.directory(), capacity, helpers);
+        var homes = new LeaderContext(
+                loop, platform.beat(), settings.shards(), groups, questions, control.directory(), capacity, helpers);
         new Drafting(homes).serve(calls);
         new Delivery(homes).serve(calls);
         var sequencers = new Sequencers(homes);

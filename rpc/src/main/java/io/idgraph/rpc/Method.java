@@ -44,7 +44,7 @@ public enum Method {
     /** Whether it is a step of a write, whose messages wait for the node's {@code Beat}. */
     boolean keepsBeat() {
         return switch (this) {
-            case WRITE_EVENTS, WRITE_MIXED, DRAFT_EPOCH, PLAN_EPOCH, PASS_ON_WRITE_SETS, DELIVER_WRITE_SET -> true;
+            case WRITE_EVENTS, WRITE_MIXED -> true;
             default -> false;
         };
     }

@@ -42,7 +42,7 @@ public final class Epochs {
     private static final int EVENTS_PER_SLICE = 1_500;
 
     private static final int DRAFTS_MAX = 3;
-private static final int BEATS_PER_EPOCH = 6;
+    private static final int BEATS_PER_EPOCH = 6;
     /** One is committed while another runs. */
     private static final int PROPOSED_MAX = 2;
 
@@ -60,8 +60,8 @@ private static final int BEATS_PER_EPOCH = 6;
 
     private @Nullable Throwable failure;
     private boolean awaitsDelivery;
-private boolean awaitsTurn;
-private long lastBegunAt = Long.MIN_VALUE / 2;
+    private boolean awaitsTurn;
+    private long lastBegunAt = Long.MIN_VALUE / 2;
     private long begun;
     private int eventsMax;
 
@@ -93,7 +93,7 @@ private long lastBegunAt = Long.MIN_VALUE / 2;
     public void begin(HomeReplica home) {
         int slices = home.view().placement().shards().size();
         while (!queue.isEmpty() && (isBusy() ? isWorthOverlapping() : isDue())) {
-lastBegunAt = context.loop().millis();
+            lastBegunAt = context.loop().millis();
             List<Write.Part> parts = queue.take(
                     Math.min(eventsMax, EVENTS_PER_SLICE * slices), BYTES_MAX, WEIGHT_MAX, home.phoneRegion());
             if (parts.isEmpty()) {
@@ -141,22 +141,24 @@ lastBegunAt = context.loop().millis();
     }
 
     /** An epoch's messages cost the same however few events it has, so a busy node spaces small ones. */
-private boolean isDue() {
-long waitMillis = lastBegunAt + BEATS_PER_EPOCH * context.beat().periodMillis() - context.loop().millis();
-if (waitMillis <= 0 || queue.bytes() >= context.settings().busyEpochBytes()) {
-return true;
-}
-if (!awaitsTurn) {
-awaitsTurn = true;
-context.loop().schedule(waitMillis, () -> {
-awaitsTurn = false;
-onProgress.accept(null);
-});
-}
-return false;
-}
+    private boolean isDue() {
+        long waitMillis = lastBegunAt
+                + BEATS_PER_EPOCH * context.beat().periodMillis()
+                - context.loop().millis();
+        if (waitMillis <= 0 || queue.bytes() >= context.settings().busyEpochBytes()) {
+            return true;
+        }
+        if (!awaitsTurn) {
+            awaitsTurn = true;
+            context.loop().schedule(waitMillis, () -> {
+                awaitsTurn = false;
+                onProgress.accept(null);
+            });
+        }
+        return false;
+    }
 
-/** Not if a draft is already waiting for its turn: another would only grow stale behind it. */
+    /** Not if a draft is already waiting for its turn: another would only grow stale behind it. */
     private boolean isWorthOverlapping() {
         return failure == null
                 && queue.bytes() >= context.settings().busyEpochBytes()

@@ -48,9 +48,9 @@ final class EventSender {
         if (tenant.isMeantToBeWhole() && batch.hasLinks() && batch.byteSize() <= PART_BYTES_MAX) {
             gather(write);
         } else if (batch.byteSize() <= PART_BYTES_MAX && beat.periodMillis() > 0) {
-beat.at(Beat.Step.GATHER, () -> sendAlone(write));
-} else {
-sendAlone(write);
+            beat.at(Beat.Step.GATHER, () -> sendAlone(write));
+        } else {
+            sendAlone(write);
         }
         return write.result;
     }

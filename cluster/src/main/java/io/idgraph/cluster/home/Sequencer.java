@@ -43,8 +43,8 @@ public final class Sequencer {
     private static final Logger LOG = LoggerFactory.getLogger(Sequencer.class);
     private static final int BYTES_IN_FLIGHT_MAX = 512 << 10;
     private static final long RETRY_MILLIS = 50;
-private static final int CALM_BYTES_MAX = 2 << 10;
-private static final int EAGER_TICKS = 10;
+    private static final int CALM_BYTES_MAX = 2 << 10;
+    private static final int EAGER_TICKS = 10;
     private static final long REST_PER_PAUSE = 2;
     private static final long REST_MILLIS_MAX = 1_000;
 
@@ -69,8 +69,8 @@ private static final int EAGER_TICKS = 10;
     private long lastWritesAt;
     private long movesRestUntil;
     private int bytesInFlight;
-private int bytesSinceTick;
-private int eagerTicks;
+    private int bytesSinceTick;
+    private int eagerTicks;
 
     /** The tenant's phone region while it is whole and nothing waits, so that a batch may go straight to the log. */
     private @Nullable String openForRegion;
@@ -107,8 +107,8 @@ private int eagerTicks;
             return false;
         }
         bytesInFlight += bytes;
-bytesSinceTick += bytes;
-return true;
+        bytesSinceTick += bytes;
+        return true;
     }
 
     void batchEnded(int bytes, boolean succeeded) {
@@ -123,7 +123,7 @@ return true;
         var write = new Write(batch, request, phoneRegion, context.loop().millis());
         requireRoomFor(batch, write.weight());
         queue.add(write);
-eagerTicks = EAGER_TICKS;
+        eagerTicks = EAGER_TICKS;
         advance();
         return write.result();
     }
@@ -155,15 +155,15 @@ eagerTicks = EAGER_TICKS;
         return sender.deliveredEpoch();
     }
 
-    /** Looks for work that no request announces. */
     /** Whether it can do with fewer ticks: it is whole, and lately has had nothing but a few small batches. */
-boolean isCalm() {
-return openForRegion != null && eagerTicks == 0 && bytesSinceTick < CALM_BYTES_MAX;
-}
+    boolean isCalm() {
+        return openForRegion != null && eagerTicks == 0 && bytesSinceTick < CALM_BYTES_MAX;
+    }
 
-void tick() {
-bytesSinceTick = 0;
-eagerTicks = Math.max(0, eagerTicks - 1);
+    /** Looks for work that no request announces. */
+    void tick() {
+        bytesSinceTick = 0;
+        eagerTicks = Math.max(0, eagerTicks - 1);
         supervise(this::lookForWork);
     }
 
@@ -356,7 +356,7 @@ eagerTicks = Math.max(0, eagerTicks - 1);
 
     private void step(Supplier<CompletableFuture<?>> work) {
         inStep = true;
-eagerTicks = EAGER_TICKS;
+        eagerTicks = EAGER_TICKS;
         openForRegion = null;
         Futures.whenDone(Futures.attempt(() -> work.get().thenAccept(_ -> {})), (_, thrown) -> {
             Runnable next = () -> {

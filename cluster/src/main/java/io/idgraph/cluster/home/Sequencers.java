@@ -20,20 +20,20 @@ import org.jspecify.annotations.Nullable;
 public final class Sequencers {
     private static final long TICK_MILLIS = 200;
 
-/** A calm tenant gets one tick in this many, since looking at it costs more than its writes do. */
-private static final int TICKS_PER_CALM_TICK = 8;
+    /** A calm tenant gets one tick in this many, since looking at it costs more than its writes do. */
+    private static final int TICKS_PER_CALM_TICK = 8;
 
     private final LeaderContext context;
     private final WriteQueue.NodeBudget budget = new WriteQueue.NodeBudget();
     private final SortedMap<Integer, Term> terms = new TreeMap<>();
-private int ticks;
+    private int ticks;
 
     public Sequencers(LeaderContext context) {
         this.context = context;
         context.loop().every(TICK_MILLIS, () -> {
-ticks++;
-List.copyOf(terms.values()).forEach(this::tick);
-});
+            ticks++;
+            List.copyOf(terms.values()).forEach(this::tick);
+        });
     }
 
     public void leadershipChanged(Shard shard, boolean leading) {
@@ -79,14 +79,16 @@ List.copyOf(terms.values()).forEach(this::tick);
 
     private void tick(Term term) {
         for (int id : term.shard().tenantIds()) {
-Sequencer known = term.sequencers().get(id);
-if (known != null && known.hasFailed()) {
-term.sequencers().remove(id);
-} else if (known != null && known.isCalm() && (id + ticks) % TICKS_PER_CALM_TICK != 0) {
-continue;
-}
-TenantReplica tenant = term.shard().tenant(id);
-            if (tenant != null && (tenant.ownership().active() != null || tenant.ownership().leaving() != null)) {
+            Sequencer known = term.sequencers().get(id);
+            if (known != null && known.hasFailed()) {
+                term.sequencers().remove(id);
+            } else if (known != null && known.isCalm() && (id + ticks) % TICKS_PER_CALM_TICK != 0) {
+                continue;
+            }
+            TenantReplica tenant = term.shard().tenant(id);
+            if (tenant != null
+                    && (tenant.ownership().active() != null
+                            || tenant.ownership().leaving() != null)) {
                 of(term.shard(), tenant).tick();
                 askForPartitions(tenant);
             }

@@ -68,11 +68,11 @@ public final class Shard implements StateMachine {
     }
 
     /** A copy. */
-public int[] tenantIds() {
-return tenants.keySet().toIntArray();
-}
+    public int[] tenantIds() {
+        return tenants.keySet().toIntArray();
+    }
 
-public @Nullable TenantReplica tenant(int tenantId) {
+    public @Nullable TenantReplica tenant(int tenantId) {
         return tenants.get(tenantId);
     }
 

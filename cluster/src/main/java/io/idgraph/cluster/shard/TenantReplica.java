@@ -1,8 +1,5 @@
 package io.idgraph.cluster.shard;
 
-import io.idgraph.graph.rules.BatchPrefetch;
-import io.idgraph.graph.event.EventBatch;
-import io.idgraph.graph.table.Memory;
 import io.idgraph.cluster.request.Receipts;
 import io.idgraph.cluster.state.HomeOwnership;
 import io.idgraph.cluster.state.HomeReplica;
@@ -10,10 +7,13 @@ import io.idgraph.cluster.state.Leap;
 import io.idgraph.cluster.state.SliceReplica;
 import io.idgraph.cluster.state.TenantRef;
 import io.idgraph.cluster.transfer.Snapshots;
+import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.result.Outcomes;
+import io.idgraph.graph.rules.BatchPrefetch;
 import io.idgraph.graph.slice.Slice;
 import io.idgraph.graph.state.Home;
 import io.idgraph.graph.table.Keys;
+import io.idgraph.graph.table.Memory;
 import io.idgraph.replication.StateMachine.Snapshot;
 import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.ServiceException;
@@ -38,14 +38,14 @@ public final class TenantReplica implements WorkScheduler.Worker {
     private static final long WAIT_MILLIS_MAX = 3_000;
     private static final long UNCOUNTED = -1;
 
-/** Events that take no more of the tables can still add a little to the heap. */
-private static final long UNCOUNTED_WORK_MAX = 500;
+    /** Events that take no more of the tables can still add a little to the heap. */
+    private static final long UNCOUNTED_WORK_MAX = 500;
 
     private final TenantRef ref;
     private final Keys keys;
 
     private final WorkScheduler scheduler;
-private final Memory memory;
+    private final Memory memory;
     private final SliceReplica slice;
     private final HomeOwnership ownership;
     private final CommandRunner runner;
@@ -55,14 +55,14 @@ private final Memory memory;
     private long jobsDone;
     private boolean isBehind;
     private long bytes = UNCOUNTED;
-private long uncountedWork;
+    private long uncountedWork;
 
     TenantReplica(Shard shard, TenantRef ref, ShardContext context) {
         this.ref = ref;
         keys = new Keys(ref.seed());
 
         scheduler = context.scheduler();
-memory = context.memory();
+        memory = context.memory();
         slice = new SliceReplica(new Slice(keys, context.memory()));
         ownership = new HomeOwnership(() -> new HomeReplica(
                 shard.id(), new Home(keys, context.memory()), new Receipts(context.recentResults()), shard.leap()));
@@ -161,25 +161,28 @@ memory = context.memory();
     }
 
     @Override
-public long touch() {
-HomeReplica home = ownership.active();
-long ofHome = home == null ? 0 : home.rules().position() + (home.isWhole() ? 1 : 0);
-return ofHome + slice.records().keys().profile(0) + (runner.isMidChange() ? 1 : 0) + (waiters.isEmpty() ? 1 : 0);
-}
+    public long touch() {
+        HomeReplica home = ownership.active();
+        long ofHome = home == null ? 0 : home.rules().position() + (home.isWhole() ? 1 : 0);
+        return ofHome
+                + slice.records().keys().profile(0)
+                + (runner.isMidChange() ? 1 : 0)
+                + (waiters.isEmpty() ? 1 : 0);
+    }
 
-@Override
-public void prefetch(BatchPrefetch batches) {
-Job job = jobs.peekFirst();
-if (job != null && job.command().kind() == Command.Kind.EVENTS) {
-try {
-batches.add(slice.records(), EventBatch.of(job.command().body()));
-} catch (RuntimeException _) {
-// The command throws the same when it runs, and that is where it is dealt with.
-}
-}
-}
+    @Override
+    public void prefetch(BatchPrefetch batches) {
+        Job job = jobs.peekFirst();
+        if (job != null && job.command().kind() == Command.Kind.EVENTS) {
+            try {
+                batches.add(slice.records(), EventBatch.of(job.command().body()));
+            } catch (RuntimeException _) {
+                // The command throws the same when it runs, and that is where it is dealt with.
+            }
+        }
+    }
 
-/** Whether its last turn left work undone. */
+    /** Whether its last turn left work undone. */
     public boolean isBehind() {
         return isBehind;
     }
@@ -253,8 +256,8 @@ batches.add(slice.records(), EventBatch.of(job.command().body()));
     /** Returns the work done. */
     private long step(long budget) {
         Job job = jobs.getFirst();
-long tableBytes = memory.usedBytes();
-try {
+        long tableBytes = memory.usedBytes();
+        try {
             if (runner.step(job.command(), budget, job.logFreshAt())) {
                 dequeue().complete(runner.takeOutcomes());
             }
@@ -262,12 +265,14 @@ try {
             dequeue().completeExceptionally(refused);
         }
         long work = runner.takeWork();
-uncountedWork += work;
-if (memory.usedBytes() != tableBytes || uncountedWork > UNCOUNTED_WORK_MAX || job.command().kind() != Command.Kind.EVENTS) {
-bytes = UNCOUNTED;
-uncountedWork = 0;
-}
-return work;
+        uncountedWork += work;
+        if (memory.usedBytes() != tableBytes
+                || uncountedWork > UNCOUNTED_WORK_MAX
+                || job.command().kind() != Command.Kind.EVENTS) {
+            bytes = UNCOUNTED;
+            uncountedWork = 0;
+        }
+        return work;
     }
 
     private static CompletableFuture<Void> orTryElsewhere(CompletableFuture<Boolean> inTime) {

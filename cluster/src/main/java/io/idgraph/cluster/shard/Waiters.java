@@ -35,11 +35,11 @@ final class Waiters {
     }
 
     boolean isEmpty() {
-return waiting.isEmpty();
-}
+        return waiting.isEmpty();
+    }
 
-void recheck() {
-if (isEmpty()) {
+    void recheck() {
+        if (isEmpty()) {
             return;
         }
         for (Waiter waiter : new ArrayList<>(waiting)) {

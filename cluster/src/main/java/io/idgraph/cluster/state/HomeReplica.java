@@ -27,8 +27,8 @@ public final class HomeReplica {
     private final LostPositions lost = new LostPositions();
     private View view;
 
-/** Asked for every batch, and four cache misses away in the view. */
-private boolean isOnlySlice = true;
+    /** Asked for every batch, and four cache misses away in the view. */
+    private boolean isOnlySlice = true;
 
     /** Waits for the next entry, so that the tenant's position is always that of an entry. */
     private @Nullable Leap pendingLeap;
@@ -75,8 +75,8 @@ private boolean isOnlySlice = true;
 
     /** Whether the only slice is on this shard, so that batches need no epochs. Only epochs keep a lookup table. */
     public boolean isWhole() {
-return isOnlySlice && !rules.lookupCoverage().hasBegun();
-}
+        return isOnlySlice && !rules.lookupCoverage().hasBegun();
+    }
 
     public RecentEpochs recent() {
         return recent;
@@ -246,11 +246,11 @@ return isOnlySlice && !rules.lookupCoverage().hasBegun();
     }
 
     private void setView(View next) {
-view = next;
-isOnlySlice = next.placement().shards().equals(List.of(shard));
-}
+        view = next;
+        isOnlySlice = next.placement().shards().equals(List.of(shard));
+    }
 
-private static ByteReader noMutations() {
+    private static ByteReader noMutations() {
         return new ByteReader(new byte[0]);
     }
 

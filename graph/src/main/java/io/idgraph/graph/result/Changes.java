@@ -103,7 +103,7 @@ public final class Changes {
         private static final int TAIL_BYTES = 64;
 
         /** Most batches are a repeat or two, and change nothing. */
-private final ByteWriter out = new ByteWriter(0);
+        private final ByteWriter out = new ByteWriter(0);
 
         public void created(long position, Profile profile) {
             begin(position).varint(0);
@@ -146,11 +146,11 @@ private final ByteWriter out = new ByteWriter(0);
         }
 
         private ByteWriter begin(long position) {
-out.reserve(2 * TAIL_BYTES);
-return out.varint(position);
-}
+            out.reserve(2 * TAIL_BYTES);
+            return out.varint(position);
+        }
 
-public byte[] toBytes() {
+        public byte[] toBytes() {
             return out.toBytes();
         }
 

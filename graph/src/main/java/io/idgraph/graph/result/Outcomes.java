@@ -122,8 +122,8 @@ public final class Outcomes {
     /** Collects one run of outcomes at a time. */
     public static final class Builder {
         private final ByteWriter out = new ByteWriter(24);
-private final ByteWriter heldPairs = new ByteWriter(0);
-private final ByteWriter heldEnds = new ByteWriter(0);
+        private final ByteWriter heldPairs = new ByteWriter(0);
+        private final ByteWriter heldEnds = new ByteWriter(0);
         private final IntArrayList heldEndNumbers = new IntArrayList();
         private int count;
 

@@ -3,6 +3,7 @@ package io.idgraph.graph.rules;
 import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.slice.Slice;
 import io.idgraph.graph.slice.SlicePrefetch;
+
 /**
  * A {@link LookAhead} across tenants. A batch of two events has no cache misses to overlap, but twenty such batches
  * have. It never changes a result.

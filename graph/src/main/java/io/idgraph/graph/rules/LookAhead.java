@@ -32,8 +32,8 @@ final class LookAhead {
 
     // The identifiers to fetch next: each one's key, its event's place in the window, and then its profile.
     private final long[] wanted;
-private final byte[] wantedBy;
-private final long[] handles;
+    private final byte[] wantedBy;
+    private final long[] handles;
     private int wantedCount;
 
     private int scouted;
@@ -50,10 +50,10 @@ private final long[] handles;
         EventCursor first = batch.cursor(firstEvent);
         window = new Scouted[Math.clamp(batch.count() - firstEvent, 1, EVENTS_MAX)];
         int keysMax = Math.clamp(4L * window.length, Event.IDENTIFIERS_MAX, Slice.TOUCH_KEYS);
-wanted = new long[keysMax];
-wantedBy = new byte[keysMax];
-handles = new long[keysMax];
-Arrays.setAll(window, i -> new Scouted(i == 0 ? first : first.sibling()));
+        wanted = new long[keysMax];
+        wantedBy = new byte[keysMax];
+        handles = new long[keysMax];
+        Arrays.setAll(window, i -> new Scouted(i == 0 ? first : first.sibling()));
     }
 
     /** Null after the last event. */

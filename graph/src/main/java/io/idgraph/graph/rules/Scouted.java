@@ -1,6 +1,5 @@
 package io.idgraph.graph.rules;
 
-import io.idgraph.graph.event.Event;
 import io.idgraph.graph.event.EventCursor;
 import io.idgraph.graph.identifier.HashedEmails;
 import io.idgraph.graph.slice.Slice;
@@ -18,10 +17,10 @@ final class Scouted {
 
     private static final long[] NO_KEYS = {};
 
-/** The key of each identifier. A repeat never needs them. */
-private long[] keys = NO_KEYS;
+    /** The key of each identifier. A repeat never needs them. */
+    private long[] keys = NO_KEYS;
 
-private long leadKey;
+    private long leadKey;
 
     private boolean hashed;
 
@@ -40,15 +39,15 @@ private long leadKey;
             lead--;
         }
         leadKey = hash(hashes, lead);
-return leadKey;
+        return leadKey;
     }
 
     long[] keys(Keys hashes) {
         if (keys.length < event.identifierCount()) {
-keys = new long[event.identifierCount()];
-}
-for (int i = 0; !hashed && i < event.identifierCount(); i++) {
-keys[i] = i == lead ? leadKey : hash(hashes, i);
+            keys = new long[event.identifierCount()];
+        }
+        for (int i = 0; !hashed && i < event.identifierCount(); i++) {
+            keys[i] = i == lead ? leadKey : hash(hashes, i);
         }
         hashed = true;
         return keys;

@@ -32,7 +32,7 @@ public class Slice implements AutoCloseable {
 
     private final Keys keys;
     private final Memory memory;
-    final RecordTable profiles;
+    private final RecordTable profiles;
     private final LongArrayList candidates = new LongArrayList(2);
     private final ByteWriter idRecord = new ByteWriter(24);
 

@@ -3,6 +3,7 @@ package io.idgraph.graph.slice;
 import io.idgraph.graph.table.Prefetch;
 import io.idgraph.graph.table.RecordTable;
 import io.idgraph.graph.table.SlotTable;
+
 /** Like {@link Slice#touch}, for keys that each belong to another slice. */
 public final class SlicePrefetch {
     private final Slice[] slices = new Slice[Prefetch.KEYS_MAX];
@@ -28,7 +29,7 @@ public final class SlicePrefetch {
         SlotTable.getFromEach(indexes, keys, count, handles);
         int found = 0;
         for (int i = 0; i < count; i++) {
-            profiles[found] = slices[i].profiles;
+            profiles[found] = slices[i].store.records(Table.PROFILES);
             keys[found] = slices[i].keys().profile(handles[i]);
             found += handles[i] == Slice.NO_HANDLE ? 0 : 1;
         }

@@ -95,7 +95,7 @@ class MixedEventsTest {
         assertThat(results.findValuesAsText("status")).containsExactly("saved", "refused", "refused", "refused");
         assertThat(results.get(1)).isEqualTo(results.get(2));
         assertThat(results.get(3).get("reason").asText()).isEqualTo("forbidden_op");
-        admin.get("/v1/tenants/" + british + "/resolve?identifier=login:a").fails(404, "not_found");
+        admin.get("/v1/tenants/" + british + "/resolve?identifier=login:a").fails(404, "unknown_identifier");
     }
 
     @Test
@@ -125,7 +125,7 @@ class MixedEventsTest {
     private JsonNode members(String tenant, String identifier) {
         return admin.get("/v1/tenants/" + tenant + "/resolve?members=true&identifier=" + identifier)
                 .ok()
-                .get("members");
+                .get("identifiers");
     }
 
     private static String nameOf(String path) {
