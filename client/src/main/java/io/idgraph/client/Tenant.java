@@ -84,7 +84,7 @@ public final class Tenant {
 
     /** The identifier's profile, without its members. Empty if the identifier is unknown. */
     public Optional<Profile> resolve(String identifier) {
-        return resolveAll(List.of(identifier), false).get(0);
+        return resolve(identifier, LookupOptions.DEFAULT);
     }
 
     public Optional<Profile> resolve(String identifier, LookupOptions options) {
@@ -149,6 +149,20 @@ public final class Tenant {
     public Export export() {
         return new Export(
                 exchange(Request.get("export"), Http.STREAMED, caller.policy().deadline(null)));
+    }
+
+    /**
+     * Brings back a tenant that is set aside, and waits for that. It needs the cluster's admin key.
+     *
+     * @param discard whether to empty the tenant, in place of rebuilding it from its log
+     */
+    public TenantInfo recover(boolean discard) {
+        Request request = Request.of("POST", "recover").withJson(Map.of("discard", discard));
+        boolean done = false;
+        while (!done) {
+            done = call(request).path("done").asBoolean();
+        }
+        return info();
     }
 
     /** Makes any call of the API. Its path starts after the tenant's name. */

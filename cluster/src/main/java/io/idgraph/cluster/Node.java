@@ -16,6 +16,9 @@ import io.idgraph.cluster.read.ExportPins;
 import io.idgraph.cluster.read.HistoryReads;
 import io.idgraph.cluster.read.HomeReads;
 import io.idgraph.cluster.read.Publisher;
+import io.idgraph.cluster.recovery.AgreementChecks;
+import io.idgraph.cluster.recovery.LogReplay;
+import io.idgraph.cluster.recovery.SetAsideTenants;
 import io.idgraph.cluster.request.RecentResults;
 import io.idgraph.cluster.shard.ShardContext;
 import io.idgraph.cluster.shard.Shards;
@@ -88,6 +91,11 @@ public final class Node {
 
         new HistoryReads(shards, meter).serve(calls);
         new Publisher(loop, shards).serve(calls);
+        new LogReplay(shards).serve(calls);
+        new AgreementChecks(homes, shards).start(calls);
+        var setAside = new SetAsideTenants(homes, shards);
+        setAside.start();
+        control.reportProblems(setAside::problems);
         gateway = new Gateway(loop, platform.beat(), calls, groups, control.directory(), questions, shards);
 
         shards.start(replicas, sequencers::leadershipChanged);

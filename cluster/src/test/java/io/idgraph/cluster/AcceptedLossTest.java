@@ -103,7 +103,7 @@ class AcceptedLossTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
-    void aSpreadTenantWhoseShardsDisagreeTakesNoWritesAndMixesNoHistories(boolean homeGoesBack) {
+    void aSpreadTenantWhoseShardsDisagreeMixesNoHistoriesAndIsSetAsideUntilRecovered(boolean homeGoesBack) {
         TenantEntry tenant = tenantWithHistory(4);
         TenantInfo info = cluster.call("n0", service -> service.describe(tenant));
         int victim = homeGoesBack
@@ -116,6 +116,9 @@ class AcceptedLossTest {
         for (int i = 0; i < 40; i++) {
             cluster.write("n1", tenant, link(1, "cookie:a" + i, "cookie:b" + i));
         }
+        String keptId = idOf(tenant, "cookie:kept");
+        String lastId = idOf(tenant, "cookie:a39");
+        long lastPosition = write(tenant, "cookie:a39");
         cluster.world.runFor(1000);
         cluster.nodeMachines().forEach(Machine::kill);
         cluster.starve("n0", _ -> false);
@@ -126,7 +129,7 @@ class AcceptedLossTest {
             String a = "cookie:a" + i;
             var batch = EventBatch.of(List.of(link(2, a, "cookie:c" + i)));
             assertThat(cluster.failureOf("n1", service -> service.write(tenant, "", batch)))
-                    .isEqualTo(Failure.UNAVAILABLE);
+                    .isIn(Failure.UNAVAILABLE, Failure.SET_ASIDE);
             var query = Query.resolve(identifiers(a), true);
             if (cluster.failureOf("n1", service -> service.read(tenant, query, IdentityService.LATEST)) == null) {
                 assertThat(idOf(tenant, a) == null).isEqualTo(homeGoesBack);
@@ -134,6 +137,40 @@ class AcceptedLossTest {
         }
         assertThat(cluster.log("n1", tenant, 0, 100)).hasSizeGreaterThan(homeGoesBack ? 1 : 40);
         write(cluster.put("neighbour", 1), "cookie:x");
+
+        cluster.awaitSetAside(true);
+        cluster.recover(tenant, false);
+        TenantEntry recovered = cluster.call("n2", service -> service.tenant("t"));
+        assertThat(idOf(recovered, "cookie:kept")).isEqualTo(keptId);
+        assertThat(idOf(recovered, "cookie:a39")).isEqualTo(homeGoesBack ? null : lastId);
+        assertThat(write(recovered, "cookie:a39")).isGreaterThan(lastPosition);
+        cluster.awaitSetAside(false);
+        cluster.world.runFor(10_000);
+        assertThat(cluster.call("n0", service -> service.describe(recovered)).shards())
+                .hasSize(4);
+    }
+
+    @Test
+    void aTenantWhoseMovedHomeIsLostIsSetAsideAndCanStartEmpty() {
+        TenantEntry tenant = tenantWithHistory(1);
+        int successor = tenant.home() % 4 + 1;
+        cluster.starve("n0", shard -> shard == successor);
+        cluster.moveHome(tenant, successor, List.of(tenant.home()));
+        long lost = write(tenant, "cookie:lost");
+        cluster.world.runFor(1000);
+        cluster.nodeMachines().forEach(Machine::kill);
+        cluster.starve("n0", _ -> false);
+        loseTwoDisksAndAccept();
+
+        cluster.awaitSetAside(true);
+        assertThat(cluster.failureOf("n1", service -> service.recover(tenant, false)))
+                .isEqualTo(Failure.CONFLICT);
+        cluster.recover(tenant, true);
+
+        TenantEntry emptied = cluster.call("n2", service -> service.tenant("t"));
+        assertThat(idOf(emptied, "cookie:kept")).isNull();
+        assertThat(write(emptied, "cookie:new")).isGreaterThan(lost);
+        assertFeedsAreGone(emptied, lost);
     }
 
     private TenantEntry tenantWithHistory(int partitions) {

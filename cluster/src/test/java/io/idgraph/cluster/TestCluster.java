@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.idgraph.cluster.api.IdentityService;
 import io.idgraph.cluster.api.Query;
+import io.idgraph.cluster.api.RecoveryProgress;
 import io.idgraph.cluster.history.LogEntry;
 import io.idgraph.cluster.shard.ShardSettings;
 import io.idgraph.control.api.Administration;
@@ -173,6 +174,30 @@ public final class TestCluster {
                                                 .home()
                                         == to),
                         120_000))
+                .isTrue();
+    }
+
+    Node node(String name) {
+        return nodes.get(name);
+    }
+
+    RecoveryProgress recover(TenantEntry tenant, boolean discard) {
+        RecoveryProgress progress;
+        do {
+            progress = call("n1", service -> service.recover(tenant, discard));
+        } while (!progress.done());
+        return progress;
+    }
+
+    /** Waits until every node reports a tenant that is set aside, or until none does. */
+    void awaitSetAside(boolean reported) {
+        assertThat(world.runUntil(
+                        () -> nodes.values().stream()
+                                .allMatch(node -> reported
+                                        == node.problems().stream()
+                                                .anyMatch(problem ->
+                                                        problem.kind().equals("tenant_set_aside"))),
+                        30_000))
                 .isTrue();
     }
 

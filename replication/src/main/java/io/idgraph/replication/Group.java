@@ -62,6 +62,9 @@ public interface Group {
      */
     void moveTo(List<String> nodes);
 
+    /** Soon replaces this replica's state machine with one loaded from its checkpoint and log. A leader steps down. */
+    void reloadState();
+
     /** Asks this leader to hand over to another voter, if that one is fit and no other change is under way. */
     void transferLeadership(String node);
 }

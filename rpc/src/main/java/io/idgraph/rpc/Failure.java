@@ -15,6 +15,8 @@ public enum Failure {
     TOO_LARGE,
     /** The caller named a position beyond the end of the tenant's log. */
     POSITION_AHEAD,
+    /** The tenant cannot go on until an operator recovers it. It may or may not have taken effect. */
+    SET_ASIDE,
     /** Between nodes only: this node did nothing, and the message names a better one, or is empty. */
     TRY_OTHER_NODE,
     /** Between nodes only: the tenant's home is now the shard that the message names. */

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(
@@ -18,6 +19,7 @@ import picocli.CommandLine.Parameters;
             TenantCommand.Create.class,
             TenantCommand.Show.class,
             TenantCommand.Policy.class,
+            TenantCommand.Recover.class,
             TenantCommand.ListAll.class
         })
 public final class TenantCommand {
@@ -70,6 +72,18 @@ public final class TenantCommand {
             // Fails on a mistyped name, which the PUT would create.
             tenant.info();
             return policy.fields().isEmpty() ? Request.get() : Request.of("PUT").withJson(policy.fields());
+        }
+    }
+
+    @Command(name = "recover", description = "Rebuild a tenant that is set aside, by replaying its log.")
+    static final class Recover extends Named {
+        @Option(names = "--discard", description = "Delete its graph instead, and keep only its policy and keys.")
+        private boolean discard;
+
+        @Override
+        Request request(Tenant tenant) {
+            tenant.recover(discard);
+            return Request.get();
         }
     }
 

@@ -67,6 +67,9 @@ public interface IdentityService {
 
     CompletableFuture<Export> export(TenantEntry tenant);
 
+    /** Rebuilds a tenant that is set aside from its log, or with {@code discard} empties it. Repeat it until it is done. */
+    CompletableFuture<RecoveryProgress> recover(TenantEntry tenant, boolean discard);
+
     /** Keeps a refusal for the operator to see, in memory and as far as there is room. */
     void noteRefusal(TenantEntry tenant, Refusal refusal);
 

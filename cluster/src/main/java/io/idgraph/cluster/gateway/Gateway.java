@@ -3,6 +3,7 @@ package io.idgraph.cluster.gateway;
 import io.idgraph.cluster.api.HistoryPage;
 import io.idgraph.cluster.api.IdentityService;
 import io.idgraph.cluster.api.Query;
+import io.idgraph.cluster.api.RecoveryProgress;
 import io.idgraph.cluster.api.Refusal;
 import io.idgraph.cluster.api.TenantInfo;
 import io.idgraph.cluster.history.LogEntry;
@@ -44,6 +45,7 @@ public final class Gateway implements IdentityService {
     private final HistoryReader history;
     private final ChangeWatch changeWatch;
     private final Refusals refusals;
+    private final Recovery recovery;
     private final Readers readers;
     private final Map<Integer, String> fixedPhoneRegions = new ConcurrentHashMap<>();
 
@@ -66,6 +68,8 @@ public final class Gateway implements IdentityService {
         readers = new Readers(loop, calls, directory, router, questions, shards);
         history = new HistoryReader(loop, router, groups);
         changeWatch = new ChangeWatch(loop, router);
+        recovery = new Recovery(
+                loop, directory, router, groups, history, (tenant, deadline) -> describe(tenant, LATEST, deadline));
         refusals = new Refusals(loop, calls, directory);
     }
 
@@ -148,6 +152,11 @@ public final class Gateway implements IdentityService {
     public CompletableFuture<Export> export(TenantEntry tenant) {
         return router.toLeader(tenant, Method.OPEN_EXPORT, (_, _) -> {}, deadline())
                 .thenApply(opened -> new ExportStream(calls, opened));
+    }
+
+    @Override
+    public CompletableFuture<RecoveryProgress> recover(TenantEntry tenant, boolean discard) {
+        return recovery.advance(tenant, discard, deadline());
     }
 
     @Override

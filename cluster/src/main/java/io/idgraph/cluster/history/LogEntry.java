@@ -8,6 +8,7 @@ import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** One position of a tenant's log. */
 public sealed interface LogEntry {
@@ -24,6 +25,12 @@ public sealed interface LogEntry {
         var content = new ByteWriter().bool(true);
         policy.writeTo(content);
         return content.bool(isUpgrade);
+    }
+
+    /** Null if the record is of a policy. */
+    static @Nullable EventBatch eventsOf(HistoryRecord record) {
+        ByteReader in = record.content().fork();
+        return in.bool() ? null : EventBatch.of(in);
     }
 
     static List<LogEntry> decode(HistoryRecord record) {

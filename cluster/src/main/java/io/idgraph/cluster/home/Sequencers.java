@@ -11,6 +11,7 @@ import io.idgraph.rpc.ServiceException;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.List;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.IntFunction;
@@ -86,13 +87,26 @@ public final class Sequencers {
                 continue;
             }
             TenantReplica tenant = term.shard().tenant(id);
-            if (tenant != null
-                    && (tenant.ownership().active() != null
-                            || tenant.ownership().leaving() != null)) {
+            if (tenant == null) {
+                // It has been set aside.
+                Optional.ofNullable(term.sequencers().remove(id)).ifPresent(Sequencer::close);
+            } else if (needsSequencer(term, tenant)) {
                 of(term.shard(), tenant).tick();
                 askForPartitions(tenant);
             }
         }
+    }
+
+    /** Only the replay may add to a stand-in's log, and a tenant that this node has not heard of could be one. */
+    private boolean needsSequencer(Term term, TenantReplica tenant) {
+        if (tenant.ownership().active() == null && tenant.ownership().leaving() == null) {
+            return false;
+        }
+        if (term.sequencers().containsKey(tenant.ref().id())) {
+            return true;
+        }
+        TenantEntry entry = context.directory().cachedTenant(tenant.ref().id());
+        return entry != null && !entry.isStandIn();
     }
 
     /** The gateway of a PUT does this too, but it may die once the policy is saved. */

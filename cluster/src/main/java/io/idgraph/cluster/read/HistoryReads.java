@@ -8,6 +8,7 @@ import io.idgraph.cluster.shard.Shards;
 import io.idgraph.cluster.shard.TenantReplica;
 import io.idgraph.cluster.state.Address;
 import io.idgraph.cluster.state.FormerHome;
+import io.idgraph.cluster.state.HomeOwnership;
 import io.idgraph.cluster.state.HomeReplica;
 import io.idgraph.rpc.Calls;
 import io.idgraph.rpc.Failure;
@@ -49,7 +50,10 @@ public final class HistoryReads {
     /** The reply names the former home that has these positions, or else is a page. */
     private CompletableFuture<ByteWriter> fromHome(Address address, HistoryRequest request) {
         Shard shard = shards.leader(address.shard());
-        return shard.latest(address.tenant()).thenApply(tenant -> {
+        return latest(shard, address, request).thenApply(tenant -> {
+            if (tenant.isSetAsideForGood() && tenant.ownership().active() == null) {
+                throw new ServiceException(Failure.GONE, "the tenant's home is lost, and its log with it");
+            }
             HomeReplica home = tenant.ownership().require();
             home.requireNotLost(request.after());
             home.requireReached(request.after());
@@ -64,7 +68,7 @@ public final class HistoryReads {
 
     private CompletableFuture<ByteWriter> fromFormerHome(Address address, HistoryRequest request, long through) {
         Shard shard = shards.leader(address.shard());
-        return shard.latest(address.tenant()).thenApply(tenant -> {
+        return latest(shard, address, request).thenApply(tenant -> {
             // A shard that has gone back to before it handed over lacks the end of its part.
             HomeReplica unaware = tenant.ownership().active();
             if (unaware != null) {
@@ -72,6 +76,14 @@ public final class HistoryReads {
             }
             return page(shard, address, request, through, new ByteWriter());
         });
+    }
+
+    /** A tenant that is set aside is rebuilt from its log, so that stays readable. */
+    private static CompletableFuture<TenantReplica> latest(Shard shard, Address address, HistoryRequest request) {
+        return request.changes()
+                ? shard.latest(address.tenant())
+                : shard.latestEvenIfSetAside(address.tenant())
+                        .thenApply(tenant -> tenant.orElseThrow(HomeOwnership::unknownTenant));
     }
 
     private static long endOfChanges(Shard shard, TenantReplica tenant) {

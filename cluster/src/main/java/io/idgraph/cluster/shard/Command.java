@@ -76,6 +76,11 @@ public record Command(Kind kind, TenantRef tenant, byte[] requestBytes, byte[] a
         return requests + 1 + TenantRef.BYTES + Integer.BYTES + length;
     }
 
+    /** Whether it has any effect on a tenant that is set aside. */
+    boolean concernsSetAside() {
+        return kind == Kind.LEAP || kind == Kind.SET_ASIDE || kind == Kind.DROP;
+    }
+
     ByteReader body() {
         return new ByteReader(array, offset, length);
     }
@@ -99,6 +104,14 @@ public record Command(Kind kind, TenantRef tenant, byte[] requestBytes, byte[] a
         /** The number of a move that the successor has confirmed, so that the former home may free its state. */
         FORGET,
         /** The size above which profiles are kept at the home from now on. */
-        MOVE_GIANT_LINE
+        MOVE_GIANT_LINE,
+        /** The {@link Leap} of a loss. It is never proposed, but may wait in a checkpoint. */
+        LEAP,
+        /** A cause, in words. The tenant takes no later command on this shard. It does not wait its turn. */
+        SET_ASIDE,
+        /** Frees all that the shard has of a tenant that has been replaced. It does not wait its turn. */
+        DROP,
+        /** The position that it follows, and a {@code HistoryRecord} of another tenant's log. */
+        REPLAY
     }
 }

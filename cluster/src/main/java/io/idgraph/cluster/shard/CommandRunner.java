@@ -1,9 +1,12 @@
 package io.idgraph.cluster.shard;
 
+import io.idgraph.cluster.history.HistoryRecord;
+import io.idgraph.cluster.history.LogEntry;
 import io.idgraph.cluster.request.RequestPart;
 import io.idgraph.cluster.state.EpochHeader;
 import io.idgraph.cluster.state.HomeOwnership;
 import io.idgraph.cluster.state.HomeReplica;
+import io.idgraph.cluster.state.Leap;
 import io.idgraph.cluster.state.SliceReplica;
 import io.idgraph.cluster.transfer.Chunk;
 import io.idgraph.graph.epoch.EpochRun;
@@ -22,6 +25,7 @@ import io.idgraph.wire.ByteWriter;
 import io.idgraph.wire.MalformedException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -93,14 +97,14 @@ final class CommandRunner {
     /** A half-done event cannot be saved, so a checkpoint has to finish it. The command itself does not end. */
     void finishEvent(Command command) {
         if (eventIsPaused) {
-            decideEvents(EventBatch.of(command.body()), Long.MAX_VALUE);
+            decideEvents(eventsOf(command), Long.MAX_VALUE);
         } else if (epochRun != null && ownership.require().rules().isMidEvent()) {
             epochRun.step(Long.MAX_VALUE, this::record);
         }
     }
 
     private void run(Command command, long budget, long freshAt) {
-        if ((nextEvent != 0 && command.kind() != Command.Kind.EVENTS)
+        if ((nextEvent != 0 && command.kind() != Command.Kind.EVENTS && command.kind() != Command.Kind.REPLAY)
                 || (epochRun != null && command.kind() != Command.Kind.EPOCH)) {
             throw new MalformedException("a checkpoint's half-run command is of another kind");
         }
@@ -115,6 +119,40 @@ final class CommandRunner {
             case HAND_OVER -> ownership.handOver(EpochHeader.read(body), slice);
             case ADOPT -> ownership.adopt(Chunk.read(body));
             case FORGET -> ownership.forget(body.smallVarint());
+            case LEAP -> resumeAfterLoss(Leap.read(body));
+            case REPLAY -> replay(body.varint(), HistoryRecord.read(body), budget);
+            case SET_ASIDE, DROP -> throw new MalformedException("a command that is never queued");
+        }
+    }
+
+    private static EventBatch eventsOf(Command command) {
+        ByteReader body = command.body();
+        if (command.kind() == Command.Kind.EVENTS) {
+            return EventBatch.of(body);
+        }
+        body.varint();
+        return Objects.requireNonNull(LogEntry.eventsOf(HistoryRecord.read(body)));
+    }
+
+    private void resumeAfterLoss(Leap leap) {
+        HomeReplica home = ownership.active();
+        if (home != null) {
+            home.resumeAfterLoss(leap, slice);
+        }
+    }
+
+    private void replay(long after, HistoryRecord record, long budget) {
+        HomeReplica home = ownership.requireOrCreate();
+        EventBatch events = LogEntry.eventsOf(record);
+        if (isBetweenCommands()) {
+            home.prepareReplay(after, record.lastPosition() - (events == null ? 1 : events.count()));
+        }
+        if (events != null) {
+            stepEvents(events, budget);
+        } else if (LogEntry.decode(record).getFirst() instanceof LogEntry.OfPolicy entry) {
+            home.takePendingLeap();
+            home.rules().replacePolicy(entry.policy());
+            policyChanged(home, entry.isUpgrade());
         }
     }
 
@@ -206,8 +244,13 @@ final class CommandRunner {
         }
         home.takePendingLeap();
         rules.changePolicy(change);
+        policyChanged(home, change.upgradeAt() != null);
+    }
+
+    private void policyChanged(HomeReplica home, boolean isUpgrade) {
+        Home rules = home.rules();
         home.recent().interrupt();
         home.receipts().policyChangedAt(rules.position());
-        histories.policyChanged(tenant, rules.position(), rules.policy(), change.upgradeAt() != null);
+        histories.policyChanged(tenant, rules.position(), rules.policy(), isUpgrade);
     }
 }

@@ -19,7 +19,11 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -36,14 +40,19 @@ public final class Shard implements StateMachine {
     private final Listener listener;
     private final Histories histories;
     private final Int2ObjectMap<TenantReplica> tenants = new Int2ObjectLinkedOpenHashMap<>();
+    private final SortedMap<Integer, TenantReplica> setAside = new TreeMap<>();
+    private final List<TenantReplica> droppedInSnapshot = new ArrayList<>();
+    private final Containment containment;
     private final MixedBatchRunner mixedBatches;
     private final Fragments.Joiner fragments = new Fragments.Joiner();
     private @Nullable Group group;
     private @Nullable Proposer proposer;
     private @Nullable Leap leap;
     private long workAtSnapshot;
+    private int openSnapshots;
 
-    Shard(int id, ShardContext context, Listener listener) {
+    Shard(int id, ShardContext context, Map<Integer, FailedCommand> failedByTenant, Listener listener) {
+        containment = new Containment(this::group, failedByTenant);
         this.id = id;
         this.context = context;
         this.listener = listener;
@@ -72,12 +81,19 @@ public final class Shard implements StateMachine {
         return tenants.keySet().toIntArray();
     }
 
+    public Collection<TenantReplica> tenantsSetAside() {
+        return setAside.values();
+    }
+
+    /** Null also if it is set aside. */
     public @Nullable TenantReplica tenant(int tenantId) {
-        return tenants.get(tenantId);
+        TenantReplica tenant = tenants.get(tenantId);
+        return tenant == null || tenant.whySetAside() != null ? null : tenant;
     }
 
     /** For calls that any replica may answer. One that has not heard of the tenant is merely behind. */
     public TenantReplica requireTenant(int tenantId) {
+        requireNotSetAside(tenantId);
         TenantReplica tenant = tenants.get(tenantId);
         if (tenant != null) {
             return tenant;
@@ -88,7 +104,16 @@ public final class Shard implements StateMachine {
     /** Completes once the command has run here, with the outcomes of any events in it. */
     public CompletableFuture<List<Outcomes>> propose(Command command) {
         GroupCalls.requireLeader(group);
+        if (!command.concernsSetAside()) {
+            requireNotSetAside(command.tenant().id());
+        }
         return Objects.requireNonNull(proposer).propose(command.byteSize(), command::writeTo);
+    }
+
+    /** Stops the tenant on this shard for good. The cause ends the sentence "it is set aside, since". */
+    public CompletableFuture<Void> setAside(TenantRef tenant, String cause) {
+        return propose(Command.of(Command.Kind.SET_ASIDE, tenant, new ByteWriter().string(cause)))
+                .thenAccept(_ -> {});
     }
 
     /** Completes once every part has run here, with a {@link MixedBatch.Fate} for each. */
@@ -106,8 +131,27 @@ public final class Shard implements StateMachine {
         });
     }
 
+    /** The same, for a caller to whom a tenant that is not here is no error. */
+    public CompletableFuture<Optional<TenantReplica>> latestIfAny(int tenantId) {
+        return latestEvenIfSetAside(tenantId).thenApply(tenant -> {
+            requireNotSetAside(tenantId);
+            return tenant;
+        });
+    }
+
+    /** The same, with all that can run. Of a tenant that is set aside, only the log is sure to be sound. */
+    public CompletableFuture<Optional<TenantReplica>> latestEvenIfSetAside(int tenantId) {
+        return GroupCalls.requireLeader(group).readBarrier().thenCompose(_ -> {
+            TenantReplica tenant = tenants.get(tenantId);
+            return tenant == null || !tenant.hasWork()
+                    ? CompletableFuture.completedFuture(Optional.ofNullable(tenant))
+                    : tenant.untilCaughtUp().thenApply(_ -> Optional.of(tenant));
+        });
+    }
+
     /** For a caller who has passed a read barrier, so that a tenant that is not here does not exist. */
     public TenantReplica knownTenant(int tenantId) {
+        requireNotSetAside(tenantId);
         TenantReplica tenant = tenants.get(tenantId);
         if (tenant == null) {
             throw HomeOwnership.unknownTenant();
@@ -140,6 +184,9 @@ public final class Shard implements StateMachine {
             } else {
                 var command = Command.read(in);
                 context.beat().countWrites(1);
+                if (command.kind() == Command.Kind.DROP) {
+                    drop(command.tenant().id());
+                }
                 results.add(tenantFor(command.tenant()).accept(command, freshAt));
             }
         }
@@ -153,7 +200,12 @@ public final class Shard implements StateMachine {
 
     @Override
     public Snapshot snapshot() {
+        tenants.values().forEach(TenantReplica::finishEvent);
+        if (containment.reloadIfDamaged()) {
+            return Snapshots.endless();
+        }
         workAtSnapshot = histories.work();
+        openSnapshots++;
         List<Snapshot> parts = new ArrayList<>();
         for (TenantReplica tenant : tenants.values()) {
             parts.add(Snapshots.labelled(tenant.ref().writeTo(Section.TENANT.label()), tenant.snapshot()));
@@ -165,6 +217,10 @@ public final class Shard implements StateMachine {
         parts.add(Snapshots.labelled(Section.LOG.label(), histories.log().snapshot()));
         parts.add(
                 Snapshots.labelled(Section.CHANGES.label(), histories.changes().snapshot()));
+        parts.add(Snapshots.onClose(() -> {
+            openSnapshots--;
+            freeDropped();
+        }));
         return Snapshots.cut(Snapshots.concat(parts), context.settings().chunkBytes(), Section.FRAGMENT.label());
     }
 
@@ -210,6 +266,7 @@ public final class Shard implements StateMachine {
     @Override
     public void leadershipChanged(boolean leading) {
         listener.leadershipChanged(this, leading);
+        containment.reloadIfDamaged();
     }
 
     @Override
@@ -225,6 +282,39 @@ public final class Shard implements StateMachine {
     @Nullable
     Leap leap() {
         return leap;
+    }
+
+    Containment containment() {
+        return containment;
+    }
+
+    void noteSetAside(TenantReplica tenant) {
+        setAside.put(tenant.ref().id(), tenant);
+    }
+
+    /** A follower may be the only replica on which the tenant has failed. */
+    private void requireNotSetAside(int tenantId) {
+        TenantReplica tenant = setAside.isEmpty() ? null : setAside.get(tenantId);
+        if (tenant != null) {
+            throw group().isLeader() ? tenant.setAsideFailure() : ServiceException.tryOtherNode();
+        }
+    }
+
+    /** An empty replica takes its place, and turns late commands away. */
+    private void drop(int tenantId) {
+        TenantReplica dropped = tenants.remove(tenantId);
+        if (dropped != null) {
+            dropped.stop();
+            droppedInSnapshot.add(dropped);
+            freeDropped();
+        }
+    }
+
+    private void freeDropped() {
+        if (openSnapshots == 0) {
+            droppedInSnapshot.forEach(TenantReplica::close);
+            droppedInSnapshot.clear();
+        }
     }
 
     private TenantReplica tenantFor(TenantRef ref) {

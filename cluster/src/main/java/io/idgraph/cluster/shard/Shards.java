@@ -7,7 +7,9 @@ import io.idgraph.replication.Replicas;
 import io.idgraph.rpc.GroupCalls;
 import io.idgraph.rpc.ServiceException;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
@@ -18,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 public final class Shards {
     private final ShardContext context;
     private final SortedMap<Integer, Shard> running = new TreeMap<>();
+    private final Map<Integer, Map<Integer, FailedCommand>> failedByShard = new HashMap<>();
     private IntPredicate mayAnswer = _ -> false;
     private BiConsumer<Shard, Boolean> onLeadership = (_, _) -> {};
 
@@ -31,7 +34,7 @@ public final class Shards {
     }
 
     public Shard create(int id) {
-        return new Shard(id, context, new Shard.Listener() {
+        return new Shard(id, context, failedByShard.computeIfAbsent(id, _ -> new HashMap<>()), new Shard.Listener() {
             @Override
             public void started(Shard shard) {
                 running.put(id, shard);

@@ -1,6 +1,7 @@
 package io.idgraph.cluster.shard;
 
 import io.idgraph.cluster.request.Receipts;
+import io.idgraph.cluster.shard.JobQueue.Job;
 import io.idgraph.cluster.state.HomeOwnership;
 import io.idgraph.cluster.state.HomeReplica;
 import io.idgraph.cluster.state.Leap;
@@ -16,15 +17,16 @@ import io.idgraph.graph.table.Keys;
 import io.idgraph.graph.table.Memory;
 import io.idgraph.replication.StateMachine.Snapshot;
 import io.idgraph.rpc.Failure;
+import io.idgraph.rpc.Futures;
 import io.idgraph.rpc.ServiceException;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Everything one shard replica has of one tenant: a slice, perhaps the home, and the committed commands that have yet
@@ -41,6 +43,9 @@ public final class TenantReplica implements WorkScheduler.Worker {
     /** Events that take no more of the tables can still add a little to the heap. */
     private static final long UNCOUNTED_WORK_MAX = 500;
 
+    private static final String REPLACED = "a recovered tenant has replaced it";
+
+    private final Shard shard;
     private final TenantRef ref;
     private final Keys keys;
 
@@ -51,14 +56,21 @@ public final class TenantReplica implements WorkScheduler.Worker {
     private final CommandRunner runner;
 
     private final Waiters waiters;
-    private final Deque<Job> jobs = new ArrayDeque<>();
-    private long jobsDone;
+    private final JobQueue jobs;
+    private final @Nullable FailedCommand failedBeforeReload;
+    private @Nullable String whySetAside;
+    /** Whether the shard's log says so. Otherwise a command has failed here, and a later start may get past it. */
+    private boolean setAsideForGood;
+
     private boolean isBehind;
     private long bytes = UNCOUNTED;
     private long uncountedWork;
 
     TenantReplica(Shard shard, TenantRef ref, ShardContext context) {
+        this.shard = shard;
         this.ref = ref;
+        jobs = new JobQueue(context.scheduler());
+        failedBeforeReload = shard.containment().knownFailureOf(ref.id());
         keys = new Keys(ref.seed());
 
         scheduler = context.scheduler();
@@ -85,6 +97,24 @@ public final class TenantReplica implements WorkScheduler.Worker {
 
     public HomeOwnership ownership() {
         return ownership;
+    }
+
+    /** Null unless it is. */
+    public @Nullable String whySetAside() {
+        return whySetAside;
+    }
+
+    public boolean isSetAsideForGood() {
+        return setAsideForGood;
+    }
+
+    public boolean isDropped() {
+        return REPLACED.equals(whySetAside);
+    }
+
+    public ServiceException setAsideFailure() {
+        return new ServiceException(
+                Failure.SET_ASIDE, "the tenant is set aside, since " + whySetAside + "; see idgraph status");
     }
 
     /** Asked often, and of thousands of idle tenants, so it is counted again only after a change. */
@@ -122,31 +152,42 @@ public final class TenantReplica implements WorkScheduler.Worker {
 
     /** Completes, between epochs, once every command accepted so far has run. */
     public CompletableFuture<Void> untilCaughtUp() {
-        long accepted = jobsDone + jobs.size();
-        return orTryElsewhere(until(() -> jobsDone >= accepted, WAIT_MILLIS_MAX));
+        long accepted = jobs.accepted();
+        return orTryElsewhere(until(() -> jobs.done() >= accepted, WAIT_MILLIS_MAX));
     }
 
     /** Completes once every command accepted so far has at least begun, which may be in the middle of an epoch. */
     public CompletableFuture<Void> untilBegun() {
-        long accepted = jobsDone + jobs.size();
+        long accepted = jobs.accepted();
         return orTryElsewhere(
-                waiters.until(() -> jobsDone + (runner.isMidChange() ? 1 : 0) >= accepted, WAIT_MILLIS_MAX));
+                waiters.until(() -> jobs.done() + (runner.isMidChange() ? 1 : 0) >= accepted, WAIT_MILLIS_MAX));
     }
 
     /** A time at which nothing was committed that has not run, given such a time for the shard's log as a whole. */
     public long freshAt(long logFreshAt) {
-        return jobs.isEmpty() ? logFreshAt : jobs.getFirst().logFreshAt();
+        Job next = jobs.next();
+        return next == null ? logFreshAt : next.logFreshAt();
     }
 
     CompletableFuture<List<Outcomes>> accept(Command command, long logFreshAt) {
-        Job job = enqueue(command, logFreshAt);
+        if (command.kind() == Command.Kind.SET_ASIDE || command.kind() == Command.Kind.DROP) {
+            setAsideForGood(
+                    command.kind() == Command.Kind.DROP
+                            ? REPLACED
+                            : command.body().string());
+            return CompletableFuture.completedFuture(List.of());
+        }
+        if (setAsideForGood && !command.concernsSetAside()) {
+            return CompletableFuture.failedFuture(setAsideFailure());
+        }
+        Job job = jobs.add(command, logFreshAt);
         scheduler.wake(this);
         return job.result();
     }
 
     @Override
     public boolean hasWork() {
-        return !jobs.isEmpty();
+        return jobs.next() != null;
     }
 
     @Override
@@ -172,7 +213,7 @@ public final class TenantReplica implements WorkScheduler.Worker {
 
     @Override
     public void prefetch(BatchPrefetch batches) {
-        Job job = jobs.peekFirst();
+        Job job = jobs.next();
         if (job != null && job.command().kind() == Command.Kind.EVENTS) {
             try {
                 batches.add(slice.records(), EventBatch.of(job.command().body()));
@@ -188,10 +229,8 @@ public final class TenantReplica implements WorkScheduler.Worker {
     }
 
     void resumeAfterLoss(Leap leap) {
-        HomeReplica home = ownership.active();
-        if (home != null) {
-            home.resumeAfterLoss(leap, slice);
-        }
+        Futures.detach(accept(Command.of(Command.Kind.LEAP, ref, new ByteWriter().add(leap::writeTo)), Long.MIN_VALUE));
+        finishWork();
     }
 
     void finishWork() {
@@ -200,23 +239,32 @@ public final class TenantReplica implements WorkScheduler.Worker {
         }
     }
 
-    void close() {
-        scheduler.forget(this);
-        waiters.close();
-        var replaced = new ServiceException(Failure.UNAVAILABLE, "the replica was replaced");
-        while (!jobs.isEmpty()) {
-            dequeue().completeExceptionally(replaced);
-        }
+    /** Runs nothing more, but keeps its memory. */
+    void stop() {
+        park(new ServiceException(Failure.UNAVAILABLE, "the replica was replaced"));
+    }
 
+    void close() {
+        stop();
         runner.close();
         ownership.close();
         slice.records().close();
     }
 
-    Snapshot snapshot() {
-        if (!jobs.isEmpty()) {
-            runner.finishEvent(jobs.getFirst().command());
+    /** A half-done event cannot be saved. */
+    void finishEvent() {
+        Job job = jobs.next();
+        if (job != null) {
+            try {
+                runner.finishEvent(job.command());
+            } catch (RuntimeException unexpected) {
+                stopAt(shard.containment().contain(job.command(), unexpected));
+            }
         }
+    }
+
+    Snapshot snapshot() {
+        finishEvent();
         var progress = new ByteWriter();
         slice.writeProgress(progress);
         ownership.writeProgress(progress);
@@ -228,7 +276,10 @@ public final class TenantReplica implements WorkScheduler.Worker {
                 Part.SLICE.label(Snapshots.of(slice.records().scan())),
                 Part.HOME.label(ownership.snapshotHome()),
                 Part.RUNNING.label(Snapshots.of(running))));
-        for (Job job : jobs) {
+        if (setAsideForGood) {
+            parts.add(Part.SET_ASIDE.label(Snapshots.of(new ByteWriter().string(Objects.requireNonNull(whySetAside)))));
+        }
+        for (Job job : jobs.all()) {
             var command = new ByteWriter(job.command().byteSize());
             job.command().writeTo(command);
             parts.add(Part.COMMAND.label(Snapshots.of(command)));
@@ -249,20 +300,27 @@ public final class TenantReplica implements WorkScheduler.Worker {
             case SLICE -> slice.records().apply(in.raw(in.remaining()));
             case HOME -> ownership.restoreHome(in.raw(in.remaining()));
             case RUNNING -> runner.readProgress(in);
-            case COMMAND -> enqueue(Command.read(in), Long.MIN_VALUE);
+            case COMMAND -> jobs.add(Command.read(in), Long.MIN_VALUE);
+            case SET_ASIDE -> setAsideForGood(in.string());
         }
     }
 
     /** Returns the work done. */
     private long step(long budget) {
-        Job job = jobs.getFirst();
         long tableBytes = memory.usedBytes();
+        Job job = Objects.requireNonNull(jobs.next());
+        if (failedBeforeReload != null && failedBeforeReload.is(job.command())) {
+            stopAt(failedBeforeReload);
+            return 1;
+        }
         try {
             if (runner.step(job.command(), budget, job.logFreshAt())) {
-                dequeue().complete(runner.takeOutcomes());
+                dequeue(job).complete(runner.takeOutcomes());
             }
         } catch (ServiceException refused) {
-            dequeue().completeExceptionally(refused);
+            dequeue(job).completeExceptionally(refused);
+        } catch (RuntimeException unexpected) {
+            stopAt(shard.containment().contain(job.command(), unexpected));
         }
         long work = runner.takeWork();
         uncountedWork += work;
@@ -283,22 +341,33 @@ public final class TenantReplica implements WorkScheduler.Worker {
         });
     }
 
-    private Job enqueue(Command command, long logFreshAt) {
-        var job = new Job(command, logFreshAt, new CompletableFuture<>());
-        jobs.add(job);
-        scheduler.changeBacklog(command.byteSize());
-        return job;
-    }
-
-    private CompletableFuture<List<Outcomes>> dequeue() {
-        Job job = jobs.removeFirst();
-        jobsDone++;
-        scheduler.changeBacklog(-job.command().byteSize());
+    private CompletableFuture<List<Outcomes>> dequeue(Job job) {
+        jobs.removeNext();
         waiters.recheck();
         return job.result();
     }
 
-    private record Job(Command command, long logFreshAt, CompletableFuture<List<Outcomes>> result) {}
+    private void stopAt(FailedCommand failed) {
+        if (!setAsideForGood) {
+            whySetAside = failed.cause();
+            shard.noteSetAside(this);
+        }
+        park(setAsideFailure());
+    }
+
+    private void setAsideForGood(String cause) {
+        if (!setAsideForGood) {
+            setAsideForGood = true;
+            whySetAside = cause;
+            shard.noteSetAside(this);
+        }
+    }
+
+    private void park(ServiceException why) {
+        scheduler.forget(this);
+        waiters.close();
+        jobs.park(why);
+    }
 
     /** The kinds of checkpoint chunk, in the order written. The ordinal is stored. */
     private enum Part {
@@ -306,7 +375,8 @@ public final class TenantReplica implements WorkScheduler.Worker {
         SLICE,
         HOME,
         RUNNING,
-        COMMAND;
+        COMMAND,
+        SET_ASIDE;
 
         Snapshot label(Snapshot part) {
             return Snapshots.labelled(new ByteWriter(1).constant(this), part);

@@ -43,6 +43,11 @@ public final class HomeOwnership {
         return phase == Phase.LEAVING ? home : null;
     }
 
+    /** The number of the last move of the home to or from this shard. */
+    public long lastMove() {
+        return moves.completedSerial();
+    }
+
     public int successor() {
         return successor;
     }

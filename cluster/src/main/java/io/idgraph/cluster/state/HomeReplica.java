@@ -14,6 +14,7 @@ import io.idgraph.wire.ByteWriter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -157,6 +158,34 @@ public final class HomeReplica {
                     "position " + position + " was lost when the tenant went back to an earlier state; "
                             + "start again from an export");
         }
+    }
+
+    /** The entries of another tenant's log that come next follow {@code after} there, and begin past {@code before}. */
+    public void prepareReplay(long after, long before) {
+        if (after != rules.position()) {
+            throw outdated();
+        }
+        Leap leap = Leap.between(after, before);
+        if (leap == null && before != after) {
+            throw new ServiceException(Failure.GONE, "the log lacks what follows position " + after);
+        }
+        pendingLeap = leap;
+    }
+
+    /** By shard, the epochs that its slice can be at, oldest first: the last one delivered, and those still owed. */
+    public SortedMap<Integer, List<Long>> epochsPossible() {
+        SortedMap<Integer, List<Long>> epochs = new TreeMap<>();
+        for (Outbox outbox : recent.outboxes()) {
+            outbox.writeSets()
+                    .forEach((slice, bytes) -> epochs.computeIfAbsent(
+                                    slice,
+                                    _ -> new ArrayList<>(List.of(
+                                            WriteSet.read(new ByteReader(bytes)).afterEpoch())))
+                            .add(outbox.epoch()));
+        }
+        view.placement().shards().forEach(slice -> epochs.putIfAbsent(slice, List.of(view.epochOf(slice))));
+        epochs.values().removeIf(possible -> possible.getFirst() == WriteSet.UNSTATED);
+        return epochs;
     }
 
     /** To be called before anything that takes a position. */

@@ -4,6 +4,8 @@ import io.idgraph.graph.state.Home;
 import io.idgraph.replication.Counters;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How far a tenant's counters jump once its shard has lost entries, so that nothing which clients or other shards may
@@ -18,6 +20,24 @@ public record Leap(long seconds) {
     // After 2^30 seconds these fill a quarter of the positions below 2^53, and half of the IDs.
     private static final long POSITIONS_PER_SECOND = 1L << 21;
     private static final long IDS_PER_SECOND = 1L << 15;
+    /** The IDs of this second lie beyond those of eight leaps under a wrong clock. */
+    private static final long SECONDS_PAST_FIXED_LEAPS = 8 * LEAST / IDS_PER_SECOND;
+
+    /** For a tenant that takes over from one that had reached this position, and may have given out more. */
+    public static long firstPositionAfter(long position, long wallMillis) {
+        long seconds = Math.max(
+                Counters.secondsSince2025(wallMillis),
+                Math.max(position / POSITIONS_PER_SECOND, SECONDS_PAST_FIXED_LEAPS));
+        return (seconds + 1) * POSITIONS_PER_SECOND + 1;
+    }
+
+    /** The leap that left this gap in a log, or null if none can have. */
+    static @Nullable Leap between(long from, long to) {
+        return Stream.of(new Leap(to / POSITIONS_PER_SECOND), new Leap(0))
+                .filter(leap -> leap.pastPosition(from) == to)
+                .findFirst()
+                .orElse(null);
+    }
 
     public static Leap read(ByteReader in) {
         return new Leap(in.varint());

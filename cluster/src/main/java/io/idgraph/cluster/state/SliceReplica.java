@@ -10,6 +10,7 @@ import io.idgraph.rpc.ServiceException;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import io.idgraph.wire.MalformedException;
+import java.util.List;
 
 /** A tenant's records on one shard, and how far they have got. */
 public final class SliceReplica {
@@ -39,6 +40,11 @@ public final class SliceReplica {
 
     public boolean has(long epoch) {
         return epoch <= epoch() && !wasLeaptOver(epoch);
+    }
+
+    /** Whether it is at one of these epochs of its home's, or has gone on from the last of them. */
+    public boolean isAtOrPast(List<Long> epochs) {
+        return epochs.contains(epoch()) || has(epochs.getLast());
     }
 
     /** The tenant's position when these records last changed. */

@@ -20,6 +20,11 @@ public final class Snapshots {
         return of(scan::next, scan::close);
     }
 
+    /** For a state that must not be saved: whoever reads this has to be stopped. */
+    public static Snapshot endless() {
+        return of(() -> new byte[0], () -> {});
+    }
+
     public static Snapshot onClose(Runnable action) {
         return of(() -> null, action);
     }

@@ -10,6 +10,14 @@ import java.util.List;
  * @param home a shard that is, or once was, the home; a former home names its successor
  */
 public record TenantEntry(int id, String name, long seed, int home, int wantedHome, List<Integer> wantedShards) {
+    /** Ends a stand-in's name. No other name can have it. */
+    public static final String STAND_IN_SUFFIX = "~";
+
+    /** Whether it is being built to replace another tenant. Clients cannot reach it, and it is left where it is. */
+    public boolean isStandIn() {
+        return name.endsWith(STAND_IN_SUFFIX);
+    }
+
     /** Whether its only slice should be on its home. */
     public boolean isMeantToBeWhole() {
         return wantedShards.size() == 1 && wantedShards.getFirst() == home;

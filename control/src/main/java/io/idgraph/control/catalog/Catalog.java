@@ -9,6 +9,7 @@ import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -35,6 +36,7 @@ public final class Catalog {
     private final NavigableMap<Integer, ShardEntry> groups = new TreeMap<>();
     private final NavigableMap<Integer, TenantRecord> tenants = new TreeMap<>();
     private final Map<String, TenantRecord> tenantsByName = new ConcurrentHashMap<>();
+    private final Map<String, TenantRecord> standInsByName = new HashMap<>();
     private final ApiKeys keys = new ApiKeys();
     private final Deque<Change> recent = new ArrayDeque<>();
     private int storedFormat = FORMAT;
@@ -119,6 +121,12 @@ public final class Catalog {
         return tenants.get(id);
     }
 
+    public @Nullable TenantRecord standInFor(int tenantId) {
+        TenantRecord tenant = tenant(tenantId);
+        return tenant == null ? null : standInsByName.get(tenant.entry().name() + TenantEntry.STAND_IN_SUFFIX);
+    }
+
+    /** Never a stand-in. */
     public @Nullable TenantRecord tenant(String name) {
         return tenantsByName.get(name);
     }
@@ -160,6 +168,8 @@ public final class Catalog {
                     put(old.withWish(home, shards));
                 }
             }
+            case Change.StandInAsked(int id, int inPlaceOf) -> makeStandIn(id, inPlaceOf);
+            case Change.TenantReplaced(int id, int standIn) -> replace(id, standIn);
             case Change.KeyCreated(var key) -> keys.add(key);
             case Change.KeyRevoked(var hash) -> keys.revoke(hash);
         }
@@ -206,8 +216,36 @@ public final class Catalog {
         }
     }
 
+    private void makeStandIn(int tenantId, int inPlaceOf) {
+        TenantRecord tenant = tenant(tenantId);
+        TenantRecord earlier = standInFor(tenantId);
+        if (tenant != null
+                && inPlaceOf == (earlier == null ? 0 : earlier.entry().id())) {
+            TenantEntry old = tenant.entry();
+            int home = old.wantedHome();
+            var entry = new TenantEntry(
+                    nextId(tenants), old.name() + TenantEntry.STAND_IN_SUFFIX, old.seed(), home, home, List.of(home));
+            tenants.remove(inPlaceOf);
+            put(new TenantRecord(entry, 1, 0));
+        }
+    }
+
+    private void replace(int tenantId, int standInId) {
+        TenantRecord tenant = tenant(tenantId);
+        TenantRecord standIn = standInFor(tenantId);
+        if (tenant != null && standIn != null && standIn.entry().id() == standInId) {
+            TenantEntry made = standIn.entry();
+            tenants.remove(tenantId);
+            standInsByName.remove(made.name());
+            var entry = new TenantEntry(
+                    standInId, tenant.entry().name(), made.seed(), made.home(), made.home(), List.of(made.home()));
+            put(new TenantRecord(entry, tenant.partitions(), 0));
+        }
+    }
+
     private void put(TenantRecord tenant) {
         tenants.put(tenant.entry().id(), tenant);
-        tenantsByName.put(tenant.entry().name(), tenant);
+        (tenant.entry().isStandIn() ? standInsByName : tenantsByName)
+                .put(tenant.entry().name(), tenant);
     }
 }

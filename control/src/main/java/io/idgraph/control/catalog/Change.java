@@ -34,6 +34,12 @@ public sealed interface Change {
 
     record PlacementWanted(int tenant, int home, List<Integer> shards) implements Change {}
 
+    /** Makes a stand-in for the tenant, if the one that it has is {@code inPlaceOf}, or if it has none and that is 0. */
+    record StandInAsked(int tenant, int inPlaceOf) implements Change {}
+
+    /** The tenant ends, and its stand-in takes its name. */
+    record TenantReplaced(int tenant, int standIn) implements Change {}
+
     record KeyCreated(KeyEntry key) implements Change {}
 
     record KeyRevoked(KeyHash hash) implements Change {}
@@ -53,6 +59,8 @@ public sealed interface Change {
             case 9 -> new KeyCreated(KeyEntry.readUnnamed(in));
             case 10 -> new KeyRevoked(KeyHash.read(in));
             case 11 -> new KeyCreated(KeyEntry.read(in));
+            case 20 -> new StandInAsked(in.smallVarint(), in.smallVarint());
+            case 21 -> new TenantReplaced(in.smallVarint(), in.smallVarint());
             default -> throw new MalformedException("unknown catalog change " + tag);
         };
     }
@@ -77,6 +85,10 @@ public sealed interface Change {
             case PlacementWanted(int tenant, int home, var shards) ->
                 Lists.writeShards(shards, out.u8(8).varint(tenant).varint(home));
             case KeyCreated(var key) -> key.writeTo(out.u8(11));
+            case StandInAsked(int tenant, int inPlaceOf) ->
+                out.u8(20).varint(tenant).varint(inPlaceOf);
+            case TenantReplaced(int tenant, int standIn) ->
+                out.u8(21).varint(tenant).varint(standIn);
             case KeyRevoked(var hash) -> hash.writeTo(out.u8(10));
         }
     }

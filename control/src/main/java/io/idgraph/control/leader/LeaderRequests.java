@@ -52,6 +52,7 @@ public final class LeaderRequests {
         return switch (ask) {
             case ENSURE_TENANT -> ensureTenant(in.string(), in.smallVarint());
             case CREATE_KEY -> createKey(KeyEntry.read(in));
+            case RECOVER_TENANT -> commit(Change.read(in));
             case REVOKE_KEY -> commit(new Change.KeyRevoked(KeyHash.read(in)));
             case DECOMMISSION -> commit(new Change.NodeDraining(in.string()));
             default -> CompletableFuture.completedFuture(null);

@@ -26,6 +26,7 @@ public enum Ask {
     REFRESH,
     HEARTBEAT,
     ENSURE_TENANT,
+    RECOVER_TENANT,
     CREATE_KEY,
     REVOKE_KEY,
     DECOMMISSION,

@@ -63,7 +63,10 @@ public final class LocalAdministration implements Administration {
 
     @Override
     public List<TenantEntry> cachedTenants() {
-        return copy.catalog().tenants().stream().map(TenantRecord::entry).toList();
+        return copy.catalog().tenants().stream()
+                .map(TenantRecord::entry)
+                .filter(tenant -> !tenant.isStandIn())
+                .toList();
     }
 
     @Override

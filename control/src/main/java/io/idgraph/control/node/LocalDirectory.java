@@ -2,6 +2,7 @@ package io.idgraph.control.node;
 
 import io.idgraph.control.api.Directory;
 import io.idgraph.control.api.TenantEntry;
+import io.idgraph.control.catalog.Change;
 import io.idgraph.control.catalog.ShardEntry;
 import io.idgraph.control.catalog.TenantRecord;
 import io.idgraph.control.message.Ask;
@@ -9,6 +10,7 @@ import io.idgraph.control.placement.Sizing;
 import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.ServiceException;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -71,6 +73,52 @@ public final class LocalDirectory implements Directory {
         }
         return link.askLeader(Ask.ENSURE_TENANT, out -> out.string(name).varint(partitions), deadline)
                 .thenApply(_ -> require(name));
+    }
+
+    @Override
+    public @Nullable TenantEntry standInFor(TenantEntry tenant) {
+        return entryOf(copy.catalog().standInFor(tenant.id()));
+    }
+
+    @Override
+    public CompletableFuture<TenantEntry> ensureStandIn(TenantEntry tenant, boolean afresh, long deadline) {
+        return link.refresh(deadline)
+                .thenCompose(_ -> {
+                    TenantEntry known = standInFor(tenant);
+                    return known != null && !afresh
+                            ? CompletableFuture.completedFuture(null)
+                            : commit(new Change.StandInAsked(tenant.id(), known == null ? 0 : known.id()), deadline);
+                })
+                .thenApply(
+                        _ -> Optional.ofNullable(standInFor(tenant)).orElseThrow(LocalDirectory::recoveredElsewhere));
+    }
+
+    @Override
+    public CompletableFuture<Void> replace(TenantEntry tenant, TenantEntry standIn, long deadline) {
+        return commit(new Change.TenantReplaced(tenant.id(), standIn.id()), deadline)
+                .thenCompose(_ -> {
+                    if (require(tenant.name()).id() != standIn.id()) {
+                        throw recoveredElsewhere();
+                    }
+                    return link.spreadToAll();
+                });
+    }
+
+    /** Only a stand-in shares a seed, and its ID is always the higher. */
+    @Override
+    public boolean isReplaced(int id, long seed) {
+        return cachedTenant(id) == null
+                && copy.catalog().tenants().stream()
+                        .map(TenantRecord::entry)
+                        .anyMatch(later -> later.seed() == seed && later.id() > id);
+    }
+
+    private CompletableFuture<Void> commit(Change change, long deadline) {
+        return link.askLeader(Ask.RECOVER_TENANT, change::writeTo, deadline).thenAccept(_ -> {});
+    }
+
+    private static ServiceException recoveredElsewhere() {
+        return new ServiceException(Failure.CONFLICT, "another call has been recovering the tenant meanwhile");
     }
 
     TenantEntry require(String name) {

@@ -139,13 +139,18 @@ public final class Home implements AutoCloseable {
         if (objectionTo(change) != null) {
             return false;
         }
+        replacePolicy(change.applyTo(policyBefore(change)));
+        return true;
+    }
+
+    /** Takes the next position, and checks nothing. For replaying a log, which has whole policies. */
+    public void replacePolicy(Policy next) {
         counters.position++;
-        setPolicy(change.applyTo(policyBefore(change)));
+        setPolicy(next);
         if (!policy.autoRepair()) {
             blocklist.forgetSuspects();
             repairs.clear();
         }
-        return true;
     }
 
     public boolean needsRepair() {

@@ -17,8 +17,6 @@ final class Reopening {
     private static final int TERM_LEAP = 1 << 16;
     private static final long INDEX_LEAP = 1L << 40;
 
-    private static final long START_OF_2025_SECONDS = 1_735_689_600;
-    private static final int SECONDS_MAX = 1 << 30;
     private static final long INDEXES_PER_SECOND = 1L << 24;
 
     private final GroupStore store;
@@ -32,7 +30,7 @@ final class Reopening {
         this.store = store;
         this.applier = applier;
         this.checkpoints = checkpoints;
-        seconds = Math.clamp(context.loop().wallMillis() / 1000 - START_OF_2025_SECONDS, 0, SECONDS_MAX);
+        seconds = Counters.secondsSince2025(context.loop().wallMillis());
         int term = Math.toIntExact(Counters.leap(survivors.present().highestTerm(), seconds, TERM_LEAP));
         long index = Counters.leap(store.log().lastIndex(), seconds * INDEXES_PER_SECOND, INDEX_LEAP);
         position = new CommitPoint(new EntryId(term, index), survivors.reopenedMembers());

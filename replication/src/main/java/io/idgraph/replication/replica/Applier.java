@@ -99,6 +99,16 @@ final class Applier implements AppliedState {
         stopLoading();
     }
 
+    void reloadSoon() {
+        StateMachine unwanted = machine;
+        context.loop().execute(() -> {
+            if (unwanted != null && unwanted.equals(machine)) {
+                discard();
+                wake();
+            }
+        });
+    }
+
     private boolean hasWork() {
         return !isStranded() && (machine() == null || index < targetIndex());
     }

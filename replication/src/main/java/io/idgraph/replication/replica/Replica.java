@@ -327,6 +327,10 @@ final class Replica implements RaftOwner, CheckpointOwner, RecoveryOwner {
         leadership.wake();
     }
 
+    void reloadState() {
+        applier.reloadSoon();
+    }
+
     void machineClosing() {
         checkpoints.cancelWriting();
         freshness.forget();

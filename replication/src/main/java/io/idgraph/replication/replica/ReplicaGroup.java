@@ -102,6 +102,11 @@ final class ReplicaGroup implements Group {
     }
 
     @Override
+    public void reloadState() {
+        replica.reloadState();
+    }
+
+    @Override
     public void transferLeadership(String node) {
         Leadership leadership = replica.openLeadership();
         if (leadership != null) {

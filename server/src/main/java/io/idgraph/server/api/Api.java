@@ -168,6 +168,7 @@ public final class Api implements Application {
             case NOT_FOUND -> new HttpError(404, "not_found", message);
             case CONFLICT -> new HttpError(409, "conflict", message);
             case POSITION_AHEAD -> new HttpError(409, "position_ahead", message);
+            case SET_ASIDE -> new HttpError(503, "set_aside", message);
             case GONE -> new HttpError(410, "gone", message);
             case TOO_LARGE -> HttpError.tooLarge(message);
             case OVERLOADED -> HttpError.overloaded(message);

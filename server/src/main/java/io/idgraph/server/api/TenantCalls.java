@@ -1,5 +1,6 @@
 package io.idgraph.server.api;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.idgraph.cluster.api.TenantInfo;
 import io.idgraph.graph.policy.PolicyChange;
 import io.idgraph.server.http.Response;
@@ -15,6 +16,7 @@ record TenantCalls(Tenants tenants) {
         return List.of(
                 Route.of(HttpMethod.PUT, Route.TENANT, Access.TENANT_ADMIN, this::put),
                 Route.get(Route.TENANT, Access.READ, this::describe),
+                Route.post(Route.TENANT + "/recover", Access.CLUSTER_ADMIN, this::recover),
                 Route.get(Route.TENANT + "/refusals", Access.READ, this::refusals));
     }
 
@@ -28,6 +30,18 @@ record TenantCalls(Tenants tenants) {
 
     private CompletableFuture<Response> describe(Call call) {
         return tenants.onLoop(call, tenants.service()::describe).thenApply(info -> tenant(call, info));
+    }
+
+    /** The field is required, so that the caller says what may become of the tenant's data. */
+    private CompletableFuture<Response> recover(Call call) {
+        JsonNode discard = JsonBody.read(call, List.of("discard")).path("discard");
+        JsonBody.require(discard.isBoolean(), "discard must be true or false");
+        return tenants.onLoop(call, tenant -> tenants.service().recover(tenant, discard.booleanValue()))
+                .thenApply(progress -> Response.json(json -> {
+                    json.writeBooleanField("done", progress.done());
+                    json.writeNumberField("position", progress.position());
+                    json.writeNumberField("log_end", progress.logEnd());
+                }));
     }
 
     private CompletableFuture<Response> refusals(Call call) {

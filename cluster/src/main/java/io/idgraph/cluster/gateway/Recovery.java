@@ -1,0 +1,145 @@
+package io.idgraph.cluster.gateway;
+
+import io.idgraph.cluster.api.RecoveryProgress;
+import io.idgraph.cluster.history.HistoryRecord;
+import io.idgraph.cluster.history.HistoryRequest;
+import io.idgraph.cluster.history.LogEntry;
+import io.idgraph.cluster.recovery.LogEnd;
+import io.idgraph.cluster.state.Address;
+import io.idgraph.cluster.state.Leap;
+import io.idgraph.cluster.state.TenantRef;
+import io.idgraph.control.api.Directory;
+import io.idgraph.control.api.TenantEntry;
+import io.idgraph.graph.policy.Policy;
+import io.idgraph.platform.Loop;
+import io.idgraph.rpc.Failure;
+import io.idgraph.rpc.Futures;
+import io.idgraph.rpc.GroupCalls;
+import io.idgraph.rpc.Method;
+import io.idgraph.rpc.ServiceException;
+import io.idgraph.wire.ByteReader;
+import io.idgraph.wire.ByteWriter;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+
+/**
+ * Brings back a tenant that is set aside. Its log is replayed into a <em>stand-in</em> with the same seed, which gives
+ * the same positions and profile IDs, and the stand-in then takes its name. All progress is in the stand-in, so any node
+ * can carry on where another call stopped.
+ */
+record Recovery(
+        Loop loop,
+        Directory directory,
+        HomeRouter router,
+        GroupCalls groups,
+        HistoryReader history,
+        PolicyWriter.Describer describer) {
+    private static final long REPLAY_MILLIS_PER_CALL = 2_000;
+    private static final int EVENTS_PER_PAGE = 5_000;
+
+    /** With {@code discard} nothing is replayed, so only the policy and the keys are left. */
+    CompletableFuture<RecoveryProgress> advance(TenantEntry tenant, boolean discard, long deadline) {
+        long pauseAt = loop.millis() + REPLAY_MILLIS_PER_CALL;
+        return requireSetAside(tenant, deadline)
+                .thenCompose(_ -> discard || directory.standInFor(tenant) != null
+                        ? CompletableFuture.completedFuture(null)
+                        : page(tenant, 0, deadline))
+                .thenCompose(
+                        _ -> router.toLeader(tenant, Method.STOP_HOME, (out, _) -> out.i64(tenant.seed()), deadline))
+                .thenApply(LogEnd::read)
+                .thenCompose(end -> directory
+                        .ensureStandIn(tenant, discard, deadline)
+                        .thenCompose(standIn -> {
+                            var run = new Run(this, tenant, standIn, end, pauseAt, deadline);
+                            return discard ? run.finish() : run.replay(List.of());
+                        }));
+    }
+
+    /** A home does not know when one of its slices is. */
+    private CompletableFuture<Void> requireSetAside(TenantEntry tenant, long deadline) {
+        return describer
+                .latest(tenant, deadline)
+                .thenCompose(info -> Futures.all(Stream.of(
+                                info.shards(), tenant.wantedShards(), List.of(tenant.wantedHome()))
+                        .flatMap(List::stream)
+                        .distinct()
+                        .map(shard -> groups.toLeader(
+                                shard,
+                                Method.CHECK_SLICE,
+                                new Address(shard, tenant.id()).request().varint(0),
+                                deadline))
+                        .toList()))
+                .handle((_, thrown) -> {
+                    ServiceException failure = thrown == null
+                            ? new ServiceException(
+                                    Failure.CONFLICT, "the tenant is not set aside, so there is nothing to recover")
+                            : ServiceException.of(thrown);
+                    if (failure.failure() != Failure.SET_ASIDE) {
+                        throw failure;
+                    }
+                    return null;
+                });
+    }
+
+    private CompletableFuture<List<HistoryRecord>> page(TenantEntry tenant, long after, long deadline) {
+        return history.page(tenant, new HistoryRequest(false, after, EVENTS_PER_PAGE), deadline)
+                .exceptionallyCompose(Recovery::explainMissingLog);
+    }
+
+    /** A part of the log could bring back a link whose retraction it lacks, so it is all or nothing. */
+    private static <T> CompletableFuture<T> explainMissingLog(Throwable thrown) {
+        ServiceException failure = ServiceException.of(thrown);
+        return switch (failure.failure()) {
+            case GONE, UNKNOWN_TENANT ->
+                ServiceException.failed(
+                        Failure.CONFLICT,
+                        "the tenant's log is no longer kept whole, so it cannot be replayed; "
+                                + "with discard the tenant starts empty, and its events can be sent again");
+            case OVERTAKEN -> ServiceException.failed(Failure.UNAVAILABLE, "another call is recovering the tenant");
+            default -> CompletableFuture.failedFuture(failure);
+        };
+    }
+
+    private record Run(
+            Recovery recovery, TenantEntry tenant, TenantEntry standIn, LogEnd end, long pauseAt, long deadline) {
+        CompletableFuture<RecoveryProgress> replay(List<HistoryRecord> records) {
+            return send(records).thenCompose(reached -> {
+                if (reached > end.position()) {
+                    return takeOver(reached);
+                }
+                if (!records.isEmpty() && recovery.loop.millis() >= pauseAt) {
+                    return CompletableFuture.completedFuture(new RecoveryProgress(false, reached, end.position()));
+                }
+                return recovery.page(tenant, reached, deadline)
+                        .thenCompose(next -> next.isEmpty() ? finish() : replay(next));
+            });
+        }
+
+        /** The last entry repeats the policy beyond a leap, so nothing that the old tenant gave out comes again. */
+        CompletableFuture<RecoveryProgress> finish() {
+            Policy policy = Objects.requireNonNullElse(end.policy(), Policy.DEFAULT);
+            long position = Leap.firstPositionAfter(end.position(), recovery.loop.wallMillis());
+            var last = new HistoryRecord(
+                    tenant.id(), position, 1, LogEntry.encode(policy, false).reader());
+            return send(List.of(last)).thenCompose(this::takeOver);
+        }
+
+        private CompletableFuture<RecoveryProgress> takeOver(long position) {
+            return recovery.directory
+                    .replace(tenant, standIn, deadline)
+                    .thenApply(_ -> new RecoveryProgress(true, position, end.position()));
+        }
+
+        private CompletableFuture<Long> send(List<HistoryRecord> records) {
+            ByteWriter request =
+                    new TenantRef(standIn.id(), standIn.seed()).writeTo(new ByteWriter().varint(standIn.home()));
+            return recovery.groups
+                    .toLeader(
+                            standIn.home(), Method.REPLAY_LOG, request.list(records, HistoryRecord::writeTo), deadline)
+                    .thenApply(ByteReader::varint)
+                    .exceptionallyCompose(Recovery::explainMissingLog);
+        }
+    }
+}

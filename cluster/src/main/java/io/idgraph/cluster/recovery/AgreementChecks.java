@@ -1,0 +1,90 @@
+package io.idgraph.cluster.recovery;
+
+import io.idgraph.cluster.epoch.LeaderContext;
+import io.idgraph.cluster.shard.Shard;
+import io.idgraph.cluster.shard.Shards;
+import io.idgraph.cluster.shard.TenantReplica;
+import io.idgraph.cluster.state.Address;
+import io.idgraph.cluster.state.HomeOwnership;
+import io.idgraph.cluster.state.HomeReplica;
+import io.idgraph.cluster.state.TenantRef;
+import io.idgraph.rpc.Calls;
+import io.idgraph.rpc.Futures;
+import io.idgraph.rpc.Method;
+import io.idgraph.wire.ByteReader;
+import io.idgraph.wire.ByteWriter;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Finds the tenants whose shards have gone back to different moments, and sets them aside. Nothing else would: a read or
+ * a write just waits for an epoch that a slice will never have.
+ */
+public record AgreementChecks(LeaderContext context, Shards shards) {
+    private static final long PERIOD_MILLIS = 5_000;
+
+    public void start(Calls calls) {
+        calls.serve(Method.CHECK_SLICE, (_, in) -> answerForSlice(Address.read(in), in.list(ByteReader::varint)));
+        calls.serve(
+                Method.CHECK_SUCCESSOR,
+                (_, in) -> answerForSuccessor(in.smallVarint(), TenantRef.read(in), in.varint()));
+        context.loop().every(PERIOD_MILLIS, () -> List.copyOf(shards.all()).forEach(this::check));
+    }
+
+    private void check(Shard shard) {
+        if (!shard.group().isLeader()) {
+            return;
+        }
+        for (TenantReplica tenant : List.copyOf(shard.tenants())) {
+            if (tenant.whySetAside() != null) {
+                continue;
+            }
+            HomeOwnership ownership = tenant.ownership();
+            HomeReplica home = ownership.active();
+            if (home != null && !home.isWhole()) {
+                home.epochsPossible().forEach((slice, epochs) -> checkSlice(shard, tenant.ref(), slice, epochs));
+            } else if (ownership.hasHandedOver() && ownership.leaving() == null) {
+                ByteWriter request = new ByteWriter().varint(ownership.successor());
+                Futures.detach(context.groups()
+                        .toLeader(
+                                ownership.successor(),
+                                Method.CHECK_SUCCESSOR,
+                                tenant.ref().writeTo(request).varint(ownership.lastMove()),
+                                context.deadline()));
+            }
+        }
+    }
+
+    private void checkSlice(Shard shard, TenantRef tenant, int slice, List<Long> epochs) {
+        ByteWriter request = new Address(slice, tenant.id()).request().list(epochs, (epoch, out) -> out.varint(epoch));
+        Futures.detach(context.groups()
+                .toLeader(slice, Method.CHECK_SLICE, request, context.deadline())
+                .thenCompose(agrees -> agrees.bool()
+                        ? CompletableFuture.completedFuture(null)
+                        : shard.setAside(
+                                tenant,
+                                "shards " + shard.id() + " and " + slice + " have gone back to different moments")));
+    }
+
+    /** With no epochs named, it only fails if the tenant is set aside here. */
+    private CompletableFuture<ByteWriter> answerForSlice(Address address, List<Long> epochs) {
+        return shards.leader(address.shard())
+                .latestIfAny(address.tenant())
+                .thenApply(tenant -> new ByteWriter()
+                        .bool(epochs.isEmpty()
+                                || tenant.map(here -> here.slice().isAtOrPast(epochs))
+                                        .orElse(epochs.getFirst() == 0)));
+    }
+
+    /** The former home has let go of its copy, so this shard had committed the move. */
+    private CompletableFuture<ByteWriter> answerForSuccessor(int shardId, TenantRef ref, long move) {
+        Shard shard = shards.leader(shardId);
+        return shard.latestIfAny(ref.id())
+                .thenCompose(tenant -> tenant.map(TenantReplica::ownership)
+                                .filter(here -> here.active() != null || here.lastMove() >= move)
+                                .isPresent()
+                        ? CompletableFuture.completedFuture(null)
+                        : shard.setAside(ref, "its home was lost with the last entries of shard " + shardId))
+                .thenApply(_ -> new ByteWriter());
+    }
+}

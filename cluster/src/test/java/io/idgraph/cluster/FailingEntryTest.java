@@ -1,0 +1,179 @@
+package io.idgraph.cluster;
+
+import static io.idgraph.cluster.TestCluster.CALL_MILLIS;
+import static io.idgraph.cluster.TestCluster.identifiers;
+import static io.idgraph.cluster.TestCluster.link;
+import static io.idgraph.cluster.TestCluster.operator;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.idgraph.cluster.api.Query;
+import io.idgraph.cluster.history.LogEntry;
+import io.idgraph.cluster.shard.Command;
+import io.idgraph.cluster.shard.ShardSettings;
+import io.idgraph.cluster.state.TenantRef;
+import io.idgraph.control.api.ControlSettings;
+import io.idgraph.control.api.ShardLoad;
+import io.idgraph.control.api.TenantEntry;
+import io.idgraph.graph.event.Event;
+import io.idgraph.graph.event.EventBatch;
+import io.idgraph.graph.event.Op;
+import io.idgraph.graph.result.Change;
+import io.idgraph.platform.Beat;
+import io.idgraph.replication.Group;
+import io.idgraph.replication.ReplicationSettings;
+import io.idgraph.rpc.Failure;
+import io.idgraph.simulated.Machine;
+import io.idgraph.wire.ByteWriter;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A committed entry that throws halfway through, as a bug in the rules would. */
+class FailingEntryTest {
+    private final TestCluster cluster = new TestCluster(new NodeSettings(
+            ReplicationSettings.tiny(),
+            ControlSettings.defaults(),
+            ShardSettings.tiny().withEventsKept(1_000),
+            Beat.Settings.DEFAULT));
+
+    @Test
+    void itsTenantIsSetAsideOnEveryReplicaAndStartWhileNeighboursAreServed() {
+        TenantEntry tenant = cluster.put("t", 1);
+        TenantEntry neighbour = neighbourOf(tenant);
+        long acknowledged =
+                cluster.write("n0", tenant, link(1, "cookie:a", "cookie:b")).position(0);
+
+        commitBrokenBatch(tenant);
+
+        for (int start = 0; start < 3; start++) {
+            for (int i = 0; i < 100; i++) {
+                cluster.write("n1", neighbour, link(1, "cookie:n" + i)); // Enough for checkpoints.
+            }
+            cluster.awaitSetAside(true);
+            for (String node : List.of("n0", "n1", "n2")) {
+                var query = Query.resolve(identifiers("cookie:a"), true);
+                var batch = EventBatch.of(List.of(link(2, "cookie:c")));
+                assertThat(cluster.failureOf(node, service -> service.read(tenant, query, 0, CALL_MILLIS)))
+                        .isEqualTo(Failure.SET_ASIDE);
+                assertThat(cluster.failureOf(node, service -> service.write(tenant, "", batch)))
+                        .isEqualTo(Failure.SET_ASIDE);
+                assertThat(cluster.node(node).problems())
+                        .anyMatch(problem -> problem.message().endsWith("idgraph tenant recover t"));
+            }
+            cluster.nodeMachines().forEach(Machine::kill);
+            cluster.startStopped();
+        }
+
+        cluster.awaitSetAside(true);
+        cluster.world.runFor(2_000);
+        assertThat(cluster.recover(tenant, false).logEnd())
+                .as("nothing of the entry is left")
+                .isEqualTo(acknowledged);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 4})
+    void recoveryGivesTheSameLogChangesAndIdsAndFreesTheOldRecords(int partitions) {
+        TenantEntry tenant = cluster.put("t", partitions);
+        var random = new SplittableRandom(1);
+        for (int i = 0; i < 200; i++) {
+            String login = "login:u" + random.nextInt(30);
+            String cookie = "cookie:c" + random.nextInt(30);
+            cluster.write(
+                    "n0",
+                    tenant,
+                    link(i, login, cookie),
+                    operator(Op.UNLINK, "u" + i, i, login, "cookie:c" + random.nextInt(30)));
+        }
+        cluster.world.runFor(2_000);
+        List<LogEntry> log = cluster.log("n0", tenant, 0, 10_000);
+        List<Change> changes = changesOf(tenant);
+        long leastBytesBefore =
+                loadsOf(tenant).mapToLong(ShardLoad.TenantLoad::bytes).min().orElseThrow();
+        assertThat(cluster.failureOf("n0", service -> service.recover(tenant, true)))
+                .isEqualTo(Failure.CONFLICT);
+        commitBrokenBatch(tenant);
+        cluster.awaitSetAside(true);
+
+        cluster.recover(tenant, false);
+
+        TenantEntry recovered = cluster.call("n2", service -> service.tenant("t"));
+        assertThat(cluster.log("n2", recovered, 0, 10_000)).startsWith(log.toArray(LogEntry[]::new));
+        assertThat(changesOf(recovered)).startsWith(changes.toArray(Change[]::new));
+        cluster.awaitSetAside(false);
+        cluster.world.runFor(6_000);
+        assertThat(loadsOf(tenant)).allMatch(load -> load.homeMoves() == -1 && load.bytes() < leastBytesBefore);
+    }
+
+    @Test
+    void aTenantWhoseLogHasExpiredCanOnlyBeEmptied() {
+        TenantEntry tenant = cluster.put("t", 1);
+        long last = 0;
+        for (int batch = 0; batch < 30; batch++) {
+            String prefix = "cookie:" + "long-".repeat(90) + batch + "-";
+            last = cluster.write(
+                            "n0",
+                            tenant,
+                            IntStream.range(0, 100)
+                                    .mapToObj(i -> link(1, prefix + i))
+                                    .toArray(Event[]::new))
+                    .position(99);
+            cluster.world.runFor(1_000);
+        }
+        commitBrokenBatch(tenant);
+        cluster.awaitSetAside(true);
+
+        assertThat(cluster.failureOf("n0", service -> service.recover(tenant, false)))
+                .isEqualTo(Failure.CONFLICT);
+        assertThat(cluster.recover(tenant, true).position()).isGreaterThan(last);
+
+        TenantEntry emptied = cluster.call("n2", service -> service.tenant("t"));
+        assertThat(cluster.call("n2", service -> service.describe(emptied))
+                        .counts()
+                        .identifiers())
+                .isZero();
+        cluster.awaitSetAside(false);
+    }
+
+    private Stream<ShardLoad.TenantLoad> loadsOf(TenantEntry tenant) {
+        return cluster.node("n0").loads().stream()
+                .flatMap(shard -> shard.tenants().stream())
+                .filter(load -> load.tenant() == tenant.id());
+    }
+
+    private List<Change> changesOf(TenantEntry tenant) {
+        return cluster.call("n0", service -> service.changes(tenant, 0, 10_000));
+    }
+
+    private TenantEntry neighbourOf(TenantEntry tenant) {
+        return IntStream.range(0, 100)
+                .mapToObj(i -> cluster.put("neighbour" + i, 1))
+                .filter(other -> other.home() == tenant.home())
+                .findFirst()
+                .orElseThrow();
+    }
+
+    /** Its first events are sound. A spread tenant's home turns batches down, so that gets a broken epoch. */
+    private void commitBrokenBatch(TenantEntry tenant) {
+        var batch = EventBatch.of(IntStream.range(0, 100)
+                .mapToObj(i -> link(5, "cookie:a", "cookie:half" + i))
+                .toList());
+        byte[] body = new ByteWriter().add(batch::writeTo).toBytes();
+        Arrays.fill(body, body.length - 40, body.length, (byte) 0xFF);
+        boolean whole =
+                cluster.call("n0", service -> service.describe(tenant)).shards().size() == 1;
+        var entry = new ByteWriter().u8(2).constant(whole ? Command.Kind.EVENTS : Command.Kind.REPAIRS_DONE);
+        byte[] sent = whole ? body : new byte[0];
+        new TenantRef(tenant.id(), tenant.seed())
+                .writeTo(entry)
+                .i32(sent.length)
+                .raw(sent);
+        Group home = cluster.node(cluster.leaderOfHome(tenant)).replicas().group(tenant.home());
+        cluster.world.await(home.propose(entry.toBytes()), CALL_MILLIS);
+    }
+}
