@@ -111,6 +111,7 @@ final class ProfileResponder {
                 int goal = ownOnly(profile, profile.members().indexOf(Identifier.read(arguments)));
                 out.bool(goal != IdentifierList.ABSENT);
                 if (goal != IdentifierList.ABSENT) {
+                    profile.members().get(member).writeTo(out);
                     out.list(Links.shortestPath(profile, member, goal, PATH_LINKS_MAX), Link::writeTo);
                 }
             }

@@ -95,8 +95,12 @@ public final class ReadPlanner {
                 Detail.PATH,
                 to.packed(),
                 in -> {
-                    List<Link> links = in.bool() ? in.list(Link::read) : null;
-                    return asOf -> links == null ? Explanation.none(asOf) : Explanation.along(asOf, from, links);
+                    if (!in.bool()) {
+                        return Explanation::none;
+                    }
+                    Identifier start = Identifier.read(in); // As its profile spells it.
+                    List<Link> links = in.list(Link::read);
+                    return asOf -> Explanation.along(asOf, start, links);
                 },
                 Explanation::none);
     }

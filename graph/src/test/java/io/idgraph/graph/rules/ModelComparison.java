@@ -170,6 +170,9 @@ final class ModelComparison {
                                 ? OptionalInt.empty()
                                 : OptionalInt.of(why.links().size()))
                 .isEqualTo(model.distance(one, other));
+        if (why.path() != null) {
+            assertThat(List.of(why.path().getFirst(), why.path().getLast())).map(Identifier::toString).containsExactly(model.shown(one), model.shown(other));
+        }
         assertThat(why.links())
                 .allMatch(link ->
                         model.isLinked(Pair.of(link.a().toString(), link.b().toString())));

@@ -56,7 +56,7 @@ final class Translation {
     }
 
     static Identifier identifier(String text) {
-        return Normaliser.of(Spelling.of("")).parse(text);
+        return text.startsWith("email:") ? Normaliser.of(Spelling.of("")).parse(text) : Identifier.of(text);
     }
 
     static @Nullable List<String> textsOrNull(@Nullable List<Identifier> identifiers) {
