@@ -7,6 +7,7 @@ export interface Event {
   id: string;
   ts?: number;
   identifiers: string[];
+  confirmed?: boolean;
 }
 
 export interface Policy {
@@ -16,6 +17,8 @@ export interface Policy {
   auto_repair: boolean;
   phone_region: string | null;
   partitions: number;
+  confirm_emails: boolean;
+  hashed_emails: boolean;
 }
 
 export type PolicyChange = Partial<Omit<Policy, "limits">> & { limits?: Record<string, number | null> };
@@ -52,6 +55,7 @@ export interface Change<Id = string> {
   from: Id[];
   to: Id[];
   moved: Record<string, Id>;
+  removed?: string[];
 }
 
 export interface TenantInfo extends Policy {

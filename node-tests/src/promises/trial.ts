@@ -18,7 +18,16 @@ const MUST_OCCUR = [
   ...["export reads", "empty pages", "answers with status 0"],
 ];
 export const EVERY_HOLD_AND_REPAIR = [
-  ...["blocked", "profile_size", "edge_limit", "type_limit", "shared", "automatic block", "automatic retry"],
+  ...[
+    "blocked",
+    "profile_size",
+    "edge_limit",
+    "type_limit",
+    "shared",
+    "unconfirmed",
+    "automatic block",
+    "automatic retry",
+  ],
 ];
 
 /** Tenants under recorded load, a series of faults, and a verdict on each promise. */

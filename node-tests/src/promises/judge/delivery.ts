@@ -37,9 +37,15 @@ export function judgeDelivery(history: History, verdict: Verdict): void {
   judgePages(history, verdict);
 }
 
-function keyOf({ op, id, ts, identifiers }: Event): string {
+function keyOf({ op, id, ts, identifiers, confirmed = false }: Event): string {
   const kept = identifiers.filter((identifier) => identifier !== PLACEHOLDER);
-  return JSON.stringify([op, id, op === "link" || op === "unlink" ? ts : null, strongestFirst(kept.map(normalise))]);
+  return JSON.stringify([
+    op,
+    id,
+    ["link", "unlink", "release"].includes(op) ? ts : null,
+    confirmed,
+    strongestFirst(kept.map(normalise)),
+  ]);
 }
 
 function judgeResults(events: Event[], results: Result[], entries: Map<number, LogEntry>, verdict: Verdict): void {

@@ -31,9 +31,9 @@ export class ReadJudge {
     }
     const describe = <Id>(changes: Change<Id>[], name: (id: Id) => string | undefined) =>
       changes
-        .map(({ kind, from, to, moved }) => {
+        .map(({ kind, from, to, moved, removed = [] }) => {
           const moves = Object.entries(moved).map(([identifier, id]) => `${identifier}=${name(id)}`);
-          return `${kind} ${from.map(name).sort()} to ${to.map(name).sort()}: ${moves.sort()}`;
+          return `${kind} ${from.map(name).sort()} to ${to.map(name).sort()}: ${moves.sort()} less ${removed.toSorted()}`;
         })
         .sort();
     const wanted = describe(expected, (id) => this.publicIds.get(id));
@@ -42,24 +42,25 @@ export class ReadJudge {
 
   read({ question, reply }: Exchange, position: number): void {
     const { graph } = this.model;
+    const shown = (identifier: string) => this.model.shown(normalise(identifier));
     const what = `${JSON.stringify(question).slice(0, 150)} at ${position}`;
     const [answer, ...rest] = jsonLines<Profile & { profiles?: (Profile | null)[]; path?: string[] }>(reply.text);
     const found = reply.status === 200 ? answer : undefined;
     this.verdict.count(`${question.kind} reads`);
     switch (question.kind) {
       case "resolve":
-        this.profile(what, found, graph.find(normalise(question.identifier)));
+        this.profile(what, found, graph.find(shown(question.identifier)));
         break;
       case "resolve-many":
         question.identifiers.forEach((identifier, index) => {
-          this.profile(what, answer?.profiles?.[index], graph.find(normalise(identifier)));
+          this.profile(what, answer?.profiles?.[index], graph.find(shown(identifier)));
         });
         break;
       case "profile":
         this.redirect(what, found, question.id);
         break;
       case "explain":
-        this.path(what, found?.path ?? null, normalise(question.from), normalise(question.to));
+        this.path(what, found?.path ?? null, shown(question.from), shown(question.to));
         break;
       case "export":
         this.export(what, rest);

@@ -1,6 +1,6 @@
 import type { EventEntry } from "../api.js";
 import type { Edge } from "../model/graph.js";
-import { typeOf } from "../model/identifiers.js";
+import { keyOf, kindOf } from "../model/identifiers.js";
 import type { Model, Outcome } from "../model/model.js";
 import type { Verdict } from "./verdict.js";
 
@@ -10,7 +10,10 @@ export function isAutomatic(entry: EventEntry): boolean {
   return entry.id.startsWith("auto-");
 }
 
-/** Automatic repair must block every hub and nothing else, and retry what a split has freed. */
+/**
+ * Automatic repair must block every hub and nothing else, and retry what a split has freed. Whether a person's many
+ * partners came fast is left to the statements. Identifiers are kept by {@link keyOf}.
+ */
 export class RepairJudge {
   private readonly partners = new Map<string, Set<string>>();
   private readonly hubs = new Set<string>();
@@ -28,11 +31,11 @@ export class RepairJudge {
       this.judgeAutomatic(entry);
     }
     for (const identifier of entry.op === "unblock" ? entry.identifiers : []) {
-      this.pardoned.add(identifier);
+      this.pardoned.add(keyOf(identifier));
     }
     for (const { ends } of outcome.tried) {
-      this.meet(ends[0], ends[1]);
-      this.meet(ends[1], ends[0]);
+      this.meet(keyOf(ends[0]), keyOf(ends[1]));
+      this.meet(keyOf(ends[1]), keyOf(ends[0]));
     }
     const pieces = outcome.changes.flatMap(({ kind, to }) => (kind === "split" ? to : []));
     const members = pieces.flatMap((id) => this.model.graph.follow(id).members);
@@ -44,7 +47,7 @@ export class RepairJudge {
 
   dropWhatIsNoLongerDue(): void {
     for (const edge of this.awaitingRetry) {
-      if (edge.state !== "held" || this.model.obstacle(edge)) {
+      if (edge.state !== "held" || edge.reason === "unconfirmed" || this.model.obstacle(edge)) {
         this.awaitingRetry.delete(edge);
       }
     }
@@ -64,7 +67,7 @@ export class RepairJudge {
   private judgeAutomatic({ op, identifiers, position }: EventEntry): void {
     this.verdict.count(`automatic ${op}`);
     this.verdict.require("repair", op === "block" || op === "retry", () => `an automatic ${op} at ${position}`);
-    for (const identifier of op === "block" ? identifiers : []) {
+    for (const identifier of op === "block" ? identifiers.map(keyOf) : []) {
       const blocked = `${identifier} was blocked at ${position}`;
       this.verdict.require("repair", this.hubs.has(identifier), () => `${blocked}, but is no hub`);
       this.verdict.require("repair", !this.pardoned.has(identifier), () => `${blocked}, after an unblock`);
@@ -77,15 +80,22 @@ export class RepairJudge {
     this.partners.set(identifier, partners.add(partner));
     if (this.isHub(identifier)) {
       this.hubs.add(identifier);
-      if (isNew) {
+      const isPersonal =
+        kindOf(identifier) === "email" || this.model.graph.profileOf(this.model.shown(identifier)).types.has("login");
+      if (isNew && (!isPersonal || this.knowsManyPeople(identifier))) {
         this.awaitingBlock.add(identifier);
       }
     }
   }
 
   private isHub(identifier: string): boolean {
-    const types = [...(this.partners.get(identifier) ?? [])].map(typeOf);
+    const partners = this.partners.get(identifier)?.size ?? 0;
+    return this.knowsManyPeople(identifier) || partners > this.model.policy.max_profile_size;
+  }
+
+  private knowsManyPeople(identifier: string): boolean {
+    const types = [...(this.partners.get(identifier) ?? [])].map(kindOf);
     const hasMany = (type: string) => types.filter((each) => each === type).length >= HUB_PARTNERS;
-    return hasMany("login") || hasMany("email") || types.length > this.model.policy.max_profile_size;
+    return hasMany("login") || hasMany("email");
   }
 }

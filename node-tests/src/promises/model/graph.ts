@@ -1,4 +1,4 @@
-import { type Pair, typeOf } from "./identifiers.js";
+import { kindOf, type Pair } from "./identifiers.js";
 
 const NEVER_PREFERRED_OWNERS = ["phone", "device", "cookie"];
 
@@ -87,6 +87,27 @@ export class Graph {
     }
   }
 
+  /** Gives an email that was known by its hash, if at all, its address. */
+  rename(hash: string, address: string, position: number): void {
+    const renamed = (identifier: string) => (identifier === hash ? address : identifier);
+    const edges = this.edges.get(hash) ?? new Map<string, Edge>();
+    this.edges.delete(hash);
+    this.edges.set(address, edges);
+    for (const [other, edge] of edges) {
+      edge.ends = [renamed(edge.ends[0]), renamed(edge.ends[1])];
+      this.edges.get(other)?.set(address, edge).delete(hash);
+    }
+    const profile = this.find(hash);
+    if (profile) {
+      this.ages.set(address, this.ages.get(hash) ?? 0).delete(hash);
+      this.profileByMember.delete(hash);
+      this.put({ ...profile, version: position, members: profile.members.map(renamed) });
+      for (const [id, owner] of this.lastOwners) {
+        this.lastOwners.set(id, renamed(owner));
+      }
+    }
+  }
+
   merge(a: Component, b: Component, position: number): void {
     const isNew = (profile: Component) => Number(profile.bornAt === position);
     const order = isNew(a) - isNew(b) || this.compareOwners(this.owner(a), this.owner(b));
@@ -115,7 +136,7 @@ export class Graph {
   }
 
   private compareOwners(a: string, b: string): number {
-    const weakness = (identifier: string) => Number(NEVER_PREFERRED_OWNERS.includes(typeOf(identifier)));
+    const weakness = (identifier: string) => Number(NEVER_PREFERRED_OWNERS.includes(kindOf(identifier)));
     return weakness(a) - weakness(b) || (this.ages.get(a) ?? 0) - (this.ages.get(b) ?? 0);
   }
 
@@ -124,7 +145,7 @@ export class Graph {
     this.profiles.set(profile.id, profile);
     for (const member of profile.members) {
       this.profileByMember.set(member, profile);
-      profile.types.set(typeOf(member), (profile.types.get(typeOf(member)) ?? 0) + 1);
+      profile.types.set(kindOf(member), (profile.types.get(kindOf(member)) ?? 0) + 1);
     }
   }
 }

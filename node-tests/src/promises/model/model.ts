@@ -1,7 +1,9 @@
 import type { Change, EventEntry, HeldPair, Policy } from "../api.js";
 import { type Component, type Edge, Graph } from "./graph.js";
-import { pairsOf, strongestFirst, typeOf } from "./identifiers.js";
+import { keyOf, kindOf, pairsOf, strongestFirst } from "./identifiers.js";
 import { DEFAULT_POLICY } from "./policy.js";
+
+const DAY = 86_400_000;
 
 export interface Outcome {
   status: string;
@@ -15,25 +17,32 @@ export interface Outcome {
 export class Model {
   policy: Policy = DEFAULT_POLICY;
   readonly graph = new Graph();
+  /** By {@link keyOf}. */
   readonly blocked = new Set<string>();
   readonly held = new Set<Edge>();
+  private readonly addresses = new Map<string, string>();
   private readonly remembered = new Set<string>();
   private readonly linkCounts = new WeakMap<Component, number>();
   private tried: Edge[] = [];
 
-  apply({ op, id, ts, position, identifiers: given }: EventEntry): Outcome {
-    const identifiers = strongestFirst(given);
+  apply(entry: EventEntry): Outcome {
+    const { op, id, position } = entry;
+    const spelt = strongestFirst(entry.identifiers);
     if (op !== "link") {
-      const key = JSON.stringify([op, id, identifiers]);
+      const key = JSON.stringify([op, id, spelt.map(keyOf).sort()]);
       if (this.remembered.has(key)) {
         return { status: "duplicate", held: [], stillConnected: false, changes: [], tried: [] };
       }
       this.remembered.add(key);
     }
     this.tried = [];
-    const before = [...new Set(identifiers.flatMap((identifier) => this.graph.find(identifier) ?? []))];
+    const before = [...new Set(spelt.flatMap((identifier) => this.graph.find(this.shown(identifier)) ?? []))];
+    for (const identifier of op === "link" || op === "release" ? spelt : []) {
+      this.learn(identifier, position);
+    }
+    const identifiers = spelt.map((identifier) => this.shown(identifier));
     const edges = op === "block" || op === "unblock" ? [] : pairsOf(identifiers).map((pair) => this.graph.edge(pair));
-    this.run({ op, id, ts, position, identifiers }, edges);
+    this.run({ ...entry, identifiers }, edges);
     const isSplit = op === "unlink" || op === "block";
     for (const profile of isSplit ? before : []) {
       this.graph.regroup(profile, position);
@@ -50,13 +59,18 @@ export class Model {
     };
   }
 
+  /** An email is shown as its hash until a link or release has brought the address. */
+  shown(identifier: string): string {
+    return this.addresses.get(keyOf(identifier)) ?? keyOf(identifier);
+  }
+
   /** Why the pair would be held if it were tried now. */
-  obstacle({ ends }: Edge, isRelease = false): string | undefined {
+  obstacle({ ends }: Edge, isRelease = false, isConfirmed = false): string | undefined {
     const [a, b] = [this.graph.profileOf(ends[0]), this.graph.profileOf(ends[1])];
-    const { max_profile_size, limits, weak_types } = this.policy;
+    const { max_profile_size, limits, weak_types, confirm_emails } = this.policy;
     const count = (profile: Component, type: string) => profile.types.get(type) ?? 0;
     const bothHave = (type: string) => a !== b && count(a, type) > 0 && count(b, type) > 0;
-    if (ends.some((end) => this.blocked.has(end))) {
+    if (ends.some((end) => this.blocked.has(keyOf(end)))) {
       return "blocked";
     }
     if (a !== b && a.members.length + b.members.length > max_profile_size) {
@@ -71,8 +85,21 @@ export class Model {
     if (Object.entries(limits).some(([type, most]) => bothHave(type) && count(a, type) + count(b, type) > most)) {
       return "type_limit";
     }
-    const isWeak = ends.some((end) => weak_types.includes(typeOf(end)));
-    return isWeak && (bothHave("login") || bothHave("email")) ? "shared" : undefined;
+    const isWeak = ends.some((end) => weak_types.includes(kindOf(end)));
+    if (isWeak && (bothHave("login") || bothHave("email"))) {
+      return "shared";
+    }
+    const isSecondEmail = (end: string, other: Component) =>
+      kindOf(end) === "email" && count(other, "login") > 0 && count(other, "email") > 0;
+    const isInDoubt = a !== b && (isSecondEmail(ends[0], b) || isSecondEmail(ends[1], a));
+    return isInDoubt && confirm_emails && !isConfirmed ? "unconfirmed" : undefined;
+  }
+
+  private learn(identifier: string, position: number): void {
+    if (this.shown(identifier) !== identifier && keyOf(identifier) !== identifier) {
+      this.addresses.set(keyOf(identifier), identifier);
+      this.graph.rename(keyOf(identifier), identifier, position);
+    }
   }
 
   private linksOf(profile: Component): number {
@@ -81,14 +108,14 @@ export class Model {
     return count;
   }
 
-  private run({ op, ts, position, identifiers }: EventEntry, edges: Edge[]): void {
+  private run({ op, ts, position, identifiers, confirmed }: EventEntry, edges: Edge[]): void {
     for (const identifier of identifiers) {
       if (op === "link" || op === "release") {
         this.graph.create(identifier, position);
       } else if (op === "unblock") {
-        this.blocked.delete(identifier);
+        this.blocked.delete(keyOf(identifier));
       } else if (op === "block") {
-        this.blocked.add(identifier);
+        this.blocked.add(keyOf(identifier));
         for (const edge of this.graph.edgesAt([identifier], "linked")) {
           this.set(edge, "held", "blocked");
         }
@@ -96,19 +123,20 @@ export class Model {
     }
     for (const edge of edges) {
       const isNewer = op === "link" && ts > edge.mark;
-      if (op === "link" || op === "unlink") {
+      const isClaimedAgain = edge.state === "held" && edge.mark < Math.floor(ts / DAY) * DAY;
+      if (op === "link" || op === "unlink" || op === "release") {
         edge.mark = Math.max(edge.mark, ts);
       }
       if (op === "unlink") {
         this.set(edge, "retracted");
       } else if (op === "retry" ? edge.state === "held" : edge.state !== "linked" && (isNewer || op === "release")) {
-        this.attempt(edge, op === "release", position);
+        this.attempt(edge, op === "release", op === "link" && (confirmed === true || isClaimedAgain), position);
       }
     }
   }
 
-  private attempt(edge: Edge, isRelease: boolean, position: number): void {
-    const reason = this.obstacle(edge, isRelease);
+  private attempt(edge: Edge, isRelease: boolean, isConfirmed: boolean, position: number): void {
+    const reason = this.obstacle(edge, isRelease, isConfirmed);
     const [a, b] = [this.graph.profileOf(edge.ends[0]), this.graph.profileOf(edge.ends[1])];
     this.tried.push(edge);
     this.set(edge, reason ? "held" : "linked", reason);
@@ -149,7 +177,8 @@ export class Model {
         const stayed = new Set(parts.find((part) => part.id === id)?.members);
         const moved = Object.fromEntries(members.filter((member) => !stayed.has(member)).map((m) => [m, id]));
         const kind = ["created", "grown"][parts.length] ?? "merged";
-        return { position, kind, from: parts.map((part) => part.id), to: [id], moved };
+        const removed = parts.flatMap((part) => part.members.filter((member) => this.shown(member) !== member));
+        return { position, kind, from: parts.map((part) => part.id), to: [id], moved, removed };
       });
   }
 }

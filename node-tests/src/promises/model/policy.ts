@@ -7,6 +7,8 @@ export const DEFAULT_POLICY: Policy = {
   auto_repair: true,
   phone_region: null,
   partitions: 1,
+  confirm_emails: true,
+  hashed_emails: true,
 };
 
 export function changed(policy: Policy, change: PolicyChange): Policy {
@@ -15,6 +17,7 @@ export function changed(policy: Policy, change: PolicyChange): Policy {
 }
 
 /** The policy fields alone, in a form that can be compared. */
-export function policyOf({ max_profile_size, limits, weak_types, auto_repair, phone_region, partitions }: Policy) {
-  return { max_profile_size, limits, weak_types: weak_types.toSorted(), auto_repair, phone_region, partitions };
+export function policyOf(policy: Policy): Policy {
+  const fields = Object.entries(policy).filter(([name]) => name in DEFAULT_POLICY);
+  return { ...(Object.fromEntries(fields) as unknown as Policy), weak_types: policy.weak_types.toSorted() };
 }

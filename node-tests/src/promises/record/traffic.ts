@@ -1,4 +1,5 @@
 import type { Event, Op, PolicyChange } from "../api.js";
+import { hashed, kindOf } from "../model/identifiers.js";
 import { below, chance, pick, times } from "../random.js";
 
 /** Every link may carry this. It must be reported as ignored, and be nowhere in the log. */
@@ -18,6 +19,8 @@ export interface Traffic {
 
 const OPS: Op[] = [...times<Op>(14, () => "link"), "unlink", "unlink", "unlink", "release", "retry", "unblock"];
 const EVENTS_PER_VILLAGE = 120;
+const FIRST_TS = 200_000_000_000;
+const MILLIS_PER_EVENT = 1_200_000;
 const LOGINS_PER_HUB = 24;
 let eventsMade = 0;
 
@@ -35,7 +38,8 @@ export function villages(hasRestlessPolicy: boolean): Traffic {
     return pick([
       `login:${pick(["\u00e9", "e\u0301", "\uff5e", "\u{1f600}"])}${village}`,
       pick([`email:v${village}-${below(5)}@example.com`, ` EMAIL:\u00a0V${village}-${below(5)}@Example.com\u2003`]),
-      `phone:+1555${1_000_000 + 3 * village + below(3)}`,
+      hashed(`email:v${village}-${below(8)}@example.com`),
+      pick([String, hashed])(`phone:+1415${5_000_000 + 3 * village + below(3)}`),
       `${pick(["crm", "crm2", "crm_id", "zone"])}:v:${village}`,
       `device:${pick(["abcdef", "ABCDEF"])}${String(4 * village + below(4)).padStart(26, "0")}`,
       `cookie:c${village}-${below(12)}`,
@@ -52,13 +56,16 @@ export function villages(hasRestlessPolicy: boolean): Traffic {
     const op = chance(0.015) ? "block" : pick(OPS);
     const size = op === "block" || op === "unblock" ? 1 : chance(0.01) ? 13 : 2 + below(3);
     const identifiers = [...(size > 1 ? [`cookie:new${count}`] : []), ...times(size, identifier)];
-    const kept = new Set(identifiers.map((each) => each.split(":")[0]?.trim().toLowerCase())).size;
+    const kept = new Set(identifiers.map((each) => kindOf(each.trim().toLowerCase()))).size;
     const named = kept > 2 && chance(0.8) ? identifiers.slice(1) : identifiers;
-    return event(op, count++ - below(60), op === "link" && chance(0.05) ? [...named, PLACEHOLDER] : named);
+    const ts = FIRST_TS + MILLIS_PER_EVENT * (count++ - below(60));
+    const made = event(op, ts, op === "link" && chance(0.05) ? [...named, PLACEHOLDER] : named);
+    return op === "link" && chance(0.1) ? { ...made, confirmed: true } : made;
   };
   const policyChange = (): PolicyChange =>
     pick([
       { max_profile_size: pick([2, 9, 30, 1000, 1000]) },
+      { confirm_emails: chance(0.8) },
       { limits: { login: pick([1, 2, null]), cookie: pick([3, null]) } },
       { weak_types: pick([[], ["crm", "cookie"], ["phone", "device", "cookie"]]) },
     ]);

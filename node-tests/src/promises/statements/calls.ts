@@ -159,7 +159,7 @@ export const calls: Statements = {
       (await waiting).changes.map(({ kind }) => kind),
       ["created", "created"],
     );
-    assert.deepEqual(await user.ok(`/changes?after=${position + 1}&wait=1`), { changes: [] });
+    assert.deepEqual(await user.ok(`/changes?after=${(position ?? 0) + 1}&wait=1`), { changes: [] });
   },
 
   async "history that is no longer kept gives 410, and the newest is kept"(user) {

@@ -15,6 +15,7 @@
  * @typedef {{nodes: ClusterNode[], shards: Shard[], problems: Problem[], control: Group}} Cluster
  * @typedef {{position: number, identifiers: number, profiles: number, held: number, shards: number[],
  *   max_profile_size: number, limits: Record<string, number>, weak_types: string[], auto_repair: boolean,
+ *   confirm_emails: boolean, hashed_emails: boolean,
  *   phone_region: string | null}} Tenant
  */
 

@@ -71,6 +71,8 @@ function policy(tenant) {
   const settings = {
     "Most identifiers in a profile": number(tenant.max_profile_size),
     "Most of a type": limits.join(", ") || "no limits",
+    "Confirm emails": tenant.confirm_emails ? "on" : "off",
+    "Hashed emails": tenant.hashed_emails ? "on" : "off",
     "Weak types": tenant.weak_types.join(", ") || "none",
     "Automatic repair": tenant.auto_repair ? "on" : "off",
     "Phone region": tenant.phone_region ?? "none",

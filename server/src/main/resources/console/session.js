@@ -62,7 +62,9 @@ async function open(key) {
   const api = new Api(key);
   const { tenant, scope, cluster_admin } = await api.ownKey();
   if (scope !== "read" && scope !== "admin") {
-    throw new Error(`a ${scope} key ${scope === "write" ? "can only send links" : "sees too little"}, so use a read or admin key`);
+    throw new Error(
+      `a ${scope} key ${scope === "write" ? "can only send links" : "sees too little"}, so use a read or admin key`,
+    );
   }
   const tenants = tenant === null ? (await api.tenants()).tenants : [tenant];
   return { api, tenants, isClusterAdmin: cluster_admin, mayChange: scope === "admin" };

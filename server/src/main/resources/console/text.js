@@ -68,6 +68,7 @@ const HELD_BECAUSE = {
   blocked: "One end is blocked",
   profile_size: "The profile would have too many identifiers",
   edge_limit: "The profile would have too many links",
+  unconfirmed: "A second email, which may be a friend's: nobody has confirmed it",
   type_limit: "The profile would have too many of one type",
   shared: "A weak identifier would join two known people",
 };
