@@ -171,7 +171,9 @@ final class ModelComparison {
                                 : OptionalInt.of(why.links().size()))
                 .isEqualTo(model.distance(one, other));
         if (why.path() != null) {
-            assertThat(List.of(why.path().getFirst(), why.path().getLast())).map(Identifier::toString).containsExactly(model.shown(one), model.shown(other));
+            assertThat(List.of(why.path().getFirst(), why.path().getLast()))
+                    .map(Identifier::toString)
+                    .containsExactly(model.shown(one), model.shown(other));
         }
         assertThat(why.links())
                 .allMatch(link ->

@@ -1,0 +1,88 @@
+package io.idgraph.graph.rules;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.idgraph.graph.event.Event;
+import io.idgraph.graph.event.Op;
+import io.idgraph.graph.identifier.Identifier;
+import io.idgraph.graph.identifier.Normaliser;
+import io.idgraph.graph.policy.PolicyChange;
+import io.idgraph.testkit.people.Habits;
+import io.idgraph.testkit.people.Score;
+import io.idgraph.testkit.people.ShopYear;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/** Runs a year of a shop through the rules and automatic repair. With {@code -Didgraph.firstSeed=N}, prints a table. */
+class RightPeopleTest {
+    private static final int PEOPLE = 5000;
+    private static final int SEEDS_IN_TABLE = 10;
+    private static final PolicyChange FIRST_RULES = PolicyChange.NONE.underFirstEdition();
+
+    @Test
+    void theDefaultPolicyKeepsStrangersApartAndPeopleWhole() {
+        Score now = score(1, Habits.TYPICAL, PolicyChange.NONE);
+        Score before = score(1, Habits.TYPICAL, FIRST_RULES);
+        Long firstSeed = Long.getLong("idgraph.firstSeed");
+        if (firstSeed != null) {
+            printTable(firstSeed);
+        }
+
+        assertThat(now.merged()).isLessThanOrEqualTo(0.3);
+        assertThat(now.split()).isLessThanOrEqualTo(13);
+        assertThat(before.merged()).isGreaterThan(3);
+        assertThat(before.split()).isGreaterThan(1.5 * now.split());
+    }
+
+    private static void printTable(long firstSeed) {
+        for (Habits habits : List.of(Habits.TYPICAL, Habits.HARSH)) {
+            printRow("first rules", firstSeed, habits, FIRST_RULES);
+            printRow("neither", firstSeed, habits, PolicyChange.NONE.withEmails(false, false));
+            printRow("confirm_emails", firstSeed, habits, PolicyChange.NONE.withEmails(true, false));
+            printRow("hashed_emails", firstSeed, habits, PolicyChange.NONE.withEmails(false, true));
+            printRow("both", firstSeed, habits, PolicyChange.NONE);
+        }
+    }
+
+    private static void printRow(String name, long firstSeed, Habits habits, PolicyChange policy) {
+        List<Score> scores = LongStream.range(firstSeed, firstSeed + SEEDS_IN_TABLE)
+                .mapToObj(seed -> score(seed, habits, policy))
+                .toList();
+        var merged = scores.stream().mapToDouble(Score::merged).summaryStatistics();
+        var split = scores.stream().mapToDouble(Score::split).summaryStatistics();
+        System.out.printf(
+                "%-8s%-15s merged %.2f%% (%.2f to %.2f), split %.1f%% (%.1f to %.1f)%n",
+                habits.equals(Habits.TYPICAL) ? "typical" : "harsh",
+                name,
+                merged.getAverage(),
+                merged.getMin(),
+                merged.getMax(),
+                split.getAverage(),
+                split.getMin(),
+                split.getMax());
+    }
+
+    private static Score score(long seed, Habits habits, PolicyChange policy) {
+        ShopYear shop = new ShopYear(seed, PEOPLE, habits);
+        LocalTenant tenant = new LocalTenant();
+        tenant.home.changePolicy(policy);
+        Normaliser normaliser = Normaliser.of(tenant.home.policy().spelling());
+        for (int day = 0; day < ShopYear.DAYS; day++) {
+            tenant.apply(shop.nextDay().stream()
+                    .map(link -> new Event(
+                            Op.LINK,
+                            null,
+                            link.ts(),
+                            link.identifiers().stream().map(normaliser::parse).toList()))
+                    .toArray(Event[]::new));
+            tenant.repair();
+        }
+        List<List<String>> profiles = tenant.export().stream()
+                .map(profile ->
+                        profile.members().stream().map(Identifier::toString).toList())
+                .toList();
+        tenant.close();
+        return Score.of(shop, profiles);
+    }
+}

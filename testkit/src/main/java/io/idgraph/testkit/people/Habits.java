@@ -1,0 +1,28 @@
+package io.idgraph.testkit.people;
+
+/**
+ * How often shoppers do what misleads, each as a share from 0 to 1. All are assumed, not measured.
+ *
+ * @param households of people, who share a tablet with one other
+ * @param secondAccounts of people with an account, who open another during the year; half with the same email
+ * @param changedEmails of people with an account, who change its email during the year
+ * @param otherEmails of people, who have a second address, and use it whenever they order without logging in
+ * @param gifts of orders with a login, which name the recipient's email
+ * @param typos of orders without a login, whose email is mistyped
+ * @param forwards of clicks in a newsletter, which are made by a friend to whom it was forwarded
+ * @param hashedEmails of clicks in a newsletter, which carry the email's hash in place of the address
+ */
+public record Habits(
+        double households,
+        double secondAccounts,
+        double changedEmails,
+        double otherEmails,
+        double gifts,
+        double typos,
+        double forwards,
+        double hashedEmails) {
+    public static final Habits TYPICAL = new Habits(0.1, 0.03, 0.05, 0.08, 0.03, 0.015, 0.02, 0.5);
+
+    /** Each of the typical shares doubled. */
+    public static final Habits HARSH = new Habits(0.2, 0.06, 0.1, 0.16, 0.06, 0.03, 0.04, 1);
+}
