@@ -46,6 +46,9 @@ final class FieldOptions {
     @Option(names = "--default-lookups", description = "Lookups go without at_least.")
     private boolean defaultLookups;
 
+    @Option(names = "--java-client", description = "Lookups go through the Java client, and may share requests.")
+    private boolean javaClient;
+
     @Option(
             names = "--spread",
             paramLabel = "N",
@@ -119,9 +122,12 @@ final class FieldOptions {
                 events >= 0 && lookups >= 0 && seconds >= 0 && warmUpSeconds >= 0 && spread >= 0,
                 "a rate or a count cannot be negative");
         require(events + lookups > 0, "field traffic needs a --rate or a --lookup-rate above 0");
+        require(!(anyNode && javaClient), "the Java client chooses its own nodes, so --any-node does not apply");
+        FieldLoad.Way way =
+                javaClient ? FieldLoad.Way.JAVA_CLIENT : anyNode ? FieldLoad.Way.ANY_NODE : FieldLoad.Way.ROUTED;
         return new FieldLoad(
                 new FieldLoad.Writes(events, shape),
-                new FieldLoad.Lookups(lookups, !defaultLookups, !anyNode),
+                new FieldLoad.Lookups(lookups, !defaultLookups, way),
                 new FieldLoad.Schedule(
                         traffic.share().index(),
                         traffic.share().count(),

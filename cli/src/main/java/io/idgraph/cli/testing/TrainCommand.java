@@ -62,7 +62,7 @@ public final class TrainCommand implements Callable<Integer> {
     private FieldLoad load() {
         return new FieldLoad(
                 new FieldLoad.Writes(EVENTS_PER_SECOND, FieldLoad.Shape.MIXED),
-                new FieldLoad.Lookups(LOOKUPS_PER_SECOND, true, true),
+                new FieldLoad.Lookups(LOOKUPS_PER_SECOND, true, FieldLoad.Way.ROUTED),
                 new FieldLoad.Schedule(0, 1, null, Duration.ZERO, Duration.ofSeconds(seconds)));
     }
 }

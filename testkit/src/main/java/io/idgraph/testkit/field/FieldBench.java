@@ -77,7 +77,8 @@ public final class FieldBench {
         try (AsyncApi forWrites = api.async(CONNECTIONS_PER_NODE);
                 AsyncApi forLookups = api.async(CONNECTIONS_PER_NODE)) {
             var run = new Run(load, traffic, Window.of(schedule), router, positions, tally, violations);
-            var lookups = new LookupSender(run, forLookups);
+            var lookups = new LookupSender(
+                    run, forLookups, load.lookups().way() == FieldLoad.Way.JAVA_CLIENT ? api.client() : null);
             var senders = List.of(new Collector(run, forWrites, lookups::lookUpFresh).start(), lookups.start());
             watch(run, senders);
             senders.forEach(CompletableFuture::join);

@@ -16,16 +16,25 @@ public record FieldLoad(Writes writes, Lookups lookups, Schedule schedule) {
         EVENT
     }
 
+    /** How a lookup reaches the cluster. */
+    public enum Way {
+        /** In a request of its own, to a node that has the answer. */
+        ROUTED,
+        /** In a request of its own, to a random node. */
+        ANY_NODE,
+        /** Through the Java client, in which lookups that coincide share a request. */
+        JAVA_CLIENT
+    }
+
     /** The events. */
     public record Writes(double perSecond, Shape shape) {}
 
     /**
-     * The lookups, each a request of its own.
+     * The single lookups.
      *
      * @param atLeast whether each carries the highest {@code as_of} that its driver has seen for the tenant
-     * @param routed whether each goes to a node that has the answer, rather than to any
      */
-    public record Lookups(double perSecond, boolean atLeast, boolean routed) {}
+    public record Lookups(double perSecond, boolean atLeast, Way way) {}
 
     /**
      * This driver is number {@code driver} of {@code drivers}, which all begin at {@code start}, or else when ready.

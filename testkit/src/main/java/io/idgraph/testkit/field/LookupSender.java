@@ -1,6 +1,10 @@
 package io.idgraph.testkit.field;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.idgraph.client.IdgraphClient;
+import io.idgraph.client.LookupOptions;
+import io.idgraph.client.Profile;
+import io.idgraph.testkit.field.FieldLoad.Way;
 import io.idgraph.testkit.field.Tally.Count;
 import io.idgraph.testkit.field.Tally.Wait;
 import io.idgraph.testkit.history.Promise;
@@ -13,7 +17,9 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Asks about one visitor at a time, as an ad system does, and holds each answer against what was acknowledged. */
 final class LookupSender {
@@ -27,13 +33,18 @@ final class LookupSender {
         }
     }
 
+    /** The size is 0 for an unknown cookie. */
+    private record Answer(long asOf, long version, int size) {}
+
     private final Run run;
+    private final @Nullable IdgraphClient client;
     private final AsyncApi api;
     private final Timetable timetable;
     private final FieldLoad.Lookups load;
     private final double perSecond;
 
-    LookupSender(Run run, AsyncApi api) {
+    LookupSender(Run run, AsyncApi api, @Nullable IdgraphClient client) {
+        this.client = client;
         this.run = run;
         this.api = api;
         this.timetable = new Timetable(api.loop(), run.window(), run.tally().of(Wait.LOOKUP_LATENESS));
@@ -62,9 +73,31 @@ final class LookupSender {
         timetable.began(1);
         if (timetable.unfinished() > BACKLOG_SECONDS_MAX * perSecond + 1) {
             giveUp(lookup);
+        } else if (client != null) {
+            sendThrough(client, lookup);
         } else {
-            send(lookup, load.routed());
+            send(lookup, load.way() == Way.ROUTED);
         }
+    }
+
+    private void sendThrough(IdgraphClient through, Lookup lookup) {
+        var options = new LookupOptions(Run.RETRY_FOR, lookup.atLeast() ? lookup.floor() : null);
+        var _ = through.tenant(lookup.tenant())
+                .resolveAsync(lookup.visit().visitor().cookie(), options)
+                .whenComplete((profile, failure) -> timetable.later(0, () -> {
+                    if (failure == null) {
+                        accept(lookup, answerOf(profile, lookup));
+                    } else {
+                        run.tally().troubled("lookup: " + failure.getClass().getSimpleName(), 1);
+                        giveUp(lookup);
+                    }
+                }));
+    }
+
+    /** The client does not say at which position a cookie was unknown, but that cannot be below the floor. */
+    private static Answer answerOf(Optional<Profile> found, Lookup lookup) {
+        return found.map(profile -> new Answer(profile.asOf(), profile.version(), profile.size()))
+                .orElseGet(() -> new Answer(lookup.floor(), 0, 0));
     }
 
     private void send(Lookup lookup, boolean routed) {
@@ -79,18 +112,19 @@ final class LookupSender {
     }
 
     private void answered(Lookup lookup, Response response) {
-        long now = System.nanoTime();
         if (response.isAnswer()) {
-            check(lookup, response);
-            if (run.window().times(now)) {
-                run.tally().add(Count.LOOKUPS, 1);
-            }
-            end(lookup, now - lookup.due());
+            JsonNode json = response.json();
+            accept(
+                    lookup,
+                    new Answer(
+                            json.path("as_of").asLong(),
+                            json.path("version").asLong(),
+                            json.path("size").asInt()));
         } else if (!response.asksForRetry()) {
             throw new UncheckedIOException(new IOException("a lookup was answered " + response));
         } else {
             run.tally().troubled("lookup", response);
-            if (now - lookup.due() > Run.RETRY_FOR.toNanos()) {
+            if (System.nanoTime() - lookup.due() > Run.RETRY_FOR.toNanos()) {
                 giveUp(lookup);
             } else {
                 timetable.later(RETRY_PAUSE.toNanos(), () -> send(lookup, false));
@@ -98,10 +132,22 @@ final class LookupSender {
         }
     }
 
-    private void check(Lookup lookup, Response response) {
-        JsonNode answer = response.json();
-        long asOf = answer.path("as_of").asLong();
-        int size = answer.path("size").asInt();
+    private void accept(Lookup lookup, Answer answer) {
+        long now = System.nanoTime();
+        check(lookup, answer);
+        Run.Positions known = run.positionsOf(lookup.tenant());
+        if (lookup.timedAs() == Wait.LOOKUP && answer.asOf() > known.read) {
+            known.read = answer.asOf();
+        }
+        if (run.window().times(now)) {
+            run.tally().add(Count.LOOKUPS, 1);
+        }
+        end(lookup, now - lookup.due());
+    }
+
+    private void check(Lookup lookup, Answer answer) {
+        long asOf = answer.asOf();
+        int size = answer.size();
         Visit visit = lookup.visit();
         int sizeMin = asOf >= visit.linkedAt() ? 2 : asOf >= visit.savedAt() ? 1 : 0;
         int sizeMax = switch (visit.kind()) {
@@ -110,15 +156,11 @@ final class LookupSender {
             case SIGNS_IN -> Integer.MAX_VALUE;
         };
         if (asOf < lookup.floor()) {
-            run.violated(Promise.FRESH, describe(lookup, response));
+            run.violated(Promise.FRESH, describe(lookup, answer));
         } else if (size < sizeMin) {
-            run.violated(Promise.SAVED, describe(lookup, response));
-        } else if (size > sizeMax || answer.path("version").asLong() > asOf) {
-            run.violated(Promise.PREFIX, describe(lookup, response));
-        }
-        Run.Positions known = run.positionsOf(lookup.tenant());
-        if (lookup.timedAs() == Wait.LOOKUP && asOf > known.read) {
-            known.read = asOf;
+            run.violated(Promise.SAVED, describe(lookup, answer));
+        } else if (size > sizeMax || answer.version() > asOf) {
+            run.violated(Promise.PREFIX, describe(lookup, answer));
         }
     }
 
@@ -136,7 +178,7 @@ final class LookupSender {
         timetable.ended(1);
     }
 
-    private static String describe(Lookup lookup, Response response) {
+    private static String describe(Lookup lookup, Answer answer) {
         Visit visit = lookup.visit();
         return "%s of %s (%s, saved at %d, linked at %d), asked for no earlier than %d, was answered %s"
                 .formatted(
@@ -146,6 +188,6 @@ final class LookupSender {
                         visit.savedAt(),
                         visit.linkedAt(),
                         lookup.floor(),
-                        response);
+                        answer);
     }
 }

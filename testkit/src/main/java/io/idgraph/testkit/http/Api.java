@@ -1,5 +1,6 @@
 package io.idgraph.testkit.http;
 
+import io.idgraph.client.IdgraphClient;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
@@ -25,6 +26,7 @@ public final class Api implements AutoCloseable {
 
     private final CopyOnWriteArrayList<URI> nodes;
     private final String key;
+    private final @Nullable Path authorities;
     private final SSLContext tls;
     private final Map<URI, Deque<Connection>> idle = new ConcurrentHashMap<>();
 
@@ -32,6 +34,7 @@ public final class Api implements AutoCloseable {
     public Api(List<URI> nodes, String key, @Nullable Path authorities) throws IOException {
         this.nodes = new CopyOnWriteArrayList<>(nodes);
         this.key = key;
+        this.authorities = authorities;
         this.tls = Trust.in(authorities);
     }
 
@@ -42,6 +45,12 @@ public final class Api implements AutoCloseable {
     /** The same cluster, for a sender that must not wait for answers. */
     public AsyncApi async(int connectionsPerNode) {
         return new AsyncApi(key, tls, connectionsPerNode);
+    }
+
+    /** The same cluster, through the Java client. */
+    public IdgraphClient client() {
+        IdgraphClient.Builder client = IdgraphClient.builder(nodes(), key);
+        return (authorities == null ? client : client.caFile(authorities)).build();
     }
 
     public void addNode(URI node) {

@@ -55,7 +55,7 @@ class FieldBenchTest {
         double perSecond = 1000.0 / TIMED.toMillis();
         var load = new FieldLoad(
                 new FieldLoad.Writes(EVENTS * perSecond, shape),
-                new FieldLoad.Lookups(LOOKUPS * perSecond, true, true),
+                new FieldLoad.Lookups(LOOKUPS * perSecond, true, FieldLoad.Way.ROUTED),
                 new FieldLoad.Schedule(driver, drivers, null, Duration.ZERO, TIMED));
         return bench.run(load, 0, violations);
     }
