@@ -24,11 +24,11 @@ public final class GroupCalls {
     /** This is added to an election, which takes up to 1.3 seconds. */
     private static final long SECOND_OPINION_MILLIS = 150;
 
-    private static final long HEDGE_MILLIS = 20;
 
     private final Loop loop;
     private final Calls calls;
     private final Detours detours;
+    private final HedgeDelay hedgeDelay = new HedgeDelay();
 
     /** The loop's own generator is a secure one, and too slow to ask for every call. */
     private final SplittableRandom firstTurns;
@@ -80,7 +80,13 @@ public final class GroupCalls {
 
     /** For reads only: the first answer from any replica. A silent replica costs a short wait, not a timeout. */
     public CompletableFuture<ByteReader> toAnyReplica(int group, Method method, ByteWriter request, long deadline) {
-        var call = new ReplicaCall(group, method, request, deadline);
+        return toAnyReplica(group, method, request, false, deadline);
+    }
+
+    /** A short read is one that takes little more than the round trip, so that a late answer is soon known. */
+    public CompletableFuture<ByteReader> toAnyReplica(
+            int group, Method method, ByteWriter request, boolean isShort, long deadline) {
+        var call = new ReplicaCall(group, method, request, isShort, deadline);
         call.attempt(replicas.group(group) != null ? calls.localNode() : quickReplicas.get(group));
         return call.result;
     }
@@ -210,11 +216,13 @@ public final class GroupCalls {
     }
 
     private final class ReplicaCall extends GroupCall {
+        private final boolean isShort;
         private final Set<String> waitingFor = new HashSet<>();
         private Loop.Timer nextAttempt = () -> {};
 
-        ReplicaCall(int group, Method method, ByteWriter request, long deadline) {
+        ReplicaCall(int group, Method method, ByteWriter request, boolean isShort, long deadline) {
             super(group, method, request, deadline);
+            this.isShort = isShort;
             Futures.whenDone(result, (_, _) -> nextAttempt.cancel());
         }
 
@@ -222,13 +230,17 @@ public final class GroupCalls {
             String target = preferred != null ? preferred : nextNode(null);
             attempts++;
             if (millisLeft() > 0) {
-                attemptAgain(target, HEDGE_MILLIS + pauseMillis());
+                attemptAgain(target, (isShort ? hedgeDelay.millis() : HedgeDelay.MILLIS_MAX) + pauseMillis());
             }
             if (!waitingFor.add(target)) {
                 return;
             }
+            long sentAt = loop.nanoTime();
             Futures.whenDone(calls.call(target, method, request, millisLeft()), (body, thrown) -> {
                 waitingFor.remove(target);
+                if (isShort && thrown == null && !target.equals(calls.localNode())) {
+                    hedgeDelay.answeredAfter(loop.nanoTime() - sentAt);
+                }
                 if (thrown != null) {
                     if (!endsWith(ServiceException.of(thrown))) {
                         attemptAgain(target, pauseMillis());

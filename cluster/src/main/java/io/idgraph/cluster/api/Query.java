@@ -1,5 +1,6 @@
 package io.idgraph.cluster.api;
 
+import java.util.Arrays;
 import io.idgraph.graph.answer.BlockedPage;
 import io.idgraph.graph.answer.Explanation;
 import io.idgraph.graph.answer.HeldPage;
@@ -122,11 +123,13 @@ public final class Query<R> {
 
     /** Null unless the result depends only on the members, IDs and versions of these identifiers' profiles. */
     public long @Nullable [] identifierKeys(Keys keys) {
-        return resolved == null
-                ? null
-                : resolved.stream()
-                        .mapToLong(identifier -> keys.identifier(identifier.packed()))
-                        .toArray();
+        return resolved == null ? null : keysOf(resolved, keys);
+    }
+
+    public static long[] keysOf(List<Identifier> identifiers, Keys keys) {
+        long[] found = new long[identifiers.size()];
+        Arrays.setAll(found, i -> keys.identifier(identifiers.get(i).packed()));
+        return found;
     }
 
     public ScatterGather<R> open(ReadPlanner inquiries) {

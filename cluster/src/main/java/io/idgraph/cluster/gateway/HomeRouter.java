@@ -50,7 +50,13 @@ final class HomeRouter {
 
     /** With a least position any replica may answer; without one, only the leader. */
     CompletableFuture<ByteReader> call(TenantEntry tenant, Method method, Body body, long atLeast, long deadline) {
-        return new Call(method, body, atLeast != IdentityService.LATEST, deadline).attempt(lastKnown(tenant), 0);
+        return call(tenant, method, body, atLeast, false, deadline);
+    }
+
+    /** A short read goes to a second replica as soon as the first is late. */
+    CompletableFuture<ByteReader> call(
+            TenantEntry tenant, Method method, Body body, long atLeast, boolean isShort, long deadline) {
+        return new Call(method, body, atLeast != IdentityService.LATEST, isShort, deadline).attempt(lastKnown(tenant), 0);
     }
 
     /** Writes what follows the address. {@code forwarded} says that a former home named this shard. */
@@ -65,9 +71,11 @@ final class HomeRouter {
         private final Method method;
         private final Body body;
         private final boolean anyReplica;
+        private final boolean isShort;
         private final long deadline;
 
-        Call(Method method, Body body, boolean anyReplica, long deadline) {
+        Call(Method method, Body body, boolean anyReplica, boolean isShort, long deadline) {
+            this.isShort = isShort;
             this.method = method;
             this.body = body;
             this.anyReplica = anyReplica;
@@ -78,7 +86,7 @@ final class HomeRouter {
             ByteWriter request = to.request();
             body.writeTo(request, hops > 0);
             var reply = anyReplica
-                    ? groups.toAnyReplica(to.shard(), method, request, deadline)
+                    ? groups.toAnyReplica(to.shard(), method, request, isShort, deadline)
                     : groups.toLeader(to.shard(), method, request, deadline);
             return (hops == 0 ? reply : reply.whenComplete((_, thrown) -> remember(to, thrown == null)))
                     .exceptionallyCompose(thrown -> follow(to, hops, ServiceException.of(thrown)));

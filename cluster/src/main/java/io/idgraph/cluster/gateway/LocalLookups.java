@@ -52,12 +52,11 @@ final class LocalLookups {
                 : null;
     }
 
-    /** For a default lookup, once this node has proved that it leads the home. Null if it does not even seem to. */
-    @Nullable
+    /** For a default lookup, once this node has proved that it leads the home. */
     CompletableFuture<@Nullable Resolution> inLeader(int homeShard, List<Identifier> identifiers) {
         Shard shard = shards.replicaIfAny(homeShard);
         return shard == null || !shard.group().isLeader()
-                ? null
+                ? CompletableFuture.completedFuture(null)
                 : shard.latest(tenantId)
                         .handle((tenant, thrown) -> thrown == null ? inWhole(tenant, identifiers) : null);
     }

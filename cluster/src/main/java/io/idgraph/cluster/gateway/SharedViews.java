@@ -1,5 +1,6 @@
 package io.idgraph.cluster.gateway;
 
+import java.util.Objects;
 import io.idgraph.cluster.state.Publication;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.platform.Loop;
@@ -22,12 +23,14 @@ final class SharedViews {
 
     private final Loop loop;
     private final HomeRouter router;
+    private final RoundPace pace;
     private final TenantEntry tenant;
     private @Nullable Publication known;
     private @Nullable Fetch next;
     private boolean fetching;
 
-    SharedViews(Loop loop, HomeRouter router, TenantEntry tenant) {
+    SharedViews(Loop loop, HomeRouter router, RoundPace pace, TenantEntry tenant) {
+        this.pace = pace;
         this.loop = loop;
         this.router = router;
         this.tenant = tenant;
@@ -48,16 +51,20 @@ final class SharedViews {
             fetch.keys.addElements(first, identifierKeys);
         }
         int end = fetch.keys.size();
-        sendNext();
-        return fetch.reply.thenApply(reply -> reply.affected.get(first, end).isEmpty() ? reply.view : null);
+        pace.countReader();
+        sendSoon();
+        return fetch.reply.thenApply(reply -> reply.affectsAny(first, end) ? null : reply.view);
     }
 
-    private void sendNext() {
-        Fetch fetch = next;
-        if (fetching || fetch == null) {
-            return;
+    private void sendSoon() {
+        if (!fetching && next != null) {
+            fetching = true;
+            pace.soon(this::send);
         }
-        fetching = true;
+    }
+
+    private void send() {
+        Fetch fetch = Objects.requireNonNull(next);
         next = null;
         // Half the time of a call, since a read may wait for the fetch before its own.
         long deadline = loop.millis() + Gateway.CALL_MILLIS_MAX / 2;
@@ -65,7 +72,7 @@ final class SharedViews {
                 .thenApply(this::read);
         Futures.whenDone(reply, (_, _) -> {
             fetching = false;
-            sendNext();
+            sendSoon();
         });
         Futures.forward(reply, fetch.reply);
     }
@@ -89,5 +96,10 @@ final class SharedViews {
         boolean mayBeEarly = true;
     }
 
-    private record Reply(@Nullable Publication view, BitSet affected) {}
+    private record Reply(@Nullable Publication view, BitSet affected) {
+        boolean affectsAny(int firstKey, int endKey) {
+            int next = affected.nextSetBit(firstKey);
+            return next >= 0 && next < endKey;
+        }
+    }
 }

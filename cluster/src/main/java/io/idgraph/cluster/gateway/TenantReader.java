@@ -1,5 +1,7 @@
 package io.idgraph.cluster.gateway;
 
+import java.util.Arrays;
+import java.util.function.Function;
 import io.idgraph.cluster.api.IdentityService;
 import io.idgraph.cluster.api.Query;
 import io.idgraph.cluster.slice.InquiryRunner;
@@ -45,7 +47,7 @@ final class TenantReader {
         questions = context.questions();
         keys = new Keys(tenant.seed());
         renewals = context.renewals().new Subscription(tenant, views);
-        sharedViews = new SharedViews(loop, router, tenant);
+        sharedViews = new SharedViews(loop, router, context.pace(), tenant);
         local = new LocalLookups(context.shards(), tenant.id(), keys);
     }
 
@@ -55,7 +57,8 @@ final class TenantReader {
 
     /** Where a spread tenant's lookup entries are, or null if it has none or the home does not say in time. */
     CompletableFuture<@Nullable Placement> lookupPlacement() {
-        return renewals.use().thenApply(_ -> {
+        renewals.use();
+        return renewals.firstRenewal().thenApply(_ -> {
             Publication known = views.furthest();
             return known != null && known.hasLookupTable() ? known.view().placement() : null;
         });
@@ -63,24 +66,39 @@ final class TenantReader {
 
     /** A lookup without members. It is done on return if it has a least position and this node has the answer. */
     CompletableFuture<Resolution> lookUp(List<Identifier> identifiers, long atLeast, long deadline) {
-        if (atLeast != IdentityService.LATEST) {
-            Resolution here = lookUpHere(identifiers, atLeast);
-            if (here != null) {
-                return CompletableFuture.completedFuture(here);
-            }
-        } else if (views.furthest() == null) {
-            var led = local.inLeader(router.lastKnown(tenant).shard(), identifiers);
-            if (led != null) {
-                return led.thenCompose(here -> here != null
-                        ? CompletableFuture.completedFuture(here)
-                        : read(Query.resolve(identifiers, false), atLeast, deadline));
-            }
+        if (atLeast == IdentityService.LATEST) {
+            return views.furthest() == null ? lookUpWhole(identifiers, deadline) : lookUpSpread(identifiers, deadline);
         }
-        return read(Query.resolve(identifiers, false), atLeast, deadline);
+        return hereOrElse(lookUpHere(identifiers, atLeast), identifiers, query -> read(query, atLeast, deadline));
     }
 
     <R> CompletableFuture<R> read(Query<R> query, long atLeast, long deadline) {
         return attempt(query, atLeast, deadline, 1);
+    }
+
+    private CompletableFuture<Resolution> lookUpWhole(List<Identifier> identifiers, long deadline) {
+        return local.inLeader(router.lastKnown(tenant).shard(), identifiers)
+                .thenCompose(
+                        here -> hereOrElse(here, identifiers, query -> read(query, IdentityService.LATEST, deadline)));
+    }
+
+    private CompletableFuture<Resolution> lookUpSpread(List<Identifier> identifiers, long deadline) {
+        return sharedViews.fetch(Query.keysOf(identifiers, keys)).thenCompose(shared -> {
+            Resolution here = shared == null ? null : local.inSlices(ReadPoint.awaiting(shared), identifiers);
+            return hereOrElse(
+                    here,
+                    identifiers,
+                    query -> orAgain(askAfterRound(query, shared, deadline), query, IdentityService.LATEST, deadline, 1));
+        });
+    }
+
+    private static CompletableFuture<Resolution> hereOrElse(
+            @Nullable Resolution here,
+            List<Identifier> identifiers,
+            Function<Query<Resolution>, CompletableFuture<Resolution>> elsewhere) {
+        return here != null
+                ? CompletableFuture.completedFuture(here)
+                : elsewhere.apply(Query.resolve(identifiers, false));
     }
 
     private @Nullable Resolution lookUpHere(List<Identifier> identifiers, long atLeast) {
@@ -92,7 +110,7 @@ final class TenantReader {
     }
 
     private @Nullable ReadPoint knownPoint(long atLeast) {
-        Futures.detach(renewals.use());
+        renewals.use();
         return views.pointFor(atLeast, loop.millis());
     }
 
@@ -106,9 +124,7 @@ final class TenantReader {
             // Only at first: a shared view may take a whole call's time, which a later try no longer has.
             result = sharedViews
                     .fetch(query.identifierKeys(keys))
-                    .thenCompose(shared -> shared == null
-                            ? askHome(query, atLeast, deadline)
-                            : askSlices(query, ReadPoint.awaiting(shared), deadline));
+                    .thenCompose(shared -> askAfterRound(query, shared, deadline));
         } else {
             ReadPoint point = knownPoint(atLeast);
             // A read that asks no slice has only the publication to show that its position exists.
@@ -116,6 +132,17 @@ final class TenantReader {
                     ? askHome(query, atLeast, deadline)
                     : askSlices(query, point, deadline);
         }
+        return orAgain(result, query, atLeast, deadline, tries);
+    }
+
+    private <R> CompletableFuture<R> askAfterRound(Query<R> query, @Nullable Publication shared, long deadline) {
+        return shared == null
+                ? askHome(query, IdentityService.LATEST, deadline)
+                : askSlices(query, ReadPoint.awaiting(shared), deadline);
+    }
+
+    private <R> CompletableFuture<R> orAgain(
+            CompletableFuture<R> result, Query<R> query, long atLeast, long deadline, int tries) {
         return result.exceptionallyCompose(thrown -> {
             var error = ServiceException.of(thrown);
             if (error.failure() != Failure.OVERTAKEN && error.failure() != Failure.HOME_MOVED) {
@@ -136,7 +163,7 @@ final class TenantReader {
     private <R> CompletableFuture<R> askHome(Query<R> query, long atLeast, long deadline) {
         Publication known = views.furthest();
         HomeRouter.Body body = (out, _) -> query.writeTo(out.zigzag(atLeast).zigzag(Publication.placedEpochOf(known)));
-        return router.call(tenant, Method.READ, body, atLeast, deadline).thenCompose(reply -> {
+        return router.call(tenant, Method.READ, body, atLeast, !query.canBeLong(), deadline).thenCompose(reply -> {
             boolean isWhole = reply.bool();
             if (isWhole) {
                 views.clear();

@@ -56,15 +56,18 @@ final class ViewRenewals {
             this.views = views;
         }
 
-        /** Completes once the home has been asked at least once, whatever came of it. */
-        CompletableFuture<?> use() {
+        /** Completes once the home has been asked since the subscription last lapsed, whatever came of it. */
+        CompletableFuture<?> firstRenewal() {
+            return firstRenewal;
+        }
+
+        void use() {
             boolean lapsed = renewalsLeft == 0;
             renewalsLeft = IDLE_RENEWALS_MAX;
             if (lapsed) {
                 subscriptions.put(tenant.id(), this);
                 firstRenewal = renew(source(), List.of(this));
             }
-            return firstRenewal;
         }
 
         /** This node first, if it has a replica. */

@@ -56,13 +56,14 @@ public final class SliceQuestions {
     /** Any replica will do that has what the read's starting point needs, and the one on this node is asked in place. */
     public Asker forReader(Address home, ReadPoint point, boolean canBeLong, long deadline) {
         View view = point.view();
+        boolean isShort = !canBeLong && !point.waits();
         return (shard, question) -> {
             if (shard == Placement.HOME) {
                 ByteWriter request = home.request()
                         .varint(point.position())
                         .bool(point.waits())
                         .bool(canBeLong);
-                return groups.toAnyReplica(home.shard(), Method.ASK_HOME, request.blob(question), deadline)
+                return groups.toAnyReplica(home.shard(), Method.ASK_HOME, request.blob(question), isShort, deadline)
                         .thenApply(Answer::read);
             }
             var address = new Address(shard, home.tenant());
@@ -73,7 +74,7 @@ public final class SliceQuestions {
             }
             ByteWriter request =
                     need.writeTo(address.request()).bool(point.waits()).bool(canBeLong);
-            return groups.toAnyReplica(shard, Method.ASK_SLICE, request.blob(question), deadline)
+            return groups.toAnyReplica(shard, Method.ASK_SLICE, request.blob(question), isShort, deadline)
                     .thenApply(Answer::read);
         };
     }
