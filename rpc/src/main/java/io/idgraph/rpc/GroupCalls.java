@@ -24,7 +24,6 @@ public final class GroupCalls {
     /** This is added to an election, which takes up to 1.3 seconds. */
     private static final long SECOND_OPINION_MILLIS = 150;
 
-
     private final Loop loop;
     private final Calls calls;
     private final Detours detours;

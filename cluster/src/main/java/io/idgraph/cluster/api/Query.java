@@ -1,6 +1,5 @@
 package io.idgraph.cluster.api;
 
-import java.util.Arrays;
 import io.idgraph.graph.answer.BlockedPage;
 import io.idgraph.graph.answer.Explanation;
 import io.idgraph.graph.answer.HeldPage;
@@ -16,6 +15,7 @@ import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.ServiceException;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Function;

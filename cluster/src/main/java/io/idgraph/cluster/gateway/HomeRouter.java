@@ -56,7 +56,8 @@ final class HomeRouter {
     /** A short read goes to a second replica as soon as the first is late. */
     CompletableFuture<ByteReader> call(
             TenantEntry tenant, Method method, Body body, long atLeast, boolean isShort, long deadline) {
-        return new Call(method, body, atLeast != IdentityService.LATEST, isShort, deadline).attempt(lastKnown(tenant), 0);
+        return new Call(method, body, atLeast != IdentityService.LATEST, isShort, deadline)
+                .attempt(lastKnown(tenant), 0);
     }
 
     /** Writes what follows the address. {@code forwarded} says that a former home named this shard. */

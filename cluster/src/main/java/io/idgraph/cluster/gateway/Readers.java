@@ -11,13 +11,20 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 /** This node's {@link TenantReader}s, one for each tenant that has been read through it. */
 final class Readers {
     /** What they share. */
-    record Context(Loop loop, HomeRouter router, SliceQuestions questions, Shards shards, ViewRenewals renewals, RoundPace pace) {}
+    record Context(
+            Loop loop,
+            HomeRouter router,
+            SliceQuestions questions,
+            Shards shards,
+            ViewRenewals renewals,
+            RoundPace pace) {}
 
     private final Context context;
     private final Int2ObjectOpenHashMap<TenantReader> byTenant = new Int2ObjectOpenHashMap<>();
 
     Readers(Loop loop, Calls calls, Directory directory, HomeRouter router, SliceQuestions questions, Shards shards) {
-        context = new Context(loop, router, questions, shards, new ViewRenewals(loop, calls, directory, router), new RoundPace(loop));
+        context = new Context(
+                loop, router, questions, shards, new ViewRenewals(loop, calls, directory, router), new RoundPace(loop));
     }
 
     TenantReader of(TenantEntry tenant) {

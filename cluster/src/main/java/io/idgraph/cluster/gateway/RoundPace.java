@@ -1,8 +1,9 @@
 package io.idgraph.cluster.gateway;
 
+import io.idgraph.platform.Loop;
 import java.util.ArrayList;
 import java.util.List;
-import io.idgraph.platform.Loop;
+
 /**
  * Lets the rounds of this node's default reads leave together, whatever their tenants. They then share a packet to each
  * home's node, its proof that it leads, and the packet back. A round costs more than a lookup, so while readers come in

@@ -1,6 +1,5 @@
 package io.idgraph.cluster.gateway;
 
-import java.util.Objects;
 import io.idgraph.cluster.state.Publication;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.platform.Loop;
@@ -10,6 +9,7 @@ import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.BitSet;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 

@@ -1,7 +1,5 @@
 package io.idgraph.cluster.gateway;
 
-import java.util.Arrays;
-import java.util.function.Function;
 import io.idgraph.cluster.api.IdentityService;
 import io.idgraph.cluster.api.Query;
 import io.idgraph.cluster.slice.InquiryRunner;
@@ -20,6 +18,7 @@ import io.idgraph.rpc.Method;
 import io.idgraph.rpc.ServiceException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -88,7 +87,8 @@ final class TenantReader {
             return hereOrElse(
                     here,
                     identifiers,
-                    query -> orAgain(askAfterRound(query, shared, deadline), query, IdentityService.LATEST, deadline, 1));
+                    query -> orAgain(
+                            askAfterRound(query, shared, deadline), query, IdentityService.LATEST, deadline, 1));
         });
     }
 
@@ -163,16 +163,17 @@ final class TenantReader {
     private <R> CompletableFuture<R> askHome(Query<R> query, long atLeast, long deadline) {
         Publication known = views.furthest();
         HomeRouter.Body body = (out, _) -> query.writeTo(out.zigzag(atLeast).zigzag(Publication.placedEpochOf(known)));
-        return router.call(tenant, Method.READ, body, atLeast, !query.canBeLong(), deadline).thenCompose(reply -> {
-            boolean isWhole = reply.bool();
-            if (isWhole) {
-                views.clear();
-                return CompletableFuture.completedFuture(query.readResult(reply));
-            }
-            Publication publication = Publication.read(reply, known);
-            views.add(publication);
-            return askSlices(query, ReadPoint.awaiting(publication), deadline);
-        });
+        return router.call(tenant, Method.READ, body, atLeast, !query.canBeLong(), deadline)
+                .thenCompose(reply -> {
+                    boolean isWhole = reply.bool();
+                    if (isWhole) {
+                        views.clear();
+                        return CompletableFuture.completedFuture(query.readResult(reply));
+                    }
+                    Publication publication = Publication.read(reply, known);
+                    views.add(publication);
+                    return askSlices(query, ReadPoint.awaiting(publication), deadline);
+                });
     }
 
     private <R> CompletableFuture<R> askSlices(Query<R> query, ReadPoint point, long deadline) {

@@ -66,7 +66,7 @@ public final class Client {
     public CompletableFuture<Boolean> resolve(SimulatedNode via, int count, long atLeast) {
         List<String> identifiers =
                 Stream.generate(this::identifier).limit(count).toList();
-        return tenant.resolve(via, identifiers, world.chance(0.7), atLeast);
+        return tenant.resolve(via, identifiers, world.chance(0.4), atLeast);
     }
 
     private void takeTurn() {
@@ -112,7 +112,8 @@ public final class Client {
     }
 
     private long leastPosition() {
-        return world.chance(0.5) ? Read.LATEST : world.chance(0.5) ? tenant.position() : 0;
+        long somewhatOlder = Math.max(0, tenant.position() - random.nextInt(30));
+        return world.chance(0.4) ? Read.LATEST : world.pick(List.of(tenant.position(), somewhatOlder, 0L));
     }
 
     private List<Event> newEvents(int count) {
