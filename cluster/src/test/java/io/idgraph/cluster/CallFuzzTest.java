@@ -10,7 +10,9 @@ import com.sun.management.ThreadMXBean;
 import io.idgraph.cluster.api.IdentityService;
 import io.idgraph.cluster.api.Query;
 import io.idgraph.cluster.api.Refusal;
+import io.idgraph.cluster.history.HistoryRecord;
 import io.idgraph.cluster.history.HistoryRequest;
+import io.idgraph.cluster.history.LogEntry;
 import io.idgraph.cluster.shard.ShardSettings;
 import io.idgraph.cluster.state.Address;
 import io.idgraph.cluster.state.Outbox;
@@ -26,6 +28,7 @@ import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.event.Op;
 import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.placement.Placement;
+import io.idgraph.graph.policy.Policy;
 import io.idgraph.graph.policy.PolicyChange;
 import io.idgraph.platform.Beat;
 import io.idgraph.replication.ReplicationSettings;
@@ -170,6 +173,21 @@ class CallFuzzTest {
                         .bool(true)
                         .blob(new byte[] {0, 1, 0, 1, 'A'}));
         add(Method.PUBLISH, home.writeTo(new ByteWriter().varint(1)).zigzag(-1));
+        // A tenant of their own, since one that is set aside would turn the other calls away unread.
+        var spare = new TenantRef(900, 7);
+        var policy = new HistoryRecord(
+                900, 1, 1, LogEntry.encode(Policy.DEFAULT, false).reader());
+        add(Method.CHECK_SLICE, home.request().varint(1).varint(0));
+        add(
+                Method.CHECK_SUCCESSOR,
+                spare.writeTo(new ByteWriter().varint(tenant.home())).varint(1));
+        add(Method.STOP_HOME, new Address(tenant.home(), spare.id()).request().i64(spare.seed()));
+        add(
+                Method.REPLAY_LOG,
+                new TenantRef(901, 7)
+                        .writeTo(new ByteWriter().varint(tenant.home()))
+                        .varint(1)
+                        .add(policy::writeTo));
         add(Method.CLOSE_EXPORT, new ByteWriter().i64(1));
         add(
                 Method.REPORT_SHORTAGE,

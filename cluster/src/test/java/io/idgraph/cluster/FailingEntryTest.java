@@ -19,10 +19,12 @@ import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.event.Op;
 import io.idgraph.graph.result.Change;
 import io.idgraph.platform.Beat;
+import io.idgraph.platform.InternalErrors;
 import io.idgraph.replication.Group;
 import io.idgraph.replication.ReplicationSettings;
 import io.idgraph.rpc.Failure;
 import io.idgraph.simulated.Machine;
+import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import java.util.Arrays;
 import java.util.List;
@@ -140,6 +142,22 @@ class FailingEntryTest {
         cluster.awaitSetAside(false);
     }
 
+    @Test
+    void anExceptionOnTheWayToTheLogIsReportedAndLeavesItsTenantWritable() {
+        TenantEntry tenant = cluster.put("t", 4);
+        cluster.world.runFor(10_000);
+        String leader = cluster.leaderOfHome(tenant);
+        long errorsBefore = InternalErrors.count();
+
+        // A gateway's own batches are not checked again.
+        var broken = EventBatch.of(new ByteReader(brokenBatch()));
+        assertThat(cluster.failureOf(leader, service -> service.write(tenant, "", broken)))
+                .isNotNull();
+
+        assertThat(InternalErrors.count()).isGreaterThan(errorsBefore);
+        assertThat(cluster.write(leader, tenant, link(1, "cookie:a")).count()).isOne();
+    }
+
     private Stream<ShardLoad.TenantLoad> loadsOf(TenantEntry tenant) {
         return cluster.node("n0").loads().stream()
                 .flatMap(shard -> shard.tenants().stream())
@@ -158,17 +176,22 @@ class FailingEntryTest {
                 .orElseThrow();
     }
 
-    /** Its first events are sound. A spread tenant's home turns batches down, so that gets a broken epoch. */
-    private void commitBrokenBatch(TenantEntry tenant) {
+    /** Its first events are sound. */
+    private static byte[] brokenBatch() {
         var batch = EventBatch.of(IntStream.range(0, 100)
                 .mapToObj(i -> link(5, "cookie:a", "cookie:half" + i))
                 .toList());
         byte[] body = new ByteWriter().add(batch::writeTo).toBytes();
         Arrays.fill(body, body.length - 40, body.length, (byte) 0xFF);
+        return body;
+    }
+
+    /** A spread tenant's home would turn a batch down unread, so that gets another command with no body. */
+    private void commitBrokenBatch(TenantEntry tenant) {
         boolean whole =
                 cluster.call("n0", service -> service.describe(tenant)).shards().size() == 1;
         var entry = new ByteWriter().u8(2).constant(whole ? Command.Kind.EVENTS : Command.Kind.REPAIRS_DONE);
-        byte[] sent = whole ? body : new byte[0];
+        byte[] sent = whole ? brokenBatch() : new byte[0];
         new TenantRef(tenant.id(), tenant.seed())
                 .writeTo(entry)
                 .i32(sent.length)
