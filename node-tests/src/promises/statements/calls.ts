@@ -183,7 +183,7 @@ export const calls: Statements = {
     assert.deepEqual(
       results.map(({ status, held }) => [status, held]),
       [
-        ["saved", undefined],
+        ["held", undefined],
         ["refused", undefined],
       ],
     );
@@ -215,7 +215,7 @@ export const calls: Statements = {
       { type: "track" },
     ];
     const answer = await user.ok("~/v1/batch", { body: { batch } }, key);
-    assert.deepEqual(answer, { success: true, saved: 1, refused: 1 });
+    assert.deepEqual(answer, { success: true, saved: 1, held: 0, refused: 1 });
     assert.deepEqual((await user.resolve("login:7")).identifiers?.sort(), [
       "cookie:c",
       "email:a@example.com",

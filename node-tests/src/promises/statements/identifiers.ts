@@ -24,7 +24,7 @@ const SPELLINGS = [
   ...["login:007", "login:7", "login:a:b:c", "login:a b", "login:\ufb01"].map(unchanged),
   ...["login:a\u0000b", "login:a\u0000", 'login:<"\\%+&#\n/>7', "login:__proto__", "login:\u{1f600}"].map(unchanged),
   ...["phone:+1234567", "phone:+123456789012345", "phone:+0123456789", "email:a.b+c@example.com"].map(unchanged),
-  ...[`${"t".repeat(32)}:v`, "a_1:v", `login:${"x".repeat(512)}`, `login:${"x".repeat(511)}`].map(unchanged),
+  ...[`${"t".repeat(32)}:v`, "a_1:v", `login:${"xy".repeat(256)}`, `login:${"xy".repeat(255)}z`].map(unchanged),
 ];
 
 const INVALID = {
