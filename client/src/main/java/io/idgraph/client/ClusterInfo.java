@@ -10,7 +10,7 @@ public record ClusterInfo(List<Node> nodes, List<Shard> shards, List<Problem> pr
     /** Something that an operator should know of, and the node that reports it. */
     public record Problem(String node, String kind, String message) {}
 
-    public record Node(String id, @Nullable URI url, String state) {
+    public record Node(String id, @Nullable URI url, String state, int cell) {
         public boolean isUp() {
             return state.equals("up");
         }

@@ -35,6 +35,7 @@ import io.idgraph.graph.table.Memory;
 import io.idgraph.platform.Loop;
 import io.idgraph.platform.Platform;
 import io.idgraph.platform.Problem;
+import io.idgraph.replication.Group;
 import io.idgraph.replication.Replicas;
 import io.idgraph.replication.replica.ReplicaHost;
 import io.idgraph.rpc.Calls;
@@ -114,6 +115,21 @@ public final class Node {
     /** Whether clients should be sent here. Any thread. */
     public boolean isReady() {
         return health().isReady();
+    }
+
+    /** Begins an orderly stop: the node is no longer ready, and hands over what it leads. It still serves. */
+    public void leave() {
+        control.leave();
+    }
+
+    /** Whether a stop now would cost an election. */
+    public boolean leadsAny() {
+        return replicas.groups().stream().anyMatch(Group::isLeader);
+    }
+
+    /** Answers the long polls now, and later ones at once. */
+    public void endWaits() {
+        gateway.endWaits();
     }
 
     public NodeHealth health() {

@@ -17,6 +17,7 @@ import io.idgraph.control.node.CatalogFile;
 import io.idgraph.control.node.ClusterClock;
 import io.idgraph.control.node.ControlLink;
 import io.idgraph.control.node.Heartbeats;
+import io.idgraph.control.node.LoadMeter;
 import io.idgraph.control.node.LocalAdministration;
 import io.idgraph.control.node.LocalDirectory;
 import io.idgraph.control.node.LocalReplicas;
@@ -82,9 +83,10 @@ public final class Control {
         // After the saved addresses, so that an operator can correct those.
         new TreeMap<>(seeds).forEach(platform.network()::learn);
         link = new ControlLink(loop, calls, copy, this.seeds);
-        directory = new LocalDirectory(copy, link, this.seeds);
-        heartbeats = new Heartbeats(loop, settings, copy, link, problems);
-        administration = new LocalAdministration(loop, copy, link, directory, heartbeats.firstContact());
+        var meter = new LoadMeter(loop);
+        directory = new LocalDirectory(loop, meter, copy, link, this.seeds);
+        heartbeats = new Heartbeats(loop, settings, copy, link, problems, meter);
+        administration = new LocalAdministration(loop, copy, link, directory, heartbeats);
         clock = new ClusterClock(loop);
         peers = new PeerWatch(platform, calls, copy, link, clock);
         readiness = new Readiness(loop, heartbeats, peers, clock);
@@ -103,7 +105,7 @@ public final class Control {
         link.start(groupCalls);
         reportProblems(() -> StallSurvey.problems(replicas));
         var local = new LocalReplicas(self, seeds, copy, replicas, loads);
-        heartbeats.start(local);
+        heartbeats.start(local, readiness::isSteady);
         groupCalls.giveUpWhile(peers::isCutOff);
         peers.start(groupCalls::abandonAll);
         readiness.start(local);
@@ -133,6 +135,12 @@ public final class Control {
 
     public Administration administration() {
         return administration;
+    }
+
+    /** Sends clients and leaderships elsewhere, for the rest of this process's life. */
+    public void leave() {
+        readiness.leave();
+        Objects.requireNonNull(replicas).retire();
     }
 
     public NodeHealth health() {

@@ -20,6 +20,11 @@ public interface Loop extends Executor {
     /** Epoch milliseconds. May jump either way. */
     long wallMillis();
 
+    /** The CPU time that the loop has used, or 0 where that is not measured. */
+    default long cpuNanos() {
+        return 0;
+    }
+
     RandomGenerator random();
 
     default long millis() {

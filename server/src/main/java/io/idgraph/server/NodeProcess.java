@@ -21,6 +21,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -42,6 +43,7 @@ public final class NodeProcess implements AutoCloseable {
     private final HttpListener listener;
     private final CountDownLatch closed = new CountDownLatch(1);
     private @Nullable FileDisk disk;
+    private @Nullable Drain drain;
     private volatile @Nullable String stopReason;
 
     private NodeProcess(NodeOptions options) {
@@ -110,6 +112,14 @@ public final class NodeProcess implements AutoCloseable {
         }
     }
 
+    /** Stops in good order, within the delay or 2 seconds, and at most 8 more. */
+    public void stop(Duration delay) {
+        if (drain != null && closed.getCount() > 0) {
+            drain.run(delay);
+        }
+        close();
+    }
+
     /** Stops at once. All that was acknowledged is on disk already, so there is nothing to save. */
     @Override
     public void close() {
@@ -145,6 +155,7 @@ public final class NodeProcess implements AutoCloseable {
         CompletableFuture<Node> starting = CompletableFuture.supplyAsync(() -> newNode(platform), loop);
         Metrics metrics = new Metrics();
         Node node = join(starting);
+        drain = new Drain(loop, node, listener);
         NodeGauges.register(metrics, node, listener);
         metrics.counter("idgraph.peer.messages", "Messages from other nodes", network::messagesReceived);
         metrics.counter("idgraph.disk.syncs", "Syncs of the log and other files", platformDisk::syncs);

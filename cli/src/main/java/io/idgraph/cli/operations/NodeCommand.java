@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.Callable;
@@ -111,6 +112,13 @@ public final class NodeCommand implements Callable<Integer> {
                     + " 'idgraph mark-restored'. After a reboot the node then waits for no absent peer.")
     private boolean trustsDisk;
 
+    @Option(
+            names = "--stop-delay",
+            paramLabel = "SECONDS",
+            description =
+                    "How long to serve on after SIGTERM has failed /readyz, for a load balancer to notice. Default: 0")
+    private int stopDelaySeconds;
+
     @Option(names = "--plain-http", description = "Serve clients without TLS, as behind a proxy that ends it.")
     private boolean plainHttp;
 
@@ -134,7 +142,7 @@ public final class NodeCommand implements Callable<Integer> {
             options.memoryBytes(memoryBytes);
         }
         NodeProcess node = NodeProcess.start(options.build());
-        Runtime.getRuntime().addShutdownHook(new Thread(node::close));
+        Runtime.getRuntime().addShutdownHook(new Thread(() -> node.stop(Duration.ofSeconds(stopDelaySeconds))));
         node.awaitClose();
         return Exit.OK;
     }

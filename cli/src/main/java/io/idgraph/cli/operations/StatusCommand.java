@@ -14,7 +14,7 @@ import picocli.CommandLine.Option;
 
 @Command(name = "status", description = "Show the cluster's nodes, shards and problems.")
 public final class StatusCommand implements Callable<Integer> {
-    private static final String ROW = "%-16s %-10s %8s %6s  %s";
+    private static final String ROW = "%-16s %-10s %4s %8s %6s  %s";
 
     @Option(names = "--json", description = "Print the API's answer.")
     private boolean json;
@@ -33,7 +33,7 @@ public final class StatusCommand implements Callable<Integer> {
         }
         ClusterInfo cluster = connection.client().cluster();
         List<ClusterInfo.Shard> shards = cluster.shards();
-        terminal.say(ROW.formatted("NODE", "STATE", "REPLICAS", "LEADS", "URL"));
+        terminal.say(ROW.formatted("NODE", "STATE", "CELL", "REPLICAS", "LEADS", "URL"));
         for (ClusterInfo.Node node : cluster.nodes()) {
             long replicas = shards.stream()
                     .filter(shard -> shard.replicas().contains(node.id()))
@@ -41,7 +41,7 @@ public final class StatusCommand implements Callable<Integer> {
             long leads = shards.stream()
                     .filter(shard -> node.id().equals(shard.leader()))
                     .count();
-            terminal.say(ROW.formatted(node.id(), node.state(), replicas, leads, node.url()));
+            terminal.say(ROW.formatted(node.id(), node.state(), node.cell(), replicas, leads, node.url()));
         }
         List<String> leaderless = shards.stream()
                 .filter(shard -> shard.leader() == null)

@@ -21,6 +21,8 @@ final class ChangeWatch {
     /** For each tenant whose home is being asked. */
     private final Map<Integer, Watch> watches = new HashMap<>();
 
+    private boolean closed;
+
     private static final class Watch {
         final Set<Waiter> waiters = new LinkedHashSet<>();
         long knownEnd;
@@ -34,6 +36,9 @@ final class ChangeWatch {
     }
 
     CompletableFuture<Long> await(TenantEntry tenant, long seen, long waitMillis) {
+        if (closed) {
+            return CompletableFuture.completedFuture(seen);
+        }
         boolean isWatched = watches.containsKey(tenant.id());
         Watch watch = watches.computeIfAbsent(tenant.id(), _ -> new Watch());
         if (!isWatched) {
@@ -50,6 +55,15 @@ final class ChangeWatch {
             timeout.cancel();
             watch.waiters.remove(waiter);
         });
+    }
+
+    /** Ends every wait as if its time were up. */
+    void close() {
+        closed = true;
+        watches.values().stream()
+                .flatMap(watch -> watch.waiters.stream())
+                .toList()
+                .forEach(waiter -> waiter.news.complete(waiter.seen));
     }
 
     private void ask(TenantEntry tenant, Watch watch) {

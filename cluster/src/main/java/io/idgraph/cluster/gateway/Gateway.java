@@ -117,15 +117,18 @@ public final class Gateway implements IdentityService {
 
     @Override
     public <R> CompletableFuture<R> read(TenantEntry tenant, Query<R> query, long atLeast, long timeoutMillis) {
+        directory.countLookup(tenant.id());
         return readers.of(tenant).read(query, atLeast, deadlineWithin(timeoutMillis));
     }
 
     @Override
     public CompletableFuture<Resolution> resolve(
             TenantEntry tenant, List<Identifier> identifiers, boolean members, long atLeast, long timeoutMillis) {
-        return members
-                ? read(tenant, Query.resolve(identifiers, true), atLeast, timeoutMillis)
-                : readers.of(tenant).lookUp(identifiers, atLeast, deadlineWithin(timeoutMillis));
+        if (members) {
+            return read(tenant, Query.resolve(identifiers, true), atLeast, timeoutMillis);
+        }
+        directory.countLookup(tenant.id());
+        return readers.of(tenant).lookUp(identifiers, atLeast, deadlineWithin(timeoutMillis));
     }
 
     @Override
@@ -146,6 +149,10 @@ public final class Gateway implements IdentityService {
     @Override
     public CompletableFuture<Long> awaitChange(TenantEntry tenant, long seen, long waitMillis) {
         return changeWatch.await(tenant, seen, waitMillis);
+    }
+
+    public void endWaits() {
+        changeWatch.close();
     }
 
     @Override

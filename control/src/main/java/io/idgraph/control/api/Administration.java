@@ -20,7 +20,7 @@ public interface Administration {
     /** Those in this node's copy. Call it on the loop. */
     List<TenantEntry> cachedTenants();
 
-    /** Nodes and replicas as in this node's copy, without leaders or states. Call it on the loop. */
+    /** Nodes and replicas as in this node's copy, with leaders and states as of its last heartbeat. Call it on the loop. */
     ClusterView cachedCluster();
 
     /** Fails with {@code NOT_FOUND} once the control group has confirmed that there is no such key. */

@@ -19,7 +19,7 @@ public record ClusterView(
     public record NodeProblem(String node, Problem problem) {}
 
     /** One node. {@code bytes} is what its replicas hold. */
-    public record Node(String id, String url, String zone, State state, long bytes) {}
+    public record Node(String id, String url, String zone, int cell, State state, long bytes) {}
 
     /** One shard. {@code leader} is null while none is known. */
     public record Shard(int id, @Nullable String leader, List<String> replicas, long bytes) {}

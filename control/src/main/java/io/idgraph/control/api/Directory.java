@@ -26,6 +26,8 @@ public interface Directory {
 
     /** Whether a later tenant has taken this one's place, so that its records may be freed. */
     boolean isReplaced(int id, long seed);
+    /** Notes, for placement, that this node was asked to read from the tenant. */
+    void countLookup(int tenant);
 
     /** Throws if the cluster is too small to give the tenant this many shards. */
     void requireRoomFor(String name, int partitions);

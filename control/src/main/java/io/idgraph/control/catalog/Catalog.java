@@ -18,14 +18,14 @@ import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Everything the control group stores: nodes, shards, tenants and keys. It is a pure function of its changes, so the
+ * Everything the control group stores: nodes, shards, cells, tenants and keys. It is a pure function of its changes, so the
  * group's replicas and every node's copy are the same thing at different versions. Only {@link #tenant(String)} and
  * {@link ApiKeys#find} may be called off the loop.
  */
 public final class Catalog {
     public static final int TENANTS_MAX = 50_000;
     private static final int FORMAT = 2;
-    private static final int CHANGES_KEPT = 4_096;
+    private static final int CHANGES_KEPT = 16_384;
 
     /** The version's top bits count the {@linkplain #resumeAfterLoss losses}, and each has its own range of IDs. */
     private static final int LOSS_SHIFT = 40;
@@ -38,9 +38,14 @@ public final class Catalog {
     private final Map<String, TenantRecord> tenantsByName = new ConcurrentHashMap<>();
     private final Map<String, TenantRecord> standInsByName = new HashMap<>();
     private final ApiKeys keys = new ApiKeys();
+    private final Cells cells = new Cells();
     private final Deque<Change> recent = new ArrayDeque<>();
     private int storedFormat = FORMAT;
     private long version;
+
+    // Remembered until the next change, since a thousand nodes may ask in between.
+    private @Nullable List<ShardEntry> openShards;
+    private byte @Nullable [] encoded;
 
     public static Catalog read(ByteReader in) {
         var catalog = new Catalog();
@@ -50,15 +55,26 @@ public final class Catalog {
         in.list(ShardEntry::read).forEach(shard -> catalog.groups.put(shard.id(), shard));
         in.list(TenantRecord::read).forEach(catalog::put);
         catalog.keys.restore(in, catalog.storedFormat);
+        if (catalog.storedFormat > 1) {
+            catalog.cells.restore(in);
+        }
         return catalog;
     }
 
     public ByteWriter writeTo(ByteWriter out) {
+        if (encoded == null) {
+            encoded = encode(new ByteWriter()).toBytes();
+        }
+        return out.raw(encoded);
+    }
+
+    private ByteWriter encode(ByteWriter out) {
         out.u8(FORMAT).varint(version);
         out.list(nodes.values(), NodeEntry::writeTo);
         out.list(groups.values(), ShardEntry::writeTo);
         out.list(tenants.values(), TenantRecord::writeTo);
         keys.writeTo(out);
+        cells.writeTo(out);
         return out;
     }
 
@@ -108,9 +124,12 @@ public final class Catalog {
 
     /** The shards that may be given tenants. */
     public List<ShardEntry> openShards() {
-        return groups.tailMap(ShardEntry.CONTROL_GROUP, false).values().stream()
-                .filter(ShardEntry::open)
-                .toList();
+        if (openShards == null) {
+            openShards = groups.tailMap(ShardEntry.CONTROL_GROUP, false).values().stream()
+                    .filter(ShardEntry::open)
+                    .toList();
+        }
+        return openShards;
     }
 
     public int nextShardId() {
@@ -136,6 +155,10 @@ public final class Catalog {
         return Collections.unmodifiableCollection(tenants.values());
     }
 
+    public Cells cells() {
+        return cells;
+    }
+
     public ApiKeys keys() {
         return keys;
     }
@@ -149,7 +172,13 @@ public final class Catalog {
                 }
             }
             case Change.NodeRetired(var id) -> advance(id, Standing.DRAINING, Standing.RETIRED);
-            case Change.ShardCreated(var shard) -> groups.putIfAbsent(shard.id(), shard);
+            case Change.ShardCreated(var shard) -> {
+                if (groups.putIfAbsent(shard.id(), shard) == null
+                        && !shard.wanted().isEmpty()) {
+                    cells.assign(cells.ofNode(shard.wanted().getFirst()), List.of(), List.of(shard.id()));
+                }
+            }
+            case Change.CellAssigned(int cell, var members, var shards) -> cells.assign(cell, members, shards);
             case Change.ReplicasSeen(int id, var seen) ->
                 groups.computeIfPresent(id, (_, old) -> new ShardEntry(id, old.founders(), true, seen, old.wanted()));
             case Change.ReplicasWanted(int id, var wanted) ->
@@ -174,6 +203,8 @@ public final class Catalog {
             case Change.KeyRevoked(var hash) -> keys.revoke(hash);
         }
         version++;
+        openShards = null;
+        encoded = null;
         recent.addLast(change);
         if (recent.size() > CHANGES_KEPT) {
             recent.removeFirst();
@@ -187,6 +218,7 @@ public final class Catalog {
     public void resumeAfterLoss() {
         version = ((version >>> LOSS_SHIFT) + 1) << LOSS_SHIFT;
         recent.clear();
+        encoded = null;
     }
 
     private int nextId(NavigableMap<Integer, ?> used) {
@@ -198,6 +230,9 @@ public final class Catalog {
         NodeEntry old = nodes.get(info.id());
         Standing standing =
                 old == null || (old.isRetired() && old.hadOtherDisk(incarnation)) ? Standing.ACTIVE : old.standing();
+        if (old == null || old.standing() != standing) {
+            cells.admit(info, nodes.values());
+        }
         nodes.put(info.id(), new NodeEntry(info, incarnation, standing));
     }
 

@@ -40,6 +40,8 @@ public sealed interface Change {
     /** The tenant ends, and its stand-in takes its name. */
     record TenantReplaced(int tenant, int standIn) implements Change {}
 
+    record CellAssigned(int cell, List<String> nodes, List<Integer> shards) implements Change {}
+
     record KeyCreated(KeyEntry key) implements Change {}
 
     record KeyRevoked(KeyHash hash) implements Change {}
@@ -61,6 +63,7 @@ public sealed interface Change {
             case 11 -> new KeyCreated(KeyEntry.read(in));
             case 20 -> new StandInAsked(in.smallVarint(), in.smallVarint());
             case 21 -> new TenantReplaced(in.smallVarint(), in.smallVarint());
+            case 12 -> new CellAssigned(in.smallVarint(), Lists.readNodes(in), Lists.readShards(in));
             default -> throw new MalformedException("unknown catalog change " + tag);
         };
     }
@@ -84,6 +87,8 @@ public sealed interface Change {
                 out.u8(7).varint(tenant).varint(home).varint(moves);
             case PlacementWanted(int tenant, int home, var shards) ->
                 Lists.writeShards(shards, out.u8(8).varint(tenant).varint(home));
+            case CellAssigned(int cell, var nodes, var shards) ->
+                Lists.writeShards(shards, out.u8(12).varint(cell).strings(nodes));
             case KeyCreated(var key) -> key.writeTo(out.u8(11));
             case StandInAsked(int tenant, int inPlaceOf) ->
                 out.u8(20).varint(tenant).varint(inPlaceOf);

@@ -7,18 +7,22 @@ import io.idgraph.control.catalog.Change;
 import io.idgraph.control.catalog.ShardEntry;
 import io.idgraph.control.message.LeaderTransfer;
 import io.idgraph.control.message.Report;
+import io.idgraph.control.message.Roster;
 import io.idgraph.control.placement.HomeChooser;
 import io.idgraph.control.placement.Observations;
 import io.idgraph.control.placement.Plan;
 import io.idgraph.control.placement.Planner;
 import io.idgraph.platform.Loop;
 import io.idgraph.replication.Group;
+import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.Futures;
+import io.idgraph.rpc.ServiceException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,6 +34,9 @@ import org.slf4j.LoggerFactory;
 public final class Coordinator {
     private static final Logger LOG = LoggerFactory.getLogger(Coordinator.class);
     private static final long HURRY_MILLIS = 20;
+
+    /** With more waiting than this, their answers would come too late to be of use. */
+    private static final int REQUESTS_MAX = 1_024;
 
     private final Loop loop;
     private final ControlSettings settings;
@@ -44,6 +51,14 @@ public final class Coordinator {
     private boolean hurried;
     private boolean stopped;
     private long nextBalance;
+    private int requests;
+    private Roster roster = Roster.NONE;
+    private long nextRoster = Long.MIN_VALUE;
+
+    /** What the last plan that found nothing to repair was made from. */
+    private Observations calmNodes = Observations.NONE;
+
+    private long calmVersion = -1;
 
     Coordinator(Loop loop, ControlSettings settings, Group group, Catalog catalog) {
         this.loop = loop;
@@ -100,8 +115,26 @@ public final class Coordinator {
         return orders;
     }
 
+    /** Heartbeats do not pass through here, so that a flood of requests makes no node look dead. */
+    <T> CompletableFuture<T> unlessBusy(Supplier<CompletableFuture<T>> request) {
+        if (requests >= REQUESTS_MAX) {
+            throw new ServiceException(Failure.OVERLOADED, "the control group is busy; nothing was changed");
+        }
+        requests++;
+        return Futures.attempt(request).whenComplete((_, _) -> requests--);
+    }
+
+    /** Made afresh less often in a large cluster, where it costs more and more nodes ask. */
+    Roster roster() {
+        if (loop.millis() >= nextRoster) {
+            nextRoster = loop.millis() + catalog.nodes().size();
+            roster = Roster.of(reports.observeNodes(loop.millis()));
+        }
+        return roster;
+    }
+
     ClusterView view() {
-        return reports.observe(loop.millis()).view(catalog, group.leader(), reports.problems(loop.millis()));
+        return reports.observeShards(loop.millis()).view(catalog, group.leader(), reports.problems(loop.millis()));
     }
 
     /** A shard for a new tenant. Some shard must be open. */
@@ -141,12 +174,20 @@ public final class Coordinator {
     }
 
     private List<Change> plan() {
+        Observations nodes = reports.observeNodes(loop.millis());
+        if (loop.millis() < nextBalance && catalog.version() == calmVersion && nodes.equals(calmNodes)) {
+            return List.of();
+        }
         Observations seen = reports.observe(loop.millis());
         homes = null;
         if (catalog.group(ShardEntry.CONTROL_GROUP) == null) {
             return List.of(new Change.ShardCreated(ShardEntry.founding(group.voters())));
         }
         List<Change> urgent = Planner.repair(catalog, seen, settings);
+        if (urgent.isEmpty()) {
+            calmNodes = nodes;
+            calmVersion = catalog.version();
+        }
         if (!urgent.isEmpty() || loop.millis() < nextBalance) {
             return urgent;
         }

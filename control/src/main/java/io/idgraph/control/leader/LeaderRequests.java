@@ -14,6 +14,7 @@ import io.idgraph.control.message.Report;
 import io.idgraph.control.placement.Sizing;
 import io.idgraph.platform.Loop;
 import io.idgraph.rpc.Failure;
+import io.idgraph.rpc.Futures;
 import io.idgraph.rpc.ServiceException;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
@@ -40,17 +41,22 @@ public final class LeaderRequests {
         Supplier<ByteWriter> update = () -> Update.write(catalog, knownVersion);
         if (ask == Ask.HEARTBEAT) {
             List<LeaderTransfer> handovers = coordinator.hear(Report.read(in));
-            return coordinator.whenCaughtUp().thenApply(_ -> update.get().list(handovers, LeaderTransfer::writeTo));
+            int knownRoster = in.i32();
+            return coordinator
+                    .whenCaughtUp()
+                    .thenApply(_ -> coordinator
+                            .roster()
+                            .writeUnlessKnown(knownRoster, update.get().list(handovers, LeaderTransfer::writeTo)));
         }
-        return coordinator
+        return coordinator.unlessBusy(() -> coordinator
                 .barrier()
                 .thenCompose(_ -> perform(ask, in))
-                .thenApply(_ -> ask == Ask.VIEW ? ClusterViews.write(coordinator.view(), update.get()) : update.get());
+                .thenApply(_ -> ask == Ask.VIEW ? ClusterViews.write(coordinator.view(), update.get()) : update.get()));
     }
 
     private CompletableFuture<Void> perform(Ask ask, ByteReader in) {
         return switch (ask) {
-            case ENSURE_TENANT -> ensureTenant(in.string(), in.smallVarint());
+            case ENSURE_TENANTS -> ensureTenants(in.list(ByteReader::string), in.smallVarint());
             case CREATE_KEY -> createKey(KeyEntry.read(in));
             case RECOVER_TENANT -> commit(Change.read(in));
             case REVOKE_KEY -> commit(new Change.KeyRevoked(KeyHash.read(in)));
@@ -59,30 +65,36 @@ public final class LeaderRequests {
         };
     }
 
-    private CompletableFuture<Void> ensureTenant(String name, int partitions) {
+    private CompletableFuture<Void> ensureTenants(List<String> names, int partitions) {
         Sizing.requireRoomFor(partitions, catalog.activeNodeCount());
         require(!catalog.openShards().isEmpty(), Failure.UNAVAILABLE, "the cluster has no shard yet");
-        return commit(new Change.TenantAsked(name, loop.random().nextLong(), coordinator.chooseHome(), partitions))
-                .thenCompose(_ -> {
-                    require(
-                            catalog.tenant(name) != null,
-                            Failure.CONFLICT,
-                            "a cluster may have at most " + Catalog.TENANTS_MAX + " tenants");
-                    var placed = new CompletableFuture<Void>();
-                    awaitShards(name, loop.millis() + SHARDS_WAIT_MILLIS, placed);
-                    return placed;
-                });
+        List<Change> changes =
+                names.stream().map(name -> asked(name, partitions)).toList();
+        return coordinator.commit(changes).thenCompose(_ -> {
+            require(
+                    names.stream().allMatch(name -> catalog.tenant(name) != null),
+                    Failure.CONFLICT,
+                    "a cluster may have at most " + Catalog.TENANTS_MAX + " tenants");
+            return Futures.all(names.stream()
+                    .map(name -> awaitShards(name, loop.millis() + SHARDS_WAIT_MILLIS))
+                    .toList());
+        });
+    }
+
+    private Change asked(String name, int partitions) {
+        TenantRecord known = catalog.tenant(name);
+        int home = known == null ? coordinator.chooseHome() : known.entry().home();
+        return new Change.TenantAsked(name, loop.random().nextLong(), home, partitions);
     }
 
     /** The wish is saved either way. Waiting lets a new tenant start out spread, with nothing to move. */
-    private void awaitShards(String name, long deadline, CompletableFuture<Void> placed) {
+    private CompletableFuture<Void> awaitShards(String name, long deadline) {
         TenantRecord tenant = catalog.tenant(name);
         if (tenant != null && tenant.entry().wantedShards().size() < tenant.partitions() && loop.millis() < deadline) {
             coordinator.hurry();
-            loop.schedule(POLL_MILLIS, () -> awaitShards(name, deadline, placed));
-        } else {
-            placed.complete(null);
+            return Futures.sleep(loop, POLL_MILLIS).thenCompose(_ -> awaitShards(name, deadline));
         }
+        return CompletableFuture.completedFuture(null);
     }
 
     private CompletableFuture<Void> createKey(KeyEntry key) {

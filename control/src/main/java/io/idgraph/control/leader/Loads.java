@@ -5,39 +5,60 @@ import io.idgraph.control.api.ShardLoad.TenantLoad;
 import io.idgraph.control.catalog.Catalog;
 import io.idgraph.control.catalog.Change;
 import io.idgraph.control.catalog.TenantRecord;
+import io.idgraph.control.message.NodeLoad;
 import io.idgraph.control.placement.Observations.Usage;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 
 /** Turns the shards' load reports into each tenant's size, rate and whereabouts. */
 final class Loads {
     /** The share of a new sample in a tenant's rate. A burst shorter than a few reports moves nothing. */
     private static final double SMOOTHING = 0.25;
 
-    private final Map<Integer, ShardLoad> shards = new TreeMap<>();
-    private final Map<Integer, HomeSample> homes = new TreeMap<>();
+    private static final long LOOKUPS_LAST_MILLIS = 15_000;
 
-    void take(String node, ShardLoad load, long now) {
+    private final Map<Integer, ShardLoad> shards = new TreeMap<>();
+    private final Map<Integer, HomeSample> homes = new HashMap<>();
+    private final Map<String, LookupSample> lookups = new HashMap<>();
+
+    /** The tenants whose homes may be elsewhere than the catalog says. */
+    private final Set<Integer> moved = new TreeSet<>();
+
+    void take(String node, NodeLoad load, long now) {
+        load.shards().forEach(shard -> take(node, shard, now));
+        lookups.put(node, new LookupSample(load.lookupsPerSecond(), now));
+    }
+
+    private void take(String node, ShardLoad load, long now) {
         shards.put(load.shard(), load);
         for (TenantLoad tenant : load.tenants()) {
             HomeSample last = homes.get(tenant.tenant());
             if (tenant.homeMoves() >= (last == null ? 0 : last.load().homeMoves())) {
                 double rate = last == null ? 0 : last.rateWith(node, tenant, now);
                 homes.put(tenant.tenant(), new HomeSample(node, load.shard(), tenant, now, rate));
+                if (tenant.homeMoves() > 0) {
+                    moved.add(tenant.tenant());
+                }
             }
         }
     }
 
     List<Change> movedHomes(Catalog catalog) {
         List<Change> changes = new ArrayList<>();
-        homes.forEach((id, home) -> {
+        moved.removeIf(id -> {
             TenantRecord known = catalog.tenant(id);
-            if (known != null && known.homeMoves() < home.load().homeMoves()) {
+            HomeSample home = Objects.requireNonNull(homes.get(id));
+            boolean isNews = known != null && known.homeMoves() < home.load().homeMoves();
+            if (isNews) {
                 changes.add(new Change.HomeSeen(id, home.shard(), home.load().homeMoves()));
             }
+            return !isNews;
         });
         return changes;
     }
@@ -48,16 +69,26 @@ final class Loads {
         return bytes;
     }
 
-    Map<Integer, Usage> tenants() {
+    Map<Integer, Usage> tenants(long now) {
+        lookups.values().removeIf(sample -> now - sample.millis() > LOOKUPS_LAST_MILLIS);
+        Map<Integer, Integer> asked = new HashMap<>();
+        lookups.values()
+                .forEach(sample -> sample.perSecond().forEach((id, rate) -> asked.merge(id, rate, Integer::sum)));
         Map<Integer, Long> bytes = new HashMap<>();
         shards.values()
                 .forEach(shard -> shard.tenants().forEach(part -> bytes.merge(part.tenant(), part.bytes(), Long::sum)));
         Map<Integer, Usage> usage = new HashMap<>();
         homes.forEach((id, home) -> usage.put(
                 id,
-                new Usage(bytes.getOrDefault(id, 0L), home.rate(), home.load().slices())));
+                new Usage(
+                        bytes.getOrDefault(id, 0L),
+                        home.rate(),
+                        asked.getOrDefault(id, 0),
+                        home.load().slices())));
         return usage;
     }
+
+    private record LookupSample(Map<Integer, Integer> perSecond, long millis) {}
 
     private record HomeSample(String node, int shard, TenantLoad load, long millis, double rate) {
         /** Replicas lag by different amounts, so only two samples of the same one give a rate. */

@@ -7,6 +7,7 @@ import io.idgraph.control.catalog.Change;
 import io.idgraph.control.catalog.NodeEntry;
 import io.idgraph.control.catalog.ShardEntry;
 import io.idgraph.control.message.Report;
+import io.idgraph.control.placement.Efforts;
 import io.idgraph.control.placement.Health;
 import io.idgraph.control.placement.Observations;
 import io.idgraph.control.placement.Observations.Leadership;
@@ -28,6 +29,7 @@ final class Reports {
     private final ControlSettings settings;
     private final Catalog catalog;
     private final Loads loads = new Loads();
+    private final Efforts efforts = new Efforts();
 
     /** Oldest first, so that of two nodes that claim a shard the later has the last word. */
     private final SequencedMap<String, Heard> heard = new LinkedHashMap<>();
@@ -43,8 +45,11 @@ final class Reports {
     }
 
     void take(Report report, long now) {
-        heard.putLast(report.info().id(), new Heard(report.withLoads(List.of()), now));
-        report.loads().forEach(load -> loads.take(report.info().id(), load, now));
+        heard.putLast(report.info().id(), new Heard(report.withLoad(null), now));
+        if (report.load() != null) {
+            loads.take(report.info().id(), report.load(), now);
+            efforts.take(report.info().id(), report.load().busyPercent() / 100.0, now);
+        }
     }
 
     /** To be called regularly. If this node was itself paused, the others' silence proves nothing. */
@@ -74,6 +79,17 @@ final class Reports {
     }
 
     Observations observe(long now) {
+        Observations nodes = observeNodes(now);
+        return new Observations(nodes.health(), nodes.leaders(), loads.shardBytes(), loads.tenants(now), efforts.all());
+    }
+
+    /** Costs nothing for each tenant. */
+    Observations observeShards(long now) {
+        Observations nodes = observeNodes(now);
+        return new Observations(nodes.health(), nodes.leaders(), loads.shardBytes(), Map.of(), Map.of());
+    }
+
+    Observations observeNodes(long now) {
         Map<String, Health> health = new HashMap<>();
         catalog.nodes().forEach(node -> health.put(node.id(), healthOf(node.id(), now)));
         ShardEntry control = catalog.group(ShardEntry.CONTROL_GROUP);
@@ -88,7 +104,7 @@ final class Reports {
                     .forEach(lead -> leaders.put(
                             lead.group(), new Leadership(report.info().id(), lead.settled())));
         }
-        return new Observations(health, leaders, loads.shardBytes(), loads.tenants());
+        return Observations.ofNodes(health, leaders);
     }
 
     List<ClusterView.NodeProblem> problems(long now) {

@@ -25,8 +25,8 @@ public enum Ask {
     /** To the control leader, like all below: an update that has everything committed before the call. */
     REFRESH,
     HEARTBEAT,
-    ENSURE_TENANT,
     RECOVER_TENANT,
+    ENSURE_TENANTS,
     CREATE_KEY,
     REVOKE_KEY,
     DECOMMISSION,

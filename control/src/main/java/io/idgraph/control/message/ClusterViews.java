@@ -17,7 +17,12 @@ public final class ClusterViews {
     public static ClusterView read(ByteReader in) {
         return new ClusterView(
                 in.list(node -> new Node(
-                        node.string(), node.string(), node.string(), node.constant(State.values()), node.varint())),
+                        node.string(),
+                        node.string(),
+                        node.string(),
+                        node.smallVarint(),
+                        node.constant(State.values()),
+                        node.varint())),
                 in.list(shard -> new Shard(
                         shard.smallVarint(),
                         shard.optional(ByteReader::string),
@@ -34,6 +39,7 @@ public final class ClusterViews {
                 (node, item) -> item.string(node.id())
                         .string(node.url())
                         .string(node.zone())
+                        .varint(node.cell())
                         .constant(node.state())
                         .varint(node.bytes()));
         out.list(view.shards(), (shard, item) -> {

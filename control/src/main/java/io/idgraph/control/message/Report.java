@@ -1,21 +1,20 @@
 package io.idgraph.control.message;
 
 import io.idgraph.control.api.NodeInfo;
-import io.idgraph.control.api.ShardLoad;
-import io.idgraph.control.api.ShardLoad.TenantLoad;
 import io.idgraph.control.catalog.Lists;
 import io.idgraph.platform.Problem;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import java.util.List;
 import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A node's heartbeat.
  *
  * @param incarnation absent while the node cannot trust its disk
- * @param healthy whether it can write, and has every replica that it should
- * @param loads those of the shards it leads; sent only now and then
+ * @param healthy whether it can write, has every replica that it should, and is neither starting nor stopping
+ * @param load sent only now and then
  */
 public record Report(
         NodeInfo info,
@@ -23,7 +22,8 @@ public record Report(
         boolean healthy,
         List<Lead> leads,
         List<Problem> problems,
-        List<ShardLoad> loads) {
+        @Nullable NodeLoad load) {
+
     /** A group that the node leads. */
     public record Lead(int group, List<String> voters, boolean settled) {}
 
@@ -34,7 +34,7 @@ public record Report(
                 in.bool(),
                 in.list(lead -> new Lead(lead.smallVarint(), Lists.readNodes(lead), lead.bool())),
                 in.list(Problem::read),
-                in.list(load -> new ShardLoad(load.smallVarint(), load.varint(), load.list(Report::readTenant))));
+                in.optional(NodeLoad::read));
     }
 
     public void writeTo(ByteWriter out) {
@@ -42,27 +42,13 @@ public record Report(
         out.bool(incarnation.isPresent());
         incarnation.ifPresent(out::i64);
         out.bool(healthy);
-        out.list(leads, (lead, item) -> {
-            Lists.writeNodes(lead.voters(), item.varint(lead.group()));
-            item.bool(lead.settled());
-        });
-        out.list(problems, Problem::writeTo);
         out.list(
-                loads,
-                (load, item) ->
-                        item.varint(load.shard()).varint(load.bytes()).list(load.tenants(), Report::writeTenant));
+                leads,
+                (lead, item) -> item.varint(lead.group()).strings(lead.voters()).bool(lead.settled()));
+        out.list(problems, Problem::writeTo).optional(load, NodeLoad::writeTo);
     }
 
-    public Report withLoads(List<ShardLoad> measured) {
+    public Report withLoad(@Nullable NodeLoad measured) {
         return new Report(info, incarnation, healthy, leads, problems, measured);
-    }
-
-    private static TenantLoad readTenant(ByteReader in) {
-        return new TenantLoad(in.smallVarint(), in.varint(), (int) in.zigzag(), in.varint(), Lists.readShards(in));
-    }
-
-    private static void writeTenant(TenantLoad load, ByteWriter out) {
-        out.varint(load.tenant()).varint(load.bytes()).zigzag(load.homeMoves()).varint(load.events());
-        Lists.writeShards(load.slices(), out);
     }
 }

@@ -17,6 +17,7 @@ import org.slf4j.LoggerFactory;
 public final class CatalogCopy {
     private static final Logger LOG = LoggerFactory.getLogger(CatalogCopy.class);
     private static final long SAVE_REST_MILLIS = 200;
+    private static final long SAVE_REST_MILLIS_MAX = 700;
 
     private final Network network;
     private final CatalogFile file;
@@ -32,7 +33,7 @@ public final class CatalogCopy {
         file = new CatalogFile(platform.disk());
         catalog = file.load();
         savedVersion = catalog.version();
-        saves = new PacedJob(platform.loop(), () -> SAVE_REST_MILLIS, this::writeFile);
+        saves = new PacedJob(platform.loop(), this::saveRestMillis, this::writeFile);
         learnAllAddresses();
     }
 
@@ -70,6 +71,13 @@ public final class CatalogCopy {
     /** Tells whether the copy as it is now reached the disk. */
     CompletableFuture<Boolean> save() {
         return savedVersion == catalog.version() ? CompletableFuture.completedFuture(true) : saves.next();
+    }
+
+    /** The file is written whole, so a large one is written less often. */
+    private long saveRestMillis() {
+        return Math.max(
+                SAVE_REST_MILLIS,
+                Math.min(SAVE_REST_MILLIS_MAX, catalog.tenants().size() / 20));
     }
 
     private void apply(Change change) {

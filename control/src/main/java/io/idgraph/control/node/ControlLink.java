@@ -83,6 +83,10 @@ public final class ControlLink {
         return result;
     }
 
+    String localNode() {
+        return calls.localNode();
+    }
+
     void refreshSoon() {
         Futures.detach(refreshes.next());
     }

@@ -5,10 +5,14 @@ import io.idgraph.control.catalog.Catalog;
 import io.idgraph.control.message.Ask;
 import io.idgraph.control.message.LeaderTransfer;
 import io.idgraph.control.message.Report;
+import io.idgraph.control.message.Roster;
 import io.idgraph.control.placement.Sizing;
 import io.idgraph.platform.Loop;
 import io.idgraph.rpc.Futures;
+import io.idgraph.wire.ByteWriter;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,15 +31,26 @@ public final class Heartbeats {
     private final CatalogCopy copy;
     private final ControlLink link;
     private final Problems problems;
+    private final LoadMeter meter;
     private final CompletableFuture<Void> firstContact = new CompletableFuture<>();
+    private BooleanSupplier steady = () -> false;
     private boolean joined;
     private long answeredMillis = Long.MIN_VALUE;
     private @Nullable Report lastHeard;
+    private Roster roster = Roster.NONE;
     private boolean calling;
+    private long restEnd;
     private long nextBeat;
     private long nextLoads;
 
-    public Heartbeats(Loop loop, ControlSettings settings, CatalogCopy copy, ControlLink link, Problems problems) {
+    public Heartbeats(
+            Loop loop,
+            ControlSettings settings,
+            CatalogCopy copy,
+            ControlLink link,
+            Problems problems,
+            LoadMeter meter) {
+        this.meter = meter;
         this.loop = loop;
         this.settings = settings;
         this.copy = copy;
@@ -43,9 +58,11 @@ public final class Heartbeats {
         this.problems = problems;
         nextBeat = loop.millis();
         nextLoads = nextBeat;
+        restEnd = nextBeat;
     }
 
-    public void start(LocalReplicas replicas) {
+    public void start(LocalReplicas replicas, BooleanSupplier isSteady) {
+        steady = isSteady;
         loop.schedule(FIRST_CONTACT_MILLIS, () -> firstContact.complete(null));
         if (copy.catalog().version() == 0) {
             link.fetchFromSomePeer();
@@ -56,6 +73,10 @@ public final class Heartbeats {
     /** Completes when the control leader first answers, or has had a fair chance to. */
     public CompletableFuture<Void> firstContact() {
         return firstContact;
+    }
+
+    Roster roster() {
+        return roster;
     }
 
     /** Whether this node knows enough of the cluster to take requests. */
@@ -77,10 +98,12 @@ public final class Heartbeats {
         int pace = joined ? 1 : STARTING_PACE;
         replicas.foundGroups(catalog);
         problems.poll();
-        Report report = replicas.report(problems.reported());
+        Report report = replicas.report(
+                // A cluster's first shards go to nodes that are up, and no node is steady before there are shards.
+                steady.getAsBoolean() || catalog.openShards().size() < Sizing.SHARDS_MIN, problems.reported());
         // Looking costs nothing, and lets the end of a recovery be told at once.
         loop.schedule(settings.heartbeatMillis() / (report.healthy() ? pace : STARTING_PACE), () -> tick(replicas));
-        if (!calling && (loop.millis() >= nextBeat || !report.equals(lastHeard))) {
+        if (!calling && loop.millis() >= restEnd && (loop.millis() >= nextBeat || !report.equals(lastHeard))) {
             // Half a tick early, so that a timer's jitter does not put the beat off by a whole one.
             nextBeat = loop.millis()
                     + (settings.beatMillis(catalog.nodes().size()) - settings.heartbeatMillis() / 2) / pace;
@@ -89,25 +112,26 @@ public final class Heartbeats {
     }
 
     private void beat(LocalReplicas replicas, Report report) {
-        Report sent = report;
-        if (loop.millis() >= nextLoads) {
-            nextLoads = loop.millis() + settings.balanceMillis();
-            sent = report.withLoads(replicas.loadsOfLedShards());
-        }
+        boolean loadsDue = loop.millis() >= nextLoads;
+        nextLoads = loadsDue ? loop.millis() + settings.balanceMillis() : nextLoads;
+        Report sent = loadsDue ? report.withLoad(meter.read(replicas.loadsOfLedShards())) : report;
         calling = true;
+        Consumer<ByteWriter> body = out -> out.add(sent::writeTo).i32(roster.checksum());
 
-        Futures.whenDone(
-                link.askLeader(Ask.HEARTBEAT, sent::writeTo, loop.millis() + CALL_MILLIS), loop, (reply, thrown) -> {
-                    calling = false;
-                    if (thrown != null) {
-                        link.fetchFromSomePeer();
-                        return;
-                    }
-                    lastHeard = report;
-                    answeredMillis = loop.millis();
-                    firstContact.complete(null);
-                    replicas.foundGroups(copy.catalog());
-                    replicas.obey(copy.catalog(), reply.list(LeaderTransfer::read));
-                });
+        Futures.whenDone(link.askLeader(Ask.HEARTBEAT, body, loop.millis() + CALL_MILLIS), loop, (reply, thrown) -> {
+            calling = false;
+            // Whatever happens to them all at once, the nodes then send about 2,000 beats a second at most.
+            restEnd = loop.millis() + copy.catalog().nodes().size() / 2;
+            if (thrown != null) {
+                link.fetchFromSomePeer();
+                return;
+            }
+            lastHeard = report;
+            answeredMillis = loop.millis();
+            firstContact.complete(null);
+            replicas.foundGroups(copy.catalog());
+            replicas.obey(copy.catalog(), reply.list(LeaderTransfer::read));
+            roster = roster.updatedBy(reply);
+        });
     }
 }

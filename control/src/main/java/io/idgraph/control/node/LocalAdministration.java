@@ -22,6 +22,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Keys, tenant lists and cluster operations, as asked of this node. */
@@ -30,25 +31,28 @@ public final class LocalAdministration implements Administration {
     private static final long CALL_MILLIS = 4_500;
 
     private static final long VIEW_MILLIS = 2_500;
+    private static final long VIEW_KEPT_MILLIS_PER_NODE = 5;
+
+    /** Beyond this size, a view of the cluster is shared among callers, and not every node is asked for its problems. */
+    private static final int NODES_ASKED_MAX = 32;
 
     private final Loop loop;
     private final CatalogCopy copy;
     private final ControlLink link;
     private final LocalDirectory directory;
+    private final Heartbeats heartbeats;
     private final CompletableFuture<Void> firstContact;
+    private @Nullable CompletableFuture<ClusterView> view;
 
-    /** Keys wait for {@code firstContact}, since the saved copy may hold some revoked while this node was stopped. */
+    /** Keys wait for the first heartbeat, since the saved copy may hold some revoked while this node was stopped. */
     public LocalAdministration(
-            Loop loop,
-            CatalogCopy copy,
-            ControlLink link,
-            LocalDirectory directory,
-            CompletableFuture<Void> firstContact) {
+            Loop loop, CatalogCopy copy, ControlLink link, LocalDirectory directory, Heartbeats heartbeats) {
         this.loop = loop;
         this.copy = copy;
         this.link = link;
         this.directory = directory;
-        this.firstContact = firstContact;
+        this.heartbeats = heartbeats;
+        this.firstContact = heartbeats.firstContact();
     }
 
     @Override
@@ -71,7 +75,7 @@ public final class LocalAdministration implements Administration {
 
     @Override
     public ClusterView cachedCluster() {
-        return Observations.NONE.view(copy.catalog(), null, List.of());
+        return heartbeats.roster().observations(copy.catalog()).view(copy.catalog(), null, List.of());
     }
 
     @Override
@@ -123,6 +127,19 @@ public final class LocalAdministration implements Administration {
 
     @Override
     public CompletableFuture<ClusterView> cluster() {
+        int nodes = copy.catalog().nodes().size();
+        if (nodes <= NODES_ASKED_MAX) {
+            return fetchView();
+        }
+        // A view grows with the cluster, and so does the number of nodes that may be asked for one.
+        if (view == null) {
+            view = fetchView();
+            Futures.whenDone(view, (_, _) -> loop.schedule(VIEW_KEPT_MILLIS_PER_NODE * nodes, () -> view = null));
+        }
+        return view;
+    }
+
+    private CompletableFuture<ClusterView> fetchView() {
         return link.askLeader(Ask.VIEW, _ -> {}, loop.millis() + VIEW_MILLIS)
                 .thenApply(ClusterViews::read)
                 .exceptionallyCompose(_ ->
@@ -164,7 +181,10 @@ public final class LocalAdministration implements Administration {
 
     private CompletableFuture<List<NodeProblem>> surveyProblems() {
         List<NodeProblem> found = new ArrayList<>();
-        List<CompletableFuture<Boolean>> answers = link.knownNodes().stream()
+        List<CompletableFuture<Boolean>> answers = Stream.concat(
+                        Stream.of(link.localNode()), link.knownNodes().stream())
+                .distinct()
+                .limit(NODES_ASKED_MAX)
                 .map(node -> link.askPeer(node, Ask.PROBLEMS, _ -> {})
                         .thenApply(reply -> found.addAll(reply.list(in -> new NodeProblem(node, Problem.read(in)))))
                         .exceptionally(_ -> false))

@@ -7,6 +7,7 @@ import io.idgraph.control.catalog.ShardEntry;
 import io.idgraph.control.catalog.TenantRecord;
 import io.idgraph.control.message.Ask;
 import io.idgraph.control.placement.Sizing;
+import io.idgraph.platform.Loop;
 import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.ServiceException;
 import java.util.List;
@@ -19,11 +20,15 @@ public final class LocalDirectory implements Directory {
     private final CatalogCopy copy;
     private final ControlLink link;
     private final List<String> seeds;
+    private final LoadMeter meter;
+    private final TenantCreations creations;
 
-    public LocalDirectory(CatalogCopy copy, ControlLink link, List<String> seeds) {
+    public LocalDirectory(Loop loop, LoadMeter meter, CatalogCopy copy, ControlLink link, List<String> seeds) {
         this.copy = copy;
         this.link = link;
         this.seeds = seeds;
+        this.meter = meter;
+        creations = new TenantCreations(loop, link, copy);
     }
 
     @Override
@@ -58,6 +63,11 @@ public final class LocalDirectory implements Directory {
     }
 
     @Override
+    public void countLookup(int tenant) {
+        meter.countLookup(tenant);
+    }
+
+    @Override
     public void requireRoomFor(String name, int partitions) {
         TenantRecord cached = copy.catalog().tenant(name);
         if (cached == null || cached.partitions() < partitions) {
@@ -71,8 +81,15 @@ public final class LocalDirectory implements Directory {
         if (cached != null && cached.partitions() >= partitions) {
             return CompletableFuture.completedFuture(cached.entry());
         }
-        return link.askLeader(Ask.ENSURE_TENANT, out -> out.string(name).varint(partitions), deadline)
-                .thenApply(_ -> require(name));
+        if (partitions > 1) {
+            return creations.ask(List.of(name), partitions, deadline).thenApply(_ -> require(name));
+        }
+        return creations.create(name, deadline).handle((_, thrown) -> {
+            if (thrown != null && cachedTenant(name) == null) {
+                throw ServiceException.of(thrown);
+            }
+            return require(name);
+        });
     }
 
     @Override

@@ -51,19 +51,20 @@ public final class LocalReplicas {
         }
     }
 
-    Report report(List<Problem> problems) {
+    /** @param steady whether the node has caught up since its start, and is not about to stop */
+    Report report(boolean steady, List<Problem> problems) {
         Member member = replicas.self();
         boolean complete = copy.ownGroups().stream()
                 .allMatch(shard -> !shard.open() || !shard.staysOn(self.id()) || isCaughtUp(shard.id()));
         return new Report(
                 self,
                 member == null ? OptionalLong.empty() : OptionalLong.of(member.incarnation()),
-                member != null && complete && replicas.canWrite(),
+                steady && member != null && complete && replicas.canWrite(),
                 led().stream()
                         .map(group -> new Report.Lead(group.id(), sortedVoters(group), group.isSettled()))
                         .toList(),
                 problems,
-                List.of());
+                null);
     }
 
     boolean isLoading() {

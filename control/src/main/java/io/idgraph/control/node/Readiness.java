@@ -44,9 +44,13 @@ public final class Readiness implements NodeHealth {
         loop.every(TICK_MILLIS, () -> obstacle = findObstacle(replicas));
     }
 
-    /** Any thread. */
     public void leave() {
         leaving = true;
+    }
+
+    /** Whether the node may be given leaderships and replicas. */
+    public boolean isSteady() {
+        return warm && !leaving;
     }
 
     @Override

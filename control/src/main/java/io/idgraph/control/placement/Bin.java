@@ -15,7 +15,7 @@ final class Bin {
     /** The shares of a bin's load that may be passing, and so are no reason to move anything out of it. */
     private static final double BYTES_DOUBT = 0.05;
 
-    private static final double WORK_DOUBT = 0.25;
+    private static final double WORK_DOUBT = 0.15;
 
     /** Count matters least: it settles ties, and keeps empty shards spread for when they fill. */
     private static final double COUNT_IMPORTANCE = 0.25;
@@ -23,6 +23,7 @@ final class Bin {
     private final Weight capacity;
     private Weight load = Weight.NONE;
     private Weight price = Weight.NONE;
+    private double fairWork = Double.POSITIVE_INFINITY;
 
     /** Only the ratios between the capacities of bins matter. */
     Bin(Weight capacity) {
@@ -35,12 +36,18 @@ final class Bin {
         Weight room = bins.stream().map(bin -> bin.capacity).reduce(Weight.NONE, Weight::plus);
         int count = bins.size();
         for (Bin bin : bins) {
+            bin.fairWork = load.work() * bin.capacity.work() / room.work();
             bin.price = new Weight(
                     price(load.bytes() / count, floor.bytes(), bin.capacity.bytes() * count / room.bytes()),
                     price(load.work() / count, floor.work(), bin.capacity.work() * count / room.work()),
                     price(load.count() / count, floor.count(), bin.capacity.count() * count / room.count())
                             * COUNT_IMPORTANCE);
         }
+    }
+
+    /** 1 for a bin with just its fair share of the work. */
+    double workOverShare() {
+        return load.work() / fairWork;
     }
 
     Weight load() {

@@ -2,34 +2,55 @@ package io.idgraph.control.placement;
 
 import io.idgraph.control.api.ControlSettings;
 import io.idgraph.control.catalog.Catalog;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 
 /** Deals out homes for new tenants, remembering its own choices so that a burst of them spreads. */
 public final class HomeChooser {
-    private final List<PlannedShard> shards;
+    private final int shardCount;
     private final Weight newcomer;
+    private final List<Choice> cells = new ArrayList<>();
+
+    private record Choice(Bin bin, List<PlannedShard> shards) {}
 
     public HomeChooser(Catalog catalog, Observations seen, ControlSettings settings) {
         var layout = new Layout(catalog, seen, settings);
-        shards = layout.openShards;
+        shardCount = layout.openShards.size();
         // With nothing else to go on, a new tenant is taken to be an average one.
+        Weight total = layout.cells.values().stream().map(Cell::load).reduce(Weight.NONE, Weight::plus);
         int count = Math.max(1, layout.tenants.size());
-        newcomer = new Weight(
-                layout.tenants.stream().mapToDouble(tenant -> tenant.bytes).sum() / count,
-                layout.tenants.stream().mapToDouble(tenant -> tenant.rate).sum() / count,
-                1);
+        newcomer = new Weight(total.bytes() / count, total.work() / count, 1);
+        for (Cell cell : layout.cells.values()) {
+            List<PlannedShard> shards = cell.openShards();
+            if (!shards.isEmpty()) {
+                var bin = new Bin(new Weight(shards.size(), shards.size(), shards.size()));
+                shards.forEach(shard -> bin.add(shard.contents.load()));
+                cells.add(new Choice(bin, shards));
+            }
+        }
+        Bin.share(cells.stream().map(Choice::bin).toList(), layout.floor());
+        List<Choice> led = cells.stream()
+                .filter(cell -> cell.shards().stream().anyMatch(shard -> shard.leader != null))
+                .toList();
+        if (!led.isEmpty()) {
+            cells.retainAll(led);
+        }
     }
 
     public int shardCount() {
-        return shards.size();
+        return shardCount;
     }
 
     public int next() {
-        PlannedShard home = shards.stream()
-                .min(Comparator.comparing((PlannedShard shard) -> shard.leader == null)
-                        .thenComparingDouble(shard -> shard.contents.costOf(newcomer)))
-                .orElseThrow();
+        Choice cell = Collections.min(
+                cells, Comparator.comparingDouble(choice -> choice.bin().costOf(newcomer)));
+        PlannedShard home = Collections.min(
+                cell.shards(),
+                Comparator.comparing((PlannedShard shard) -> shard.leader == null)
+                        .thenComparingDouble(shard -> shard.contents.costOf(newcomer)));
+        cell.bin().add(newcomer);
         home.contents.add(newcomer);
         return home.id();
     }

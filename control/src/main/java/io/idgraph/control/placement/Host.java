@@ -2,6 +2,7 @@ package io.idgraph.control.placement;
 
 import io.idgraph.control.catalog.NodeEntry;
 import io.idgraph.control.catalog.ShardEntry;
+import io.idgraph.control.placement.Observations.Effort;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -14,6 +15,9 @@ final class Host {
 
     final NodeEntry entry;
     final Health health;
+    final Effort effort;
+    final Cell cell;
+    final Weight capacity;
     final Bin replicas;
     final Bin leaders;
 
@@ -25,11 +29,13 @@ final class Host {
 
     int sending;
 
-    Host(NodeEntry entry, Health health) {
+    Host(NodeEntry entry, Health health, Effort effort, Cell cell) {
+        this.effort = effort;
+        this.cell = cell;
         this.entry = entry;
         this.health = health;
         int slots = Sizing.slots(entry.info());
-        var capacity = new Weight(Sizing.roomBytes(entry.info()), slots, slots);
+        capacity = new Weight(Sizing.roomBytes(entry.info()), slots * effort.speed(), 1);
         replicas = new Bin(capacity);
         leaders = new Bin(capacity);
     }
@@ -66,6 +72,19 @@ final class Host {
 
     String id() {
         return entry.id();
+    }
+
+    String zone() {
+        return entry.info().zone();
+    }
+
+    /** Whether it counts towards the size of its cell. */
+    boolean isMember() {
+        return entry.isActive() && health != Health.GONE;
+    }
+
+    boolean isReporting() {
+        return health == Health.UP || health == Health.RECOVERING;
     }
 
     /** Whether it may be given anything. */

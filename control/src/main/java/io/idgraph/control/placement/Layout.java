@@ -7,12 +7,15 @@ import io.idgraph.control.catalog.Change;
 import io.idgraph.control.catalog.NodeEntry;
 import io.idgraph.control.catalog.ShardEntry;
 import io.idgraph.control.catalog.TenantRecord;
+import io.idgraph.control.placement.Observations.Effort;
 import io.idgraph.control.placement.Observations.Leadership;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** The cluster as it will be once every wish so far has come true. A plan is made by changing it. */
@@ -27,6 +30,7 @@ final class Layout {
     final List<PlannedShard> groups = new ArrayList<>();
     final List<PlannedShard> openShards;
     final List<PlannedTenant> tenants = new ArrayList<>();
+    final NavigableMap<Integer, Cell> cells = new TreeMap<>();
     final List<Change> changes = new ArrayList<>();
 
     private final Map<String, Host> hostsById = new HashMap<>();
@@ -38,14 +42,16 @@ final class Layout {
                 .filter(node -> node.isActive() && seen.healthOf(node.id()) != Health.GONE)
                 .map(NodeEntry::info)
                 .toList());
-        catalog.nodes().forEach(node -> add(new Host(node, seen.healthOf(node.id()))));
-        catalog.groups().forEach(group -> add(group, seen));
+        catalog.nodes().forEach(node -> add(node, catalog, seen));
+        catalog.groups().forEach(group -> add(group, catalog, seen));
         catalog.tenants().forEach(tenant -> add(tenant, seen));
         groups.forEach(group -> weigh(group, seen.bytesOf(group.id())));
         availableHosts = hosts.stream().filter(Host::isAvailable).toList();
         openShards = groups.stream().filter(PlannedShard::takesTenants).toList();
-        Bin.share(availableHosts.stream().map(host -> host.replicas).toList(), floor());
-        Bin.share(openShards.stream().map(shard -> shard.contents).toList(), floor());
+        for (Cell cell : cells.values()) {
+            Bin.share(cell.availableHosts().stream().map(host -> host.replicas).toList(), floor());
+            Bin.share(cell.openShards().stream().map(shard -> shard.contents).toList(), floor());
+        }
     }
 
     /** The least averages that are worth evening out. */
@@ -55,6 +61,11 @@ final class Layout {
 
     Host host(String id) {
         return Objects.requireNonNull(hostsById.get(id));
+    }
+
+    /** The nodes that may be given the shard's replicas. */
+    List<Host> availableFor(PlannedShard shard) {
+        return shard.id() == ShardEntry.CONTROL_GROUP ? availableHosts : shard.cell.availableHosts();
     }
 
     /** Whether the shard's leader has the capacity to send one more copy. */
@@ -90,22 +101,34 @@ final class Layout {
         }
     }
 
-    private void add(Host host) {
+    private void add(NodeEntry node, Catalog catalog, Observations seen) {
+        var host = new Host(
+                node,
+                seen.healthOf(node.id()),
+                seen.efforts().getOrDefault(node.id(), Effort.UNKNOWN),
+                cells.computeIfAbsent(catalog.cells().ofNode(node.id()), Cell::new));
+        host.cell.hosts.add(host);
         hosts.add(host);
         hostsById.put(host.id(), host);
     }
 
-    private void add(ShardEntry entry, Observations seen) {
+    private void add(ShardEntry entry, Catalog catalog, Observations seen) {
         // A founder of the control group may never have joined.
         for (String node : entry.nodes()) {
             if (!hostsById.containsKey(node)) {
-                add(new Host(NodeEntry.absent(node), seen.healthOf(node)));
+                add(NodeEntry.absent(node), catalog, seen);
             }
         }
         @Nullable Leadership lead = seen.leaders().get(entry.id());
         var shard = new PlannedShard(
-                entry, lead == null ? null : hostsById.get(lead.node()), lead != null && lead.settled());
+                entry,
+                cells.computeIfAbsent(catalog.cells().ofShard(entry.id()), Cell::new),
+                lead == null ? null : hostsById.get(lead.node()),
+                lead != null && lead.settled());
         groups.add(shard);
+        if (entry.id() != ShardEntry.CONTROL_GROUP) {
+            shard.cell.shards.add(shard);
+        }
         groupsById.put(entry.id(), shard);
     }
 
@@ -116,7 +139,9 @@ final class Layout {
         var tenant = new PlannedTenant(record, seen.tenants().get(entry.id()), group(entry.wantedHome()), slices);
         tenants.add(tenant);
         tenant.addToShards();
+        tenant.cell().tenants.add(tenant);
         tenant.home.leaderWork += tenant.rate;
+        slices.forEach(shard -> shard.leaderWork += tenant.lookupWork / slices.size());
     }
 
     private void weigh(PlannedShard shard, long reportedBytes) {

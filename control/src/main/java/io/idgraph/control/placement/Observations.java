@@ -16,14 +16,30 @@ public record Observations(
         Map<String, Health> health,
         Map<Integer, Leadership> leaders,
         Map<Integer, Long> shardBytes,
-        Map<Integer, Usage> tenants) {
-    public static final Observations NONE = new Observations(Map.of(), Map.of(), Map.of(), Map.of());
+        Map<Integer, Usage> tenants,
+        Map<String, Effort> efforts) {
+    public static final Observations NONE = ofNodes(Map.of(), Map.of());
 
     /** Who leads a shard, and whether its replicas are all in place. */
     public record Leadership(String node, boolean settled) {}
 
-    /** A tenant's total size, its rate, and the shards that hold its data now. */
-    public record Usage(long bytes, double eventsPerSecond, List<Integer> slices) {}
+    /** A tenant's total size, its rates, and the shards that hold its data now. */
+    public record Usage(long bytes, double eventsPerSecond, double lookupsPerSecond, List<Integer> slices) {}
+
+    /**
+     * How hard a node works.
+     *
+     * @param busy the share of a core that its loop uses
+     * @param speed how much it gets done for that, where 1 is as much as any other
+     */
+    public record Effort(double busy, double speed) {
+        public static final Effort UNKNOWN = new Effort(0, 1);
+    }
+
+    /** Without any loads. */
+    public static Observations ofNodes(Map<String, Health> health, Map<Integer, Leadership> leaders) {
+        return new Observations(health, leaders, Map.of(), Map.of(), Map.of());
+    }
 
     public ClusterView view(Catalog catalog, @Nullable String controlLeader, List<ClusterView.NodeProblem> problems) {
         Map<String, Long> nodeBytes = new HashMap<>();
@@ -41,6 +57,7 @@ public record Observations(
                         node.id(),
                         node.info().url(),
                         node.info().zone(),
+                        catalog.cells().ofNode(node.id()),
                         stateOf(node),
                         nodeBytes.getOrDefault(node.id(), 0L)))
                 .toList();

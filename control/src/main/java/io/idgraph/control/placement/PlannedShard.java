@@ -3,12 +3,19 @@ package io.idgraph.control.placement;
 import io.idgraph.control.catalog.ShardEntry;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.ToDoubleBiFunction;
 import org.jspecify.annotations.Nullable;
 
 /** A shard or the control group, while a plan is being made. */
 final class PlannedShard {
+    /** Even nodes matter most, but even shards are what keeps them so when replicas and leaders move. */
+    private static final double SHARD_IMPORTANCE = 0.5;
+
     final ShardEntry entry;
     final @Nullable Host leader;
+
+    /** Means nothing for the control group, which may be anywhere. */
+    final Cell cell;
 
     /** Where its replicas are wanted. */
     final List<Host> hosts = new ArrayList<>();
@@ -21,14 +28,16 @@ final class PlannedShard {
     /** What each replica weighs on its node. */
     Weight weight = Weight.NONE;
 
-    /** The work of ordering events, which falls on the leader. */
+    /** The work of ordering events and answering lookups, which falls on the leader. */
     double leaderWork;
 
     boolean moving;
 
     private final boolean settled;
 
-    PlannedShard(ShardEntry entry, @Nullable Host leader, boolean settled) {
+    PlannedShard(ShardEntry entry, Cell cell, @Nullable Host leader, boolean settled) {
+        this.cell = cell;
+
         this.entry = entry;
         this.leader = leader;
         this.settled = settled;
@@ -48,6 +57,19 @@ final class PlannedShard {
         return leader != null && settled && !moving && hosts.stream().allMatch(host -> host.health == Health.UP);
     }
 
+    boolean isAtHome(Host host) {
+        return id() == ShardEntry.CONTROL_GROUP || host.cell.equals(cell);
+    }
+
+    boolean hasAmpleRoomFor(Weight part) {
+        return part.bytes() == 0 || hosts.stream().allMatch(host -> host.hasAmpleRoomFor(part));
+    }
+
+    /** How busy the busiest of its nodes is. */
+    double busy() {
+        return hosts.stream().mapToDouble(host -> host.effort.busy()).max().orElse(0);
+    }
+
     List<Host> hostsWith(Host leaving, Host arriving) {
         return hosts.stream()
                 .map(host -> host.equals(leaving) ? arriving : host)
@@ -57,10 +79,31 @@ final class PlannedShard {
     void add(PlannedTenant.Part part) {
         parts.add(part);
         contents.add(part.weight());
+        weight = weight.plus(part.weight().withoutCount());
+        hosts.forEach(host -> host.replicas.add(part.weight().withoutCount()));
     }
 
     void remove(PlannedTenant.Part part) {
         parts.remove(part);
         contents.remove(part.weight());
+        weight = weight.minus(part.weight().withoutCount());
+        hosts.forEach(host -> host.replicas.remove(part.weight().withoutCount()));
+    }
+
+    /** The strain that a tenant's part would add, here and on this shard's nodes. */
+    double costOf(Weight part) {
+        return strainBy(Bin::costOf, part);
+    }
+
+    double offerFor(Weight part) {
+        return strainBy(Bin::offerFor, part);
+    }
+
+    private double strainBy(ToDoubleBiFunction<Bin, Weight> measure, Weight part) {
+        double strain = SHARD_IMPORTANCE * measure.applyAsDouble(contents, part);
+        for (Host host : hosts) {
+            strain += measure.applyAsDouble(host.replicas, part.withoutCount());
+        }
+        return strain;
     }
 }

@@ -1,6 +1,7 @@
 package io.idgraph.control.placement;
 
 import io.idgraph.control.catalog.Change;
+import io.idgraph.control.catalog.ShardEntry;
 import io.idgraph.control.catalog.TenantRecord;
 import io.idgraph.control.placement.Observations.Usage;
 import java.util.List;
@@ -12,9 +13,13 @@ final class PlannedTenant {
     /** An event of a spread tenant costs about three of a whole one: this much at the slices, and one at the home. */
     private static final double SLICE_WORK = 2;
 
+    /** A lookup costs as much as some 15 events do on one replica. */
+    private static final double LOOKUP_WORK = 15;
+
     final int partitions;
     final double bytes;
     final double rate;
+    final double lookupWork;
 
     /** Whether the last wish has yet to come true, as far as is known. */
     boolean moving;
@@ -23,12 +28,15 @@ final class PlannedTenant {
     List<PlannedShard> slices;
 
     private final int id;
+    private final boolean measured;
 
     PlannedTenant(TenantRecord record, @Nullable Usage usage, PlannedShard home, List<PlannedShard> slices) {
         id = record.entry().id();
+        measured = usage != null;
         partitions = record.partitions();
         bytes = usage == null ? 0 : usage.bytes();
         rate = usage == null ? 0 : usage.eventsPerSecond();
+        lookupWork = usage == null ? 0 : LOOKUP_WORK * usage.lookupsPerSecond();
         moving = usage != null
                 && (record.entry().home() != home.id()
                         || !Set.copyOf(usage.slices())
@@ -43,7 +51,22 @@ final class PlannedTenant {
     }
 
     Weight sliceWeight(int sliceCount) {
-        return new Weight(bytes / sliceCount, sliceCount == 1 ? rate : SLICE_WORK * rate / sliceCount, 1);
+        double work = (sliceCount == 1 ? rate : SLICE_WORK * rate) + lookupWork / ShardEntry.REPLICAS;
+        return new Weight(bytes / sliceCount, work / sliceCount, 1);
+    }
+
+    /** One copy of all its parts. */
+    Weight weight() {
+        return new Weight(bytes, sliceWeight(slices.size()).work() * slices.size() + (isWhole() ? 0 : rate), 0);
+    }
+
+    /** Whether it may be far larger than is known, as when the control leader is new. */
+    boolean isUnmeasured() {
+        return !measured && slices.size() > partitions;
+    }
+
+    Cell cell() {
+        return home.cell;
     }
 
     void addToShards() {
@@ -58,6 +81,10 @@ final class PlannedTenant {
         if (!isWhole()) {
             home.remove(ordering());
         }
+        if (!nextHome.cell.equals(cell())) {
+            cell().tenants.remove(this);
+            nextHome.cell.tenants.add(this);
+        }
         home = nextHome;
         slices = nextSlices;
         moving = true;
@@ -70,7 +97,7 @@ final class PlannedTenant {
         return new Part(this, sliceWeight(slices.size()), isWhole(), true);
     }
 
-    private Part ordering() {
+    Part ordering() {
         return new Part(this, new Weight(0, rate, 0), true, false);
     }
 

@@ -6,28 +6,32 @@ import io.idgraph.control.catalog.Change;
 import java.util.List;
 
 /**
- * Decides where shards, replicas, leaders and tenants should be. Both steps are pure functions, and each gives only
+ * Decides where cells, shards, replicas, leaders and tenants should be. Both steps are pure functions, and each gives only
  * what may be started now; run again and again, they converge.
  */
 public final class Planner {
     private Planner() {}
 
-    /** What should not wait: missing shards, lost or misplaced replicas, drains, and {@code partitions}. */
+    /** What should not wait: cells of the wrong size, missing shards, lost or misplaced replicas, drains, and {@code partitions}. */
     public static List<Change> repair(Catalog catalog, Observations seen, ControlSettings settings) {
         var layout = new Layout(catalog, seen, settings);
-        new ReplicaRepair(layout).run();
-        new ShardSupply(layout, catalog.nextShardId()).run();
-        new TenantPlacement(layout).meetPartitions();
+        new CellShaper(layout).run();
+        if (layout.changes.isEmpty()) {
+            new ReplicaRepair(layout).run();
+            new ShardSupply(layout, catalog.nextShardId()).run();
+            layout.cells.values().forEach(cell -> new TenantPlacement(layout, cell).meetPartitions());
+        }
         return layout.changes;
     }
 
     /** What follows from sizes and loads. */
     public static Plan balance(Catalog catalog, Observations seen, ControlSettings settings) {
         var layout = new Layout(catalog, seen, settings);
-        new TenantPlacement(layout).balance();
-        var balancer = new NodeBalancer(layout);
-
-        balancer.moveReplicas();
-        return new Plan(layout.changes, balancer.moveLeaders());
+        if (layout.sizing.hasSpareNodes()) {
+            new CellBalancer(layout).run();
+            layout.cells.values().forEach(cell -> new TenantPlacement(layout, cell).balance());
+        }
+        new NodeBalancer(layout).moveReplicas();
+        return new Plan(layout.changes, new LeaderBalancer(layout).run());
     }
 }

@@ -8,14 +8,12 @@ import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** Moves the replicas that cannot stay: on a node that is gone or draining, or in a zone with another. */
+/** Moves the replicas that cannot stay: on a node that is gone or draining, in a zone with another, or in another cell. */
 final class ReplicaRepair {
     private final Layout layout;
-    private final int zonesWanted;
 
     ReplicaRepair(Layout layout) {
         this.layout = layout;
-        zonesWanted = Host.zoneCount(layout.availableHosts);
     }
 
     /** In order of urgency, since all share the same limit on copies. */
@@ -26,6 +24,7 @@ final class ReplicaRepair {
         open.forEach(this::rebuild);
         open.forEach(this::drain);
         open.forEach(this::separateZones);
+        open.forEach(this::returnToCell);
         retireEmptyNodes(open);
     }
 
@@ -50,39 +49,49 @@ final class ReplicaRepair {
         shard.hosts.stream()
                 .filter(host -> host.health == Health.GONE || (host.health == Health.DOWN && !host.entry.isActive()))
                 .findFirst()
-                .ifPresent(lost -> replace(shard, lost, 1));
+                .ifPresent(lost -> replaceAnywhere(shard, lost));
     }
 
     private void drain(PlannedShard shard) {
         shard.hosts.stream()
                 .filter(host -> !host.entry.isActive() && othersAnswer(shard, host))
                 .findFirst()
-                .ifPresent(leaving -> replace(shard, leaving, 1));
+                .ifPresent(leaving -> replaceAnywhere(shard, leaving));
     }
 
     private void separateZones(PlannedShard shard) {
         int zones = Host.zoneCount(shard.hosts);
-        if (zones < zonesWanted && shard.isSound()) {
-            List.copyOf(shard.hosts).forEach(host -> replace(shard, host, zones + 1));
+        if (zones < ShardEntry.REPLICAS && shard.isSound() && zones < Host.zoneCount(layout.availableFor(shard))) {
+            List.copyOf(shard.hosts).forEach(host -> replace(shard, host, layout.availableFor(shard), zones + 1));
         }
     }
 
-    private void replace(PlannedShard shard, Host leaving, int zonesMin) {
-        Host target = layout.canSend(shard) ? targetFor(shard, leaving, zonesMin) : null;
+    private void returnToCell(PlannedShard shard) {
+        for (Host host : List.copyOf(shard.hosts)) {
+            if (!shard.isAtHome(host) && shard.isSound()) {
+                replace(shard, host, layout.availableFor(shard), Host.zoneCount(shard.hosts));
+            }
+        }
+    }
+
+    /** Three replicas matter more than their cell. */
+    private void replaceAnywhere(PlannedShard shard, Host leaving) {
+        List<Host> near = layout.availableFor(shard);
+        replace(shard, leaving, withRoomFor(shard, near).isEmpty() ? layout.availableHosts : near, 1);
+    }
+
+    private void replace(PlannedShard shard, Host leaving, List<Host> hosts, int zonesMin) {
+        Host target = layout.canSend(shard) ? targetFor(shard, leaving, hosts, zonesMin) : null;
         if (target != null) {
             layout.moveReplica(shard, leaving, target);
         }
     }
 
     /** Waits for a busy node in a better zone rather than copy the shard twice. */
-    private @Nullable Host targetFor(PlannedShard shard, Host leaving, int zonesMin) {
+    private @Nullable Host targetFor(PlannedShard shard, Host leaving, List<Host> hosts, int zonesMin) {
         List<Host> staying =
                 shard.hosts.stream().filter(host -> !host.equals(leaving)).toList();
-        List<Host> candidates = Host.apartFrom(
-                staying,
-                layout.availableHosts.stream()
-                        .filter(host -> host.hasRoomFor(shard.weight) && !shard.hosts.contains(host))
-                        .toList());
+        List<Host> candidates = Host.apartFrom(staying, withRoomFor(shard, hosts));
         return Host.cheapest(candidates.stream().filter(host -> layout.canReceive(host, shard)), shard.weight)
                 .filter(host -> Host.zoneCount(shard.hostsWith(leaving, host)) >= zonesMin)
                 .orElse(null);
@@ -98,8 +107,13 @@ final class ReplicaRepair {
         }
     }
 
+    private static List<Host> withRoomFor(PlannedShard shard, List<Host> hosts) {
+        return hosts.stream()
+                .filter(host -> host.hasRoomFor(shard.weight) && !shard.hosts.contains(host))
+                .toList();
+    }
+
     private static boolean othersAnswer(PlannedShard shard, Host leaving) {
-        return shard.hosts.stream()
-                .allMatch(host -> host.equals(leaving) || host.health == Health.UP || host.health == Health.RECOVERING);
+        return shard.hosts.stream().allMatch(host -> host.equals(leaving) || host.isReporting());
     }
 }

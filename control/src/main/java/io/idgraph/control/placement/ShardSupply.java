@@ -7,7 +7,10 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 
-/** Adds shards until there are enough for the nodes, and for the tenant that asks for most. */
+/**
+ * Adds shards to each cell until it has one for each node, and enough for the tenant that asks for most. Writes are paid
+ * for by shard and peer, so more would only cost more.
+ */
 final class ShardSupply {
     private static final int NEW_PER_ROUND_MAX = 32;
     private static final Weight EMPTY_SHARD = new Weight(0, 0, 1);
@@ -21,15 +24,17 @@ final class ShardSupply {
     }
 
     void run() {
-        int asked = layout.tenants.stream()
-                .mapToInt(tenant -> tenant.partitions)
-                .max()
-                .orElse(0);
-        long missing = Math.max(layout.sizing.shards(), asked)
-                - layout.groups.stream().filter(this::counts).count();
-        if (layout.availableHosts.size() >= ShardEntry.REPLICAS) {
-            for (int made = 0; made < Math.min(missing, NEW_PER_ROUND_MAX); made++) {
-                create();
+        int room = NEW_PER_ROUND_MAX;
+        for (Cell cell : layout.cells.values()) {
+            int asked = cell.tenants.stream()
+                    .mapToInt(tenant -> Math.max(tenant.partitions, tenant.slices.size()))
+                    .max()
+                    .orElse(0);
+            long missing = Math.max(Math.max(Sizing.SHARDS_MIN, cell.members().size()), asked)
+                    - cell.shards.stream().filter(this::counts).count();
+            List<Host> hosts = cell.availableHosts();
+            for (; missing > 0 && room > 0 && hosts.size() >= ShardEntry.REPLICAS; missing--, room--) {
+                create(hosts);
             }
         }
     }
@@ -39,7 +44,7 @@ final class ShardSupply {
      * may yet return; another shard is made in its stead.
      */
     private boolean counts(PlannedShard shard) {
-        return shard.id() != ShardEntry.CONTROL_GROUP && (shard.entry.open() || !mayNeverOpen(shard.entry.founders()));
+        return shard.entry.open() || !mayNeverOpen(shard.entry.founders());
     }
 
     /** One lost founder is enough if another has ever doubted its disk, since that one waits for both the others. */
@@ -53,12 +58,11 @@ final class ShardSupply {
         return host.health.isSilent() || !host.entry.member().equals(founder);
     }
 
-    private void create() {
+    private void create(List<Host> hosts) {
         List<Host> founders = new ArrayList<>();
         while (founders.size() < ShardEntry.REPLICAS) {
-            List<Host> others = layout.availableHosts.stream()
-                    .filter(host -> !founders.contains(host))
-                    .toList();
+            List<Host> others =
+                    hosts.stream().filter(host -> !founders.contains(host)).toList();
             Host founder = Host.cheapest(Host.apartFrom(founders, others).stream(), EMPTY_SHARD)
                     .orElseThrow();
             founder.replicas.add(EMPTY_SHARD);

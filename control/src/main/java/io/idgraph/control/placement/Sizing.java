@@ -9,29 +9,28 @@ import java.util.List;
 /**
  * The sizes that follow from a cluster's machines.
  *
- * @param shards how many it should have
  * @param shardBytes what each would hold if every node were full
  * @param wholeTenantBytes the largest tenant that is left on one shard
  * @param hasSpareNodes false while every node holds every shard, when moving or spreading a tenant would free nothing
  */
-public record Sizing(int shards, double shardBytes, double wholeTenantBytes, boolean hasSpareNodes) {
+public record Sizing(double shardBytes, double wholeTenantBytes, boolean hasSpareNodes) {
     public static final int SHARDS_MIN = 4;
 
     /** The share of a node's memory that its replicas may fill. The rest is for requests, logs and checkpoints. */
     private static final double MEMORY_SHARE = 0.7;
 
-    /** All of a node's shards share one thread, so cores beyond the second earn it no more of them. */
+    /** All of a node's shards share one thread, so cores beyond the second earn it no more work. */
     private static final int CORES_COUNTED_MAX = 2;
 
     private static final int PARTITIONS_ALWAYS_ALLOWED = 64;
     private static final int PARTITIONS_PER_NODE = 4;
 
     static Sizing of(List<NodeInfo> nodes) {
-        int shards = Math.max(SHARDS_MIN, nodes.stream().mapToInt(Sizing::slots).sum());
+        int shards = Math.max(SHARDS_MIN, nodes.size());
         var room = nodes.stream().mapToDouble(Sizing::roomBytes).summaryStatistics();
         double wholeTenantBytes = room.getAverage() / 2;
         double shardBytes = Math.min(wholeTenantBytes, room.getSum() / ShardEntry.REPLICAS / shards);
-        return new Sizing(shards, Math.max(1, shardBytes), wholeTenantBytes, nodes.size() > ShardEntry.REPLICAS);
+        return new Sizing(Math.max(1, shardBytes), wholeTenantBytes, nodes.size() > ShardEntry.REPLICAS);
     }
 
     public static void requireRoomFor(int partitions, int nodes) {

@@ -1,13 +1,17 @@
 package io.idgraph.control.placement;
 
 import io.idgraph.control.catalog.ShardEntry;
-import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
-import java.util.Set;
+import java.util.function.BiPredicate;
+import java.util.stream.Stream;
 
-/** Spreads tenants that have outgrown their shards, and moves others off shards that are full or hot. */
+/**
+ * Within one cell: spreads tenants that have outgrown their shards, fetches slices that lie outside it, and moves
+ * tenants off shards that are full or hot.
+ */
 final class TenantPlacement {
     /** As shares of a shard: a tenant is widened once its slices pass the first, and until they are at the second. */
     private static final double SLICE_SHARE_MAX = 0.7;
@@ -19,38 +23,50 @@ final class TenantPlacement {
 
     private static final double FULL_SHARE = 0.9;
     private static final double HOT_SHARE_OF_CORE = 0.1;
+
+    /** Small requests cost several times what the estimate of work assumes, so the measured load counts too. */
+    private static final double BUSY_WHEN_HOT = 0.4;
+
     private static final double TIMES_AVERAGE_WHEN_OUTSTANDING = 1.25;
-    private static final int SHARDS_PER_MOVING_TENANT = 8;
+    private static final int SHARDS_PER_MOVING_TENANT = 4;
+    private static final double NODE_TIMES_SHARE_WHEN_OUTSTANDING = 1.1;
+    private static final int SLICES_GATHERED_MAX = 4;
 
     private final Layout layout;
+    private final Cell cell;
+    private final List<PlannedShard> openShards;
     private final List<PlannedShard> soundShards;
 
-    TenantPlacement(Layout layout) {
+    TenantPlacement(Layout layout, Cell cell) {
+        this.cell = cell;
+        openShards = cell.openShards();
         this.layout = layout;
-        soundShards = layout.openShards.stream().filter(PlannedShard::isSound).toList();
+        soundShards = cell.soundShards();
     }
 
     void meetPartitions() {
-        for (PlannedTenant tenant : layout.tenants) {
-            if (tenant.slices.size() < tenant.partitions && tenant.partitions <= layout.openShards.size()) {
-                widen(tenant, tenant.partitions, layout.openShards);
+        for (PlannedTenant tenant : cell.tenants) {
+            if (tenant.slices.size() < tenant.partitions && tenant.partitions <= openShards.size()) {
+                widen(tenant, tenant.partitions, openShards, (_, _) -> true);
             }
         }
     }
 
     void balance() {
-        if (!layout.sizing.hasSpareNodes()) {
-            return;
-        }
-        for (PlannedTenant tenant : layout.tenants) {
+
+        for (PlannedTenant tenant : cell.tenants) {
             if (!tenant.moving) {
-                widen(tenant, Math.max(slicesForSize(tenant), slicesForLoad(tenant)), soundShards);
+                spread(tenant, Math.max(slicesForSize(tenant), slicesForLoad(tenant)));
             }
         }
-        Weight total =
-                layout.openShards.stream().map(shard -> shard.contents.load()).reduce(Weight.NONE, Weight::plus);
-        long allowance = Math.ceilDiv(layout.openShards.size(), SHARDS_PER_MOVING_TENANT)
-                - layout.tenants.stream().filter(tenant -> tenant.moving).count();
+        Weight total = openShards.stream().map(shard -> shard.contents.load()).reduce(Weight.NONE, Weight::plus);
+        long allowance = Math.ceilDiv(openShards.size(), SHARDS_PER_MOVING_TENANT)
+                - cell.tenants.stream().filter(tenant -> tenant.moving).count();
+        for (PlannedTenant tenant : cell.tenants) {
+            if (allowance > 0 && !tenant.moving && gather(tenant)) {
+                allowance--;
+            }
+        }
         List<PlannedShard> crowded = soundShards.stream()
                 .filter(shard -> isCrowded(shard, total))
                 .sorted(Comparator.comparingDouble(shard -> -shard.contents.strain()))
@@ -60,6 +76,41 @@ final class TenantPlacement {
                 allowance--;
             }
         }
+    }
+
+    /** Takes a tenant from another cell, if there is room for all of it. */
+    boolean adopt(PlannedTenant tenant) {
+        int count = tenant.slices.size();
+        // Thinner slices may fit where these do not.
+        return adopt(tenant, count) || (!tenant.isWhole() && adopt(tenant, 2 * count));
+    }
+
+    private boolean adopt(PlannedTenant tenant, int count) {
+        List<PlannedShard> slices = new SlicePicker(tenant, count).pick(count, soundShards, Host::hasAmpleRoomFor);
+        if (slices.size() < count) {
+            return false;
+        }
+        PlannedShard home = tenant.isWhole()
+                ? slices.getFirst()
+                : Collections.min(
+                        soundShards,
+                        Comparator.comparingDouble(
+                                shard -> shard.costOf(tenant.ordering().weight())));
+        layout.changes.add(tenant.wish(home, slices));
+        return true;
+    }
+
+    private boolean gather(PlannedTenant tenant) {
+        if (tenant.slices.stream().allMatch(shard -> shard.cell.equals(cell))) {
+            return false;
+        }
+        Iterator<PlannedShard> places = new SlicePicker(tenant, tenant.slices.size())
+                .pick(SLICES_GATHERED_MAX, soundShards, Host::hasAmpleRoomFor)
+                .iterator();
+        List<PlannedShard> slices = tenant.slices.stream()
+                .map(shard -> shard.cell.equals(cell) || !places.hasNext() ? shard : places.next())
+                .toList();
+        return !slices.equals(tenant.slices) && layout.changes.add(tenant.wish(tenant.home, slices));
     }
 
     private int slicesForSize(PlannedTenant tenant) {
@@ -77,33 +128,45 @@ final class TenantPlacement {
             return 1;
         }
         int wanted = Math.max(SLICES_FOR_LOAD_MIN, 2 * tenant.slices.size());
-        return wanted * ShardEntry.REPLICAS <= layout.availableHosts.size() ? wanted : 1;
+        return wanted * ShardEntry.REPLICAS <= cell.availableHosts().size() ? wanted : 1;
     }
 
-    private void widen(PlannedTenant tenant, int count, List<PlannedShard> candidates) {
-        if (count <= tenant.slices.size()) {
-            return;
+    /** A home that has shed its slice has enough to do without one. */
+    private void spread(PlannedTenant tenant, int count) {
+        if (count > tenant.slices.size()) {
+            widen(
+                    tenant,
+                    count,
+                    soundShards.stream()
+                            .filter(shard -> !shard.equals(tenant.home))
+                            .toList(),
+                    Host::hasRoomFor);
         }
-        Weight slice = tenant.sliceWeight(count);
-        Set<PlannedShard> present = new HashSet<>(tenant.slices);
-        List<PlannedShard> slices = new ArrayList<>(tenant.slices);
-        candidates.stream()
-                .filter(shard -> !present.contains(shard))
-                .sorted(Comparator.comparing((PlannedShard shard) -> shard.leader == null)
-                        .thenComparingDouble(shard -> shard.contents.costOf(slice)))
-                .limit(count - present.size())
-                .forEach(slices::add);
-        if (slices.size() > present.size()) {
-            layout.changes.add(tenant.wish(tenant.home, slices));
+    }
+
+    private void widen(
+            PlannedTenant tenant, int count, List<PlannedShard> candidates, BiPredicate<Host, Weight> hasRoom) {
+        List<PlannedShard> added =
+                new SlicePicker(tenant, count).pick(count - tenant.slices.size(), candidates, hasRoom);
+        if (!added.isEmpty()) {
+            layout.changes.add(tenant.wish(
+                    tenant.home,
+                    Stream.concat(tenant.slices.stream(), added.stream()).toList()));
         }
     }
 
     private boolean isCrowded(PlannedShard shard, Weight total) {
         Weight load = shard.contents.load();
-        double outstanding = TIMES_AVERAGE_WHEN_OUTSTANDING / layout.openShards.size();
+        double outstanding = TIMES_AVERAGE_WHEN_OUTSTANDING / openShards.size();
+        boolean isBusy =
+                shard.busy() > BUSY_WHEN_HOT || load.work() > HOT_SHARE_OF_CORE * layout.settings.eventsPerCore();
         return load.bytes() > FULL_SHARE * layout.sizing.shardBytes()
-                || load.work()
-                        > Math.max(HOT_SHARE_OF_CORE * layout.settings.eventsPerCore(), outstanding * total.work());
+                || shard.hosts.stream().anyMatch(host -> !host.hasAmpleRoomFor(Weight.NONE))
+                || (isBusy
+                        && (load.work() > outstanding * total.work()
+                                || shard.hosts.stream()
+                                        .anyMatch(host ->
+                                                host.replicas.workOverShare() > NODE_TIMES_SHARE_WHEN_OUTSTANDING)));
     }
 
     /** Moves one part away. The heaviest stays, so a giant ends up with the shard to itself and is never copied. */
@@ -112,13 +175,17 @@ final class TenantPlacement {
                 .sorted(Comparator.comparingDouble(part -> -shard.contents.strainOf(part.weight())))
                 .skip(1)
                 .filter(part -> !part.tenant().moving
+                        && part.tenant().cell().equals(cell)
                         && part.weight().bytes() + part.weight().work() > 0)
                 .toList();
-        for (PlannedTenant.Part part : movable) {
+        // If a part is too large to move, so are those of about its size.
+        for (int rank = 0; rank < movable.size(); rank += 1 + rank / 4) {
+            PlannedTenant.Part part = movable.get(rank);
+            double offer = shard.offerFor(part.weight());
             PlannedShard target = soundShards.stream()
-                    .filter(other -> other.contents.costOf(part.weight()) < shard.contents.offerFor(part.weight()))
+                    .filter(other -> other.costOf(part.weight()) < offer)
                     .filter(other -> canTake(other, part))
-                    .min(Comparator.comparingDouble(other -> other.contents.costOf(part.weight())))
+                    .min(Comparator.comparingDouble(other -> other.costOf(part.weight())))
                     .orElse(null);
             if (target != null) {
                 move(part, shard, target);
@@ -129,9 +196,8 @@ final class TenantPlacement {
     }
 
     private boolean canTake(PlannedShard shard, PlannedTenant.Part part) {
-        Weight weight = part.weight();
-        return shard.contents.load().bytes() + weight.bytes() <= FULL_SHARE * layout.sizing.shardBytes()
-                && shard.hosts.stream().allMatch(host -> weight.bytes() == 0 || host.hasAmpleRoomFor(weight))
+        return shard.contents.load().bytes() + part.weight().bytes() <= FULL_SHARE * layout.sizing.shardBytes()
+                && shard.hasAmpleRoomFor(part.weight())
                 && !(part.isSlice() && part.tenant().slices.contains(shard));
     }
 

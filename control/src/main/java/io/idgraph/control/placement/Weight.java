@@ -8,6 +8,10 @@ record Weight(double bytes, double work, double count) {
         return new Weight(bytes + other.bytes, work + other.work, count + other.count);
     }
 
+    Weight withoutCount() {
+        return new Weight(bytes, work, 0);
+    }
+
     Weight minus(Weight other) {
         return new Weight(bytes - other.bytes, work - other.work, count - other.count);
     }

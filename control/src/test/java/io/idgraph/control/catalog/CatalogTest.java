@@ -43,7 +43,7 @@ class CatalogTest {
 
     @Test
     void aCopyThatIsFarBehindGetsTheWhole() {
-        IntStream.range(0, 400).forEach(_ -> EVERY_KIND.forEach(catalog::apply));
+        IntStream.range(0, 1_600).forEach(_ -> EVERY_KIND.forEach(catalog::apply));
         Catalog whole = ((Update.Whole) updateAfter(0)).catalog();
 
         assertThat(whole.version()).isEqualTo(catalog.version());

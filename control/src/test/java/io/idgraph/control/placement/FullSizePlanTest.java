@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.idgraph.control.api.TenantEntry;
 import java.util.Collections;
+import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -35,7 +36,7 @@ class FullSizePlanTest {
                 .count();
         System.out.printf(
                 "%d nodes: fullest %.0f%% of memory (%.0f%% at worst), %d spread tenants, %d slices in the largest;"
-                        + " %d replica moves, %d tenant moves, %d handovers%n",
+                        + " %d replica moves, %d tenant moves, %d handovers; cells of %s%n",
                 nodes,
                 70 * fullestNodeBytes() / roomBytes,
                 70 * fullest / roomBytes,
@@ -43,8 +44,9 @@ class FullSizePlanTest {
                 largest.wantedShards().size(),
                 cluster.replicaMoves,
                 cluster.tenantMoves,
-                cluster.handovers);
-
+                cluster.handovers,
+                cluster.cells().values().stream().map(List::size).sorted().toList());
+        assertInCells();
         assertThat(fullest).isLessThan(roomBytes);
         assertThat(spread).isLessThan(30);
         assertThat(cluster.observe().bytesOf(largest.home())).isLessThan(GIB / 100);
@@ -67,6 +69,12 @@ class FullSizePlanTest {
         int late = movesIn(15);
         assertThat(late).isLessThan(cluster.catalog.openShards().size() / 50);
         cluster.noise = 0;
+    }
+
+    private void assertInCells() {
+        assertThat(cluster.catalog.tenants())
+                .allSatisfy(
+                        tenant -> assertThat(cluster.cellsOf(tenant.entry())).hasSize(1));
     }
 
     private int movesIn(int rounds) {

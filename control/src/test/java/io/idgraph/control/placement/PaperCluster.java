@@ -13,9 +13,12 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.ToDoubleFunction;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** A cluster that is only numbers. Whatever the planner wishes for in one round has come true by the next. */
 final class PaperCluster {
@@ -27,6 +30,8 @@ final class PaperCluster {
     final Map<Integer, String> leaders = new TreeMap<>();
     final Map<String, Double> tenantBytes = new HashMap<>();
     final Map<String, Double> tenantRates = new HashMap<>();
+    final Map<String, Double> tenantLookups = new HashMap<>();
+    final Map<String, Observations.Effort> efforts = new HashMap<>();
 
     /** How far each reported rate may stray from the true one, as a share of it. */
     double noise;
@@ -67,6 +72,32 @@ final class PaperCluster {
             tenantBytes.put("t" + (rank - 1), bytes * share);
             tenantRates.put("t" + (rank - 1), eventsPerSecond * share);
         }
+    }
+
+    /** The nodes of each cell that are up. */
+    Map<Integer, List<String>> cells() {
+        return zeroForEachNodeUp().keySet().stream()
+                .filter(node -> catalog.node(node).isActive())
+                .collect(Collectors.groupingBy(catalog.cells()::ofNode, TreeMap::new, Collectors.toList()));
+    }
+
+    /** The cells of all the nodes that hold any part of the tenant. */
+    Set<Integer> cellsOf(TenantEntry tenant) {
+        return Stream.concat(Stream.of(tenant.home()), tenant.wantedShards().stream())
+                .flatMap(shard -> catalog.group(shard).replicas().stream())
+                .map(catalog.cells()::ofNode)
+                .collect(Collectors.toSet());
+    }
+
+    /** What each node's replicas take, in events a second. A spread tenant's count once at its home and twice at its slices. */
+    Map<String, Double> workByNode() {
+        Map<Integer, Double> work = new HashMap<>();
+        tenantRates.forEach((name, rate) -> {
+            List<Integer> slices = tenant(name).wantedShards();
+            work.merge(tenant(name).home(), rate, Double::sum);
+            slices.forEach(shard -> work.merge(shard, slices.size() > 1 ? 2 * rate / slices.size() : 0, Double::sum));
+        });
+        return byNode(shard -> work.getOrDefault(shard.id(), 0.0));
     }
 
     TenantEntry tenant(String name) {
@@ -145,9 +176,11 @@ final class PaperCluster {
             tenant.wantedShards()
                     .forEach(shard -> shardBytes.merge(
                             shard, bytes / tenant.wantedShards().size(), Long::sum));
-            usage.put(tenant.id(), new Usage(bytes, rate, tenant.wantedShards()));
+            usage.put(
+                    tenant.id(),
+                    new Usage(bytes, rate, tenantLookups.getOrDefault(tenant.name(), 0.0), tenant.wantedShards()));
         }
-        return new Observations(health, leading, shardBytes, usage);
+        return new Observations(health, leading, shardBytes, usage, efforts);
     }
 
     private Map<String, Double> zeroForEachNodeUp() {

@@ -28,10 +28,9 @@ class PlannerTest {
                 .forEach(tenant -> cluster.tenantBytes.put(tenant.entry().name(), 50e6));
         cluster.addNodes(3, 2).settle();
 
-        assertThat(cluster.byNode(_ -> 1).values()).hasSize(6).containsOnly(6.0);
+        assertThat(cluster.byNode(_ -> 1).values()).hasSize(6).containsOnly(3.0);
         assertThat(cluster.bytesByNode().values()).containsOnly(600e6);
-        assertThat(cluster.leadersByNode().values())
-                .allSatisfy(count -> assertThat(count).isBetween(1.0, 3.0));
+        assertThat(cluster.leadersByNode().values()).containsOnly(1.0);
     }
 
     @Test

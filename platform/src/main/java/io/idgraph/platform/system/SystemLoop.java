@@ -83,6 +83,7 @@ public final class SystemLoop implements Loop, AutoCloseable {
     }
 
     /** The CPU time that the loop's thread has used. Any thread may ask. */
+    @Override
     public long cpuNanos() {
         long thread = ((SingleThreadEventExecutor) eventLoop).threadProperties().id();
         return ManagementFactory.getThreadMXBean().getThreadCpuTime(thread);

@@ -117,8 +117,8 @@ final class IntakeCalls {
             List<Remark> whole = List.of(new Remark(0, null, reason, List.of()));
             metrics.remarked(whole);
             if (call.knownTenant() != null) {
-                Refusal note = RefusalNotes.of(whole, "segment", System.currentTimeMillis())
-                        .getFirst();
+                Refusal note =
+                        RefusalNotes.of(whole, "segment", intake.nowMillis()).getFirst();
                 var _ = call.onLoop(
                         () -> service.tenant(call.tenant()).thenAccept(entry -> service.noteRefusal(entry, note)));
             }

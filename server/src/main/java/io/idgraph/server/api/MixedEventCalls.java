@@ -53,7 +53,7 @@ final class MixedEventCalls {
 
     private CompletableFuture<Response> events(Call call) {
         long timeoutMillis = call.timeoutMillis();
-        var request = new MixedRequest(call, EventIntake.formatOf(call), System.currentTimeMillis());
+        var request = new MixedRequest(call, EventIntake.formatOf(call), intake.nowMillis());
         RequestBody body = call.request().body();
         var parser = new EventParser(body.array(), body.length(), Policy.DEFAULT.spelling(), request.now);
         return shedder.runOrRefuse(

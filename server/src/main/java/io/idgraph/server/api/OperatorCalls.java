@@ -39,6 +39,7 @@ record OperatorCalls(Api.Backend backend, Metrics metrics) {
                         json.writeStringField("url", node.url());
                         json.writeStringField("state", node.state().name().toLowerCase(Locale.ROOT));
                         json.writeStringField("zone", node.zone());
+                        json.writeNumberField("cell", node.cell());
                         json.writeNumberField("bytes", node.bytes());
                     });
                     JsonParts.objects(json, "shards", view.shards(), shard -> {

@@ -23,12 +23,9 @@ import org.jspecify.annotations.Nullable;
  * The answer of {@code GET /v1/routes}. It lists only the shards and endpoints that these tenants use, and names each by
  * its place in its list.
  *
- * @param directory has the nodes and their replicas
- * @param health has the leaders and the nodes' states, and may be older
  * @param placements of the spread tenants, by name
  */
-record RouteTable(
-        ClusterView directory, ClusterView health, List<TenantEntry> tenants, Map<String, Placement> placements) {
+record RouteTable(ClusterView cluster, List<TenantEntry> tenants, Map<String, Placement> placements) {
     private static final long POINTS_PER_SLOT = Keys.POINTS >>> LookupHasher.SLOT_BITS;
 
     void writeTo(JsonGenerator json) throws IOException {
@@ -51,18 +48,18 @@ record RouteTable(
     }
 
     private void writeShardsAndEndpoints(Collection<Integer> shards, JsonGenerator json) throws IOException {
-        var nodes = byId(directory.nodes(), ClusterView.Node::id);
-        var states = byId(health.nodes(), ClusterView.Node::id);
-        var replicas = byId(directory.shards(), ClusterView.Shard::id);
-        var leaders = byId(health.shards(), ClusterView.Shard::id);
+        var nodes = byId(cluster.nodes(), ClusterView.Node::id);
+
+        var replicas = byId(cluster.shards(), ClusterView.Shard::id);
+
         Map<ClusterView.Node, Integer> endpoints = new LinkedHashMap<>();
         json.writeArrayFieldStart("shards");
         for (int id : shards) {
             ClusterView.Shard shard = replicas.get(id);
             int[] places = (shard == null ? List.<String>of() : shard.replicas())
                     .stream()
-                            .sorted(Comparator.comparing((String node) -> isDown(states.get(node)))
-                                    .thenComparing(node -> !leads(node, leaders.get(id))))
+                            .sorted(Comparator.comparing((String node) -> isAway(nodes.get(node)))
+                                    .thenComparing(node -> !leads(node, shard)))
                             .flatMap(node -> Stream.ofNullable(nodes.get(node)))
                             .mapToInt(node -> placeOf(node, endpoints))
                             .toArray();
@@ -71,7 +68,7 @@ record RouteTable(
         json.writeEndArray();
         JsonParts.objects(json, "endpoints", endpoints.keySet(), node -> {
             json.writeStringField("url", node.url());
-            json.writeNumberField("cell", 0);
+            json.writeNumberField("cell", node.cell());
         });
     }
 
@@ -84,8 +81,9 @@ record RouteTable(
         return owners.headMap(1 << LookupHasher.SLOT_BITS);
     }
 
-    private static boolean isDown(ClusterView.@Nullable Node node) {
-        return node != null && node.state() == ClusterView.State.DOWN;
+    /** A node is also recovering while it starts or stops. */
+    private static boolean isAway(ClusterView.@Nullable Node node) {
+        return node != null && (node.state() == ClusterView.State.DOWN || node.state() == ClusterView.State.RECOVERING);
     }
 
     private static boolean leads(String node, ClusterView.@Nullable Shard shard) {

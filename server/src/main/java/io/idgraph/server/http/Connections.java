@@ -24,6 +24,7 @@ final class Connections {
     private final Map<String, SequencedSet<Seat>> byAccount = new HashMap<>();
     private int seated;
     private int sockets;
+    private volatile boolean keepingAlive = true;
     private @Nullable Channel pausedListener;
 
     Connections(int limit) {
@@ -40,6 +41,10 @@ final class Connections {
             pausedListener = listener;
             listener.config().setAutoRead(false);
         }
+    }
+
+    void stopKeepingAlive() {
+        keepingAlive = false;
     }
 
     Seat seat(Channel channel) {
@@ -120,6 +125,10 @@ final class Connections {
 
         private Seat(Channel channel) {
             this.channel = channel;
+        }
+
+        boolean mayKeepAlive() {
+            return keepingAlive;
         }
 
         void setBusy(boolean isBusy) {

@@ -333,7 +333,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Respo
         Exchange open = current();
         state = State.BUSY;
         // A client that waits for leave to send may now either send its body or drop it.
-        open.keepAlive &= !open.awaitsContinue;
+        open.keepAlive &= !open.awaitsContinue && seat.mayKeepAlive();
         application.answered(open.request, response.status().code(), System.nanoTime() - open.startNanos);
         writer.send(open.request.head(), response, open.keepAlive);
         if (state == State.BUSY && open.lease != null && open.lease.isProbeBeyondShare()) {

@@ -28,6 +28,7 @@ public final class HttpListener implements AutoCloseable {
     private final MemoryBudget budget;
     private final HttpThreads threads;
     private final Connections connections;
+    private @Nullable Channel listening;
 
     public HttpListener(SystemLoop loop, HttpLimits limits) {
         this.limits = limits;
@@ -66,7 +67,25 @@ public final class HttpListener implements AutoCloseable {
                             + bound.cause().getMessage(),
                     bound.cause());
         }
+        listening = bound.channel();
         return (InetSocketAddress) bound.channel().localAddress();
+    }
+
+    /** Refuses new connections, and closes each open one after its next answer, which says so. */
+    public void stopAccepting() {
+        if (listening != null) {
+            listening.close().awaitUninterruptibly();
+        }
+        connections.stopKeepingAlive();
+    }
+
+    /** Probes do not count, here or below. */
+    public int requestsInFlight() {
+        return budget.leaseCount();
+    }
+
+    public long requestsEver() {
+        return budget.leasesEver();
     }
 
     public int connectionCount() {

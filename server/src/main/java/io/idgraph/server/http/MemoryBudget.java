@@ -16,6 +16,7 @@ final class MemoryBudget {
     private final Map<String, Account> accounts = new HashMap<>();
     private long usedBytes;
     private volatile int requests;
+    private long requestsEver;
 
     private static final class Account {
         final String name;
@@ -42,6 +43,10 @@ final class MemoryBudget {
         return requests;
     }
 
+    synchronized long leasesEver() {
+        return requestsEver;
+    }
+
     /** Throws a 429 if there is no room. */
     Lease lease(String account, long bytes) {
         return new Lease(open(account, bytes), bytes);
@@ -50,6 +55,7 @@ final class MemoryBudget {
     private synchronized Account open(String name, long bytes) {
         Account account = accounts.computeIfAbsent(name, Account::new);
         account.requests++;
+        requestsEver += account.isProbes ? 0 : 1;
         requests = requests + (account.isProbes ? 0 : 1);
         if (!(account.isProbes || account.requests <= requestsMax - requests) || !tryCharge(account, bytes)) {
             close(account, 0);

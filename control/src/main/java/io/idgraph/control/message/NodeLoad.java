@@ -1,0 +1,47 @@
+package io.idgraph.control.message;
+
+import io.idgraph.control.api.ShardLoad;
+import io.idgraph.control.api.ShardLoad.TenantLoad;
+import io.idgraph.control.catalog.Lists;
+import io.idgraph.wire.ByteReader;
+import io.idgraph.wire.ByteWriter;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * What a node has measured since it last said.
+ *
+ * @param shards those that it leads
+ * @param busyPercent how much of a core its loop used
+ * @param lookupsPerSecond what came in through it, for its busiest tenants
+ */
+public record NodeLoad(List<ShardLoad> shards, int busyPercent, Map<Integer, Integer> lookupsPerSecond) {
+    static NodeLoad read(ByteReader in) {
+        List<ShardLoad> shards =
+                in.list(load -> new ShardLoad(load.smallVarint(), load.varint(), load.list(NodeLoad::readTenant)));
+        Map<Integer, Integer> lookups = new TreeMap<>();
+        in.list(item -> lookups.put(item.smallVarint(), item.smallVarint()));
+        return new NodeLoad(shards, in.smallVarint(), lookups);
+    }
+
+    void writeTo(ByteWriter out) {
+        out.list(
+                shards,
+                (load, item) ->
+                        item.varint(load.shard()).varint(load.bytes()).list(load.tenants(), NodeLoad::writeTenant));
+        out.list(
+                lookupsPerSecond.entrySet(),
+                (tenant, item) -> item.varint(tenant.getKey()).varint(tenant.getValue()));
+        out.varint(busyPercent);
+    }
+
+    private static TenantLoad readTenant(ByteReader in) {
+        return new TenantLoad(in.smallVarint(), in.varint(), (int) in.zigzag(), in.varint(), Lists.readShards(in));
+    }
+
+    private static void writeTenant(TenantLoad load, ByteWriter out) {
+        out.varint(load.tenant()).varint(load.bytes()).zigzag(load.homeMoves()).varint(load.events());
+        Lists.writeShards(load.slices(), out);
+    }
+}

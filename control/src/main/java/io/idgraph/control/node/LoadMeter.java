@@ -1,0 +1,45 @@
+package io.idgraph.control.node;
+
+import io.idgraph.control.api.ShardLoad;
+import io.idgraph.control.message.NodeLoad;
+import io.idgraph.platform.Loop;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** Measures the load that no replica knows of: this node's lookups, and how busy its loop is. */
+public final class LoadMeter {
+    private static final int TENANTS_REPORTED_MAX = 256;
+
+    private final Loop loop;
+    private final Int2IntOpenHashMap lookups = new Int2IntOpenHashMap();
+    private long sinceNanos;
+    private long cpuNanos;
+
+    public LoadMeter(Loop loop) {
+        this.loop = loop;
+        sinceNanos = loop.nanoTime();
+        cpuNanos = loop.cpuNanos();
+    }
+
+    void countLookup(int tenant) {
+        lookups.addTo(tenant, 1);
+    }
+
+    /** Starts the next period. */
+    NodeLoad read(List<ShardLoad> shards) {
+        double seconds = Math.max(1, (loop.nanoTime() - sinceNanos) / 1e9);
+        long cpuBefore = cpuNanos;
+        sinceNanos = loop.nanoTime();
+        cpuNanos = loop.cpuNanos();
+        Map<Integer, Integer> busiest = new TreeMap<>();
+        lookups.int2IntEntrySet().stream()
+                .sorted(Comparator.comparingInt(tenant -> -tenant.getIntValue()))
+                .limit(TENANTS_REPORTED_MAX)
+                .forEach(tenant -> busiest.put(tenant.getIntKey(), (int) (tenant.getIntValue() / seconds)));
+        lookups.clear();
+        return new NodeLoad(shards, (int) ((cpuNanos - cpuBefore) / 1e7 / seconds), busiest);
+    }
+}

@@ -1,0 +1,64 @@
+package io.idgraph.control.node;
+
+import io.idgraph.control.message.Ask;
+import io.idgraph.platform.Loop;
+import io.idgraph.rpc.Futures;
+import io.idgraph.wire.ByteReader;
+import java.util.Collection;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Asks for new tenants, one call at a time with all the names that have gathered. Each reply carries every change that
+ * the call's sender lacked, so a call for each tenant would cost the leader the square of a burst.
+ */
+final class TenantCreations {
+    private final Loop loop;
+    private final ControlLink link;
+    private final CatalogCopy copy;
+    private @Nullable Batch waiting;
+    private boolean calling;
+
+    private static final class Batch {
+        final Set<String> names = new LinkedHashSet<>();
+        final CompletableFuture<ByteReader> reply = new CompletableFuture<>();
+        long deadline = Long.MAX_VALUE;
+    }
+
+    TenantCreations(Loop loop, ControlLink link, CatalogCopy copy) {
+        this.loop = loop;
+        this.link = link;
+        this.copy = copy;
+    }
+
+    /** A failure may be another name's, so the caller should look for its tenant either way. */
+    CompletableFuture<?> create(String name, long deadline) {
+        Batch batch = waiting == null ? new Batch() : waiting;
+        waiting = batch;
+        batch.names.add(name);
+        batch.deadline = Math.min(batch.deadline, deadline);
+        if (!calling) {
+            sendWaiting();
+        }
+        return batch.reply;
+    }
+
+    CompletableFuture<ByteReader> ask(Collection<String> names, int partitions, long deadline) {
+        return link.askLeader(Ask.ENSURE_TENANTS, out -> out.strings(names).varint(partitions), deadline);
+    }
+
+    private void sendWaiting() {
+        Batch batch = waiting;
+        waiting = null;
+        calling = batch != null;
+        if (batch != null) {
+            CompletableFuture<ByteReader> reply = ask(batch.names, 1, batch.deadline);
+            // The rest caps a cluster of any size near 2,000 such calls a second.
+            Futures.whenDone(
+                    reply, (_, _) -> loop.schedule(copy.catalog().nodes().size() / 2, this::sendWaiting));
+            Futures.forward(reply, batch.reply);
+        }
+    }
+}

@@ -1,0 +1,43 @@
+package io.idgraph.control.placement;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/** A cell, while a plan is being made. A tenant is in the cell of its home. */
+final class Cell {
+    final int id;
+    final List<Host> hosts = new ArrayList<>();
+    final List<PlannedShard> shards = new ArrayList<>();
+    final List<PlannedTenant> tenants = new ArrayList<>();
+
+    Cell(int id) {
+        this.id = id;
+    }
+
+    List<Host> members() {
+        return hosts.stream().filter(Host::isMember).toList();
+    }
+
+    List<Host> availableHosts() {
+        return hosts.stream().filter(Host::isAvailable).toList();
+    }
+
+    List<PlannedShard> openShards() {
+        return shards.stream().filter(PlannedShard::takesTenants).toList();
+    }
+
+    List<PlannedShard> soundShards() {
+        return shards.stream()
+                .filter(shard -> shard.takesTenants() && shard.isSound())
+                .toList();
+    }
+
+    /** One copy of each of its tenants. */
+    Weight load() {
+        return tenants.stream().map(PlannedTenant::weight).reduce(Weight.NONE, Weight::plus);
+    }
+
+    Weight capacity() {
+        return members().stream().map(host -> host.capacity).reduce(Weight.NONE, Weight::plus);
+    }
+}

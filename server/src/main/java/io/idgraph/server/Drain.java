@@ -1,0 +1,71 @@
+package io.idgraph.server;
+
+import io.idgraph.cluster.Node;
+import io.idgraph.server.http.HttpListener;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Takes a node out of service so that no client meets an error or waits for an election. Every step has a time limit. */
+final class Drain {
+    private static final Logger LOG = LoggerFactory.getLogger(Drain.class);
+
+    private static final Duration POLL = Duration.ofMillis(10);
+    private static final Duration QUIET = Duration.ofMillis(250);
+
+    /** For clients that watch {@code /readyz} or the routes to go elsewhere, and for the handovers. */
+    private static final Duration NOTICE = Duration.ofSeconds(2);
+
+    /** Every call but an export is answered within this. */
+    private static final Duration LAST_ANSWERS = Duration.ofSeconds(8);
+
+    private final Executor loop;
+    private final Node node;
+    private final HttpListener listener;
+    private long requestsSeen;
+    private long lastRequestNanos = System.nanoTime();
+
+    Drain(Executor loop, Node node, HttpListener listener) {
+        this.loop = loop;
+        this.node = node;
+        this.listener = listener;
+    }
+
+    /** @param delay how long to go on taking connections in any case, for a load balancer that checks seldom */
+    void run(Duration delay) {
+        LOG.info("Stopping: handing over leaderships and finishing requests");
+        loop.execute(node::leave);
+        await(delay, () -> false);
+        await(NOTICE.minus(delay), () -> isQuiet() && !leadsAny());
+        listener.stopAccepting();
+        loop.execute(node::endWaits);
+        await(LAST_ANSWERS, () -> isQuiet() && listener.requestsInFlight() == 0);
+    }
+
+    private boolean isQuiet() {
+        long requests = listener.requestsEver();
+        if (requests != requestsSeen) {
+            requestsSeen = requests;
+            lastRequestNanos = System.nanoTime();
+        }
+        return System.nanoTime() - lastRequestNanos >= QUIET.toNanos();
+    }
+
+    private boolean leadsAny() {
+        return CompletableFuture.supplyAsync(node::leadsAny, loop)
+                .completeOnTimeout(true, QUIET.toMillis(), TimeUnit.MILLISECONDS)
+                .join();
+    }
+
+    private static void await(Duration limit, BooleanSupplier condition) {
+        long end = System.nanoTime() + limit.toNanos();
+        while (end - System.nanoTime() > 0 && !condition.getAsBoolean()) {
+            LockSupport.parkNanos(POLL.toNanos());
+        }
+    }
+}
