@@ -89,7 +89,7 @@ public final class Epochs {
         return !drafts.isEmpty() || !proposed.isEmpty();
     }
 
-    /** Begins as many epochs as are worth having. Their writes are acknowledged when every slice has its part. */
+    /** Begins as many epochs as are worth having. Their writes are acknowledged once they have run here. */
     public void begin(HomeReplica home) {
         int slices = home.view().placement().shards().size();
         while (!queue.isEmpty() && (isBusy() ? isWorthOverlapping() : isDue())) {
@@ -225,13 +225,13 @@ public final class Epochs {
         proposed.add(header.next(proposed.isEmpty() ? home.positionAfter(events) : header.afterPosition() + events));
         Command command = command(header, draft, found);
         var committed = Futures.attempt(() -> shard.propose(command));
-        Write.answer(
-                draft.parts(),
-                committed.thenCompose(outcomes -> sender.deliver(home).thenApply(_ -> outcomes)));
+        Write.answer(draft.parts(), committed);
         Futures.whenDone(committed, turns, (_, thrown) -> {
             proposed.removeFirst();
             if (thrown != null) {
                 fail(thrown);
+            } else {
+                Futures.detach(sender.deliver(home));
             }
             advance(home);
         });

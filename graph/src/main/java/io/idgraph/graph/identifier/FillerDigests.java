@@ -3,13 +3,13 @@ package io.idgraph.graph.identifier;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.idgraph.wire.LittleEndian;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
-import java.util.Set;
 import java.util.stream.Stream;
 
 /** MD5, SHA-1 and SHA-256 of the usual spellings of placeholders. They are worked out when the first digest is seen. */
@@ -28,7 +28,7 @@ final class FillerDigests {
             "00000000-0000-0000-0000-000000000000");
 
     /** Eight bytes tell a digest from any other. */
-    private static final Set<Long> STARTS = digestStarts();
+    private static final LongSet STARTS = digestStarts();
 
     private FillerDigests() {}
 
@@ -36,13 +36,13 @@ final class FillerDigests {
         return STARTS.contains(LittleEndian.getLong(digest, offset));
     }
 
-    private static Set<Long> digestStarts() {
+    private static LongSet digestStarts() {
         List<byte[]> values = Stream.of(words(), emails(), phones())
                 .flatMap(List::stream)
                 .distinct()
                 .map(value -> value.getBytes(UTF_8))
                 .toList();
-        Set<Long> starts = new HashSet<>();
+        LongSet starts = new LongOpenHashSet();
         for (String algorithm : List.of("MD5", "SHA-1", "SHA-256")) {
             try {
                 MessageDigest digest = MessageDigest.getInstance(algorithm);
