@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.toUnmodifiableSet;
 
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -55,17 +56,19 @@ final class Fillers {
     private static final Pattern SHAPES = Pattern.compile(String.join(
             "|",
             // Punctuation alone.
-            "[\\p{Punct}\\p{P}\\s]*",
+            "[\\p{Punct}\\p{P}\\s]*+",
             // Words in brackets. Digits would make it an ID, such as a GUID in braces.
-            "[(<\\[{][^\\d@]*[)>\\]}]",
-            // A template that was never filled in.
-            ".*(?:\\{\\{.*}}|[$#]\\{.*}|<%.*%>|\\{%.*%}|\\*\\|.*\\|\\*|%%\\w+%%).*",
+            "[(<\\[{][^\\d@]++(?<=[)>\\]}])",
             // A masked value.
-            ".*\\*\\*\\*.*|[xX][xX-]{2,}",
+            "[xX][xX-]{2,}+",
             // A spreadsheet's error, in any language.
-            "#(?:NV|N/[A-Z]|DIV/0!|[\\p{Lu}\\u00A1\\u00BF/_]{3,}[!?])",
+            "#(?:NV|N/[A-Z]|DIV/0!|[\\p{Lu}\\u00A1\\u00BF/_]{3,}+[!?])",
             // The name of a .NET type.
-            "System\\.[A-Z][^@]*"));
+            "System\\.[A-Z][^@]*+"));
+
+    /** What opens and closes a mask, or a template that was never filled in. No pattern, which could take quadratic time. */
+    private static final Map<String, String> GAPS =
+            Map.of("{{", "}}", "${", "}", "#{", "}", "<%", "%>", "{%", "%}", "*|", "|*", "%%", "%%", "***", "");
 
     /** For each first letter, a bit for each number of letters that a word may have. */
     private static final int[] WORD_LENGTHS = new int[26];
@@ -89,7 +92,18 @@ final class Fillers {
         return SENTINELS.contains(value)
                 || FOLDED_WORDS.contains(fold(value))
                 || SHAPES.matcher(value).matches()
+                || hasGap(value)
                 || isFillerEmail(value.toLowerCase(Locale.ROOT));
+    }
+
+    private static boolean hasGap(String value) {
+        for (Map.Entry<String, String> gap : GAPS.entrySet()) {
+            int start = value.indexOf(gap.getKey());
+            if (start >= 0 && value.indexOf(gap.getValue(), start + gap.getKey().length()) >= 0) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private static boolean isFillerEmail(String value) {
@@ -113,10 +127,12 @@ final class Fillers {
 
     private static String fold(String value) {
         StringBuilder folded = new StringBuilder(value.length());
-        value.codePoints()
-                .filter(c -> c == '@' || Character.isLetterOrDigit(c))
-                .map(Character::toLowerCase)
-                .forEach(folded::appendCodePoint);
+        for (int i = 0; i < value.length(); i++) {
+            char c = value.charAt(i);
+            if (c == '@' || Character.isLetterOrDigit(c) || Character.isSurrogate(c)) {
+                folded.append(Character.toLowerCase(c));
+            }
+        }
         return folded.toString();
     }
 }

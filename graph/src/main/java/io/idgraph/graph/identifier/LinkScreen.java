@@ -24,8 +24,10 @@ final class LinkScreen {
     private static final long COUNT = DIGIT - 1;
     private static final long[] CLASSES = new long[256];
 
+    private static final int ESCAPINGS_MAX = 3;
+
     private static final Pattern EMAIL =
-            Pattern.compile("[^\\p{Z}\\p{Cc}<>()\\[\\],;:\"@\\\\]+@[\\p{L}\\p{M}\\p{N}_.+-]*[\\p{L}\\p{M}\\p{N}]");
+            Pattern.compile("[^\\p{Z}\\p{Cc}<>()\\[\\],;:\"@\\\\]++@[\\p{L}\\p{M}\\p{N}_.+-]++(?<![_.+-])");
     private static final Pattern FLOATING_POINT =
             Pattern.compile("\\d+\\.0{1,2}|\\d([.,]\\d+)?[Ee]\\+\\d{1,3}|\\d\\.\\d+E\\d\\d?");
     private static final Pattern BASE64_DIGEST = Pattern.compile("[\\w+/-]{43}=?");
@@ -44,7 +46,7 @@ final class LinkScreen {
         int length = end - start;
         int digits = PackedIdentifier.hexDigitsAt(packed);
         if (digits > 0) {
-            boolean isDigest = length == 32 || length == 40 || length == 64;
+            boolean isDigest = length == 32 || length == 40 || length == 64 || hasLengthOfBase64Digest(length);
             boolean isAllOnes = length >= 16
                     && LittleEndian.getLong(packed, digits) == -1
                     && new String(text, start, length, UTF_8).matches("[fF-]+");
@@ -74,7 +76,7 @@ final class LinkScreen {
         long sum = sum(text, start, end);
         int length = end - start;
         int letters = (int) (sum & COUNT);
-        if ((sum & (COUNT * ODD)) != 0 || length == 43 || length == 44) {
+        if ((sum & (COUNT * ODD)) != 0 || hasLengthOfBase64Digest(length)) {
             return false;
         }
         if ((sum & (COUNT * AT)) != 0) {
@@ -99,7 +101,7 @@ final class LinkScreen {
     static @Nullable Flaw examine(Kind kind, String value) {
         String visible = Wrappings.visible(value);
         String unquoted = Wrappings.unquoted(visible);
-        if (isPlaceholder(unquoted)) {
+        if (isPlaceholder(unquoted, ESCAPINGS_MAX)) {
             return Flaw.PLACEHOLDER;
         }
         if (!visible.equals(value)) {
@@ -111,21 +113,25 @@ final class LinkScreen {
         if (kind == Kind.EMAIL) {
             return EMAIL.matcher(value).matches() ? null : Flaw.INVALID_EMAIL;
         }
-        return FLOATING_POINT.matcher(value).matches() ? Flaw.FLOATING_POINT : null;
+        return Ascii.isDigit(value.charAt(0)) && FLOATING_POINT.matcher(value).matches() ? Flaw.FLOATING_POINT : null;
     }
 
-    private static boolean isPlaceholder(String value) {
+    private static boolean isPlaceholder(String value, int escapings) {
         byte[] bytes = value.getBytes(UTF_8);
         if (Placeholders.matches(bytes, 0, bytes.length) || Fillers.matches(value)) {
             return true;
         }
-        if (BASE64_DIGEST.matcher(value).matches()) {
+        if (hasLengthOfBase64Digest(value.length()) && BASE64_DIGEST.matcher(value).matches()) {
             return FillerDigests.contains(
                     Base64.getDecoder().decode(value.replace('-', '+').replace('_', '/')), 0);
         }
-        return WELL_ESCAPED.matcher(value).matches()
+        return escapings > 0 && value.indexOf('%') >= 0 && WELL_ESCAPED.matcher(value).matches()
                 && isPlaceholder(
-                        Wrappings.unquoted(URLDecoder.decode(value, UTF_8).strip()));
+                        Wrappings.unquoted(URLDecoder.decode(value, UTF_8).strip()), escapings - 1);
+    }
+
+    private static boolean hasLengthOfBase64Digest(int length) {
+        return length == 43 || length == 44;
     }
 
     private static long classOf(char c) {

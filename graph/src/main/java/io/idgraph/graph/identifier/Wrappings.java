@@ -5,6 +5,8 @@ import java.util.regex.Pattern;
 
 /** What cookies, logs, spreadsheets and copying by hand put around a value. */
 public final class Wrappings {
+    private static final int LAYERS_MAX = 3;
+    private static final String FIRST_OF_QUOTES = "\"'\\%&\u201C\u2018";
     private static final Pattern QUOTED = Pattern.compile(
             "(\\\\{0,7}[\"']|%(?:25)?2[27]|%5[Cc]%22|&quot;)(.*?)\\1|[\\u201C\\u2018](.*)[\\u201D\\u2019]");
 
@@ -17,18 +19,30 @@ public final class Wrappings {
 
     private Wrappings() {}
 
-    /** Without quotes, however often they were added and escaped. */
+    /** Without a few layers of quotes, escaped or not. */
     public static String unquoted(String value) {
         String text = value;
-        for (Matcher quoted = QUOTED.matcher(text); quoted.matches(); quoted = QUOTED.matcher(text)) {
+        for (int layer = 0; layer < LAYERS_MAX; layer++) {
+            if (text.isEmpty() || FIRST_OF_QUOTES.indexOf(text.charAt(0)) < 0) {
+                break;
+            }
+            Matcher quoted = QUOTED.matcher(text);
+            if (!quoted.matches()) {
+                Matcher marked = APOSTROPHE.matcher(text);
+                return marked.matches() ? marked.group(1) : text;
+            }
             text = quoted.group(quoted.group(2) != null ? 2 : 3).strip();
         }
-        Matcher marked = APOSTROPHE.matcher(text);
-        return marked.matches() ? marked.group(1) : text;
+        return text;
     }
 
     /** Without byte-order marks, zero-width spaces, marks of direction and the like. */
     public static String visible(String value) {
-        return INVISIBLE.matcher(value).replaceAll("");
+        for (int i = 0; i < value.length(); i++) {
+            if (Character.getType(value.charAt(i)) == Character.FORMAT) {
+                return INVISIBLE.matcher(value).replaceAll("");
+            }
+        }
+        return value;
     }
 }

@@ -217,9 +217,13 @@ class LinkScreenTest {
         return MessageDigest.getInstance(algorithm).digest(value.getBytes(UTF_8));
     }
 
+    /** No verdict may depend on how a tenant packs its emails. */
     private static Flaw linkFlaw(String text, String region) {
-        Normaliser normaliser = new Normaliser(region);
-        normaliser.parse(text);
-        return normaliser.linkFlaw();
+        Normaliser plain = Normaliser.of(new Spelling(region, false));
+        Normaliser hashing = Normaliser.of(new Spelling(region, true));
+        plain.parse(text);
+        hashing.parse(text);
+        assertThat(hashing.linkFlaw()).as(text).isEqualTo(plain.linkFlaw());
+        return plain.linkFlaw();
     }
 }
