@@ -60,7 +60,7 @@ final class Fillers {
             // Words in brackets. Digits would make it an ID, such as a GUID in braces.
             "[(<\\[{][^\\d@]++(?<=[)>\\]}])",
             // A masked value.
-            "[xX][xX-]{2,}+",
+            "[xX][xX-]{2,35}+",
             // A spreadsheet's error, in any language.
             "#(?:NV|N/[A-Z]|DIV/0!|[\\p{Lu}\\u00A1\\u00BF/_]{3,}+[!?])",
             // The name of a .NET type.
