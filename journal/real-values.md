@@ -35,6 +35,9 @@ Best of 1,200 rounds, four pairs of runs, on a busy 32-core machine:
 |---|---|---|
 | ns | 86, 92, 90, 87 | 82, 91, 87, 86 |
 
+Its first patterns also took quadratic time on odd values: 4 ms for 512 bytes of `%2525…`, or a minute for one legal
+request. With bounded layers and `indexOf` in place of `.*`, the worst of eleven such values takes 48 µs.
+
 A national phone without its trunk prefix costs a second call of libphonenumber, 17 to 22 µs in all against 7 to 9.
 That is the usual spelling in India and Brazil. A typed prefix, a country code and North America skip it.
 

@@ -14,7 +14,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Finds and repairs the identifiers in a JSON event. */
@@ -23,10 +22,6 @@ final class JsonEvents {
             .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS, DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
             .disable(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES)
             .build();
-
-    /** A line with none of these needs no repair, and is not parsed here. */
-    private static final Pattern SUSPECT =
-            Pattern.compile("[\\\\%'&<;\\P{ASCII}]|[mM](?i:ailto:)|\\.0?0?[\"\\s,}]|\\+\\d{1,3}0");
 
     private static final List<Map.Entry<String, String>> SEGMENT_TYPES = List.of(
             Map.entry("/userId", "login"),
@@ -42,7 +37,7 @@ final class JsonEvents {
     private JsonEvents() {}
 
     static String repaired(String line, EventFormat format) {
-        ObjectNode event = SUSPECT.matcher(line).find() ? parse(line) : null;
+        ObjectNode event = mayNeedRepair(line) ? parse(line) : null;
         if (event == null) {
             return line;
         }
@@ -63,6 +58,25 @@ final class JsonEvents {
                 .filter(field -> !event.at(field.getKey()).asText("").isEmpty())
                 .map(field -> field.getValue() + ':' + event.at(field.getKey()).asText())
                 .toList();
+    }
+
+    /** Spares nearly every line a parse. A pattern for this cost half as much as the rest of the import. */
+    private static boolean mayNeedRepair(String line) {
+        for (int i = 0; i < line.length(); i++) {
+            char c = line.charAt(i);
+            boolean isSuspect = switch (c) {
+                case '\\', '%', '\'', '&', '<', ';' -> true;
+                case ':' -> line.regionMatches(true, i - "mailto".length(), "mailto", 0, "mailto".length());
+                case '.' ->
+                    line.startsWith("\"", i + 1) || (line.startsWith("0", i + 1) && !line.startsWith("000", i + 1));
+                case '+' -> line.startsWith("0", i + 3) || line.startsWith("0", i + 4);
+                default -> c > 0x7F;
+            };
+            if (isSuspect) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private static boolean repairSegment(ObjectNode event) {

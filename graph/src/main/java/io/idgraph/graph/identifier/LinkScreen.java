@@ -121,11 +121,14 @@ final class LinkScreen {
         if (Placeholders.matches(bytes, 0, bytes.length) || Fillers.matches(value)) {
             return true;
         }
-        if (hasLengthOfBase64Digest(value.length()) && BASE64_DIGEST.matcher(value).matches()) {
+        if (hasLengthOfBase64Digest(value.length())
+                && BASE64_DIGEST.matcher(value).matches()) {
             return FillerDigests.contains(
                     Base64.getDecoder().decode(value.replace('-', '+').replace('_', '/')), 0);
         }
-        return escapings > 0 && value.indexOf('%') >= 0 && WELL_ESCAPED.matcher(value).matches()
+        return escapings > 0
+                && value.indexOf('%') >= 0
+                && WELL_ESCAPED.matcher(value).matches()
                 && isPlaceholder(
                         Wrappings.unquoted(URLDecoder.decode(value, UTF_8).strip()), escapings - 1);
     }
