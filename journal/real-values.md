@@ -35,6 +35,9 @@ Best of 1,200 rounds, four pairs of runs, on a busy 32-core machine:
 |---|---|---|
 | ns | 86, 92, 90, 87 | 82, 91, 87, 86 |
 
+The whole native intake, timed in turns in one process, still came out 3 to 15% slower than 0.2.0's. That holds the
+parser's other changes and much noise, and was not traced further.
+
 Its first patterns also took quadratic time on odd values: 4 ms for 512 bytes of `%2525…`, or a minute for one legal
 request. With bounded layers and `indexOf` in place of `.*`, the worst of eleven such values takes 48 µs.
 
@@ -59,6 +62,10 @@ reading and no copy of standard input. It is a break for files with custom colum
 `customer_id` is a login, so that two accounts with one email are held apart. The risk is a second system's numbers in
 another file. The import says what it read as what, and within one file takes one login column only. `timestamp` is not
 read as the time, since a row with time 0 can never undo a retraction and an export's own time could.
+
+The command's own CPU time for 300,000 rows rose from 8.1–9.8 s to 9.2–13.1 s for CSV, and from 8.0–9.3 s to 8.9–9.9 s
+for JSON Lines, with the repairs and the client's new writer together. A pattern to find the JSON lines that need repair
+had made that 11.7–12.8 s, and gave way to a loop.
 
 Of 88 machine-made variants of a CSV file and a Segment file, one was misread in silence: a row of totals became
 `login:Total`. It is now refused. The vendors' exports in the tests are imitations with their column names, not real files.
