@@ -193,6 +193,7 @@ public final class Coordinator {
         }
         nextBalance = loop.millis() + settings.balanceMillis();
         Plan plan = Planner.balance(catalog, seen, settings);
+        reports.balanced(loop.millis());
         handovers.clear();
         plan.handovers().forEach(handover -> handovers.put(handover.shard(), handover));
         return plan.changes();

@@ -19,7 +19,7 @@ import java.util.TreeSet;
 /** Turns the shards' load reports into each tenant's size, rate and whereabouts. */
 final class Loads {
     /** The share of a new sample in a tenant's rate. A burst shorter than a few reports moves nothing. */
-    private static final double SMOOTHING = 0.25;
+    private static final double SMOOTHING = 0.15;
 
     private static final long LOOKUPS_LAST_MILLIS = 15_000;
 
@@ -99,7 +99,7 @@ final class Loads {
                 return rate;
             }
             double sample = (next.events() - load.events()) * 1000.0 / (now - millis);
-            return rate == 0 ? sample : rate + SMOOTHING * (sample - rate);
+            return rate + SMOOTHING * (sample - rate);
         }
     }
 }

@@ -60,6 +60,10 @@ final class Reports {
         lastAwake = now;
     }
 
+    void balanced(long now) {
+        efforts.rest(now);
+    }
+
     boolean isNews(Report report) {
         return joining(report).isPresent()
                 || report.leads().stream().anyMatch(lead -> moved(lead).isPresent());
@@ -80,7 +84,8 @@ final class Reports {
 
     Observations observe(long now) {
         Observations nodes = observeNodes(now);
-        return new Observations(nodes.health(), nodes.leaders(), loads.shardBytes(), loads.tenants(now), efforts.all());
+        return new Observations(
+                nodes.health(), nodes.leaders(), loads.shardBytes(), loads.tenants(now), efforts.all(now));
     }
 
     /** Costs nothing for each tenant. */

@@ -4,7 +4,6 @@ import io.idgraph.control.api.ShardLoad;
 import io.idgraph.control.message.NodeLoad;
 import io.idgraph.platform.Loop;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -12,9 +11,12 @@ import java.util.TreeMap;
 /** Measures the load that no replica knows of: this node's lookups, and how busy its loop is. */
 public final class LoadMeter {
     private static final int TENANTS_REPORTED_MAX = 256;
+    private static final double SMOOTHING = 0.15;
+    private static final double RATE_MIN = 0.01;
 
     private final Loop loop;
     private final Int2IntOpenHashMap lookups = new Int2IntOpenHashMap();
+    private final Map<Integer, Double> rates = new TreeMap<>();
     private long sinceNanos;
     private long cpuNanos;
 
@@ -34,12 +36,17 @@ public final class LoadMeter {
         long cpuBefore = cpuNanos;
         sinceNanos = loop.nanoTime();
         cpuNanos = loop.cpuNanos();
-        Map<Integer, Integer> busiest = new TreeMap<>();
-        lookups.int2IntEntrySet().stream()
-                .sorted(Comparator.comparingInt(tenant -> -tenant.getIntValue()))
-                .limit(TENANTS_REPORTED_MAX)
-                .forEach(tenant -> busiest.put(tenant.getIntKey(), (int) (tenant.getIntValue() / seconds)));
+        rates.replaceAll((_, rate) -> (1 - SMOOTHING) * rate);
+        lookups.forEach((tenant, count) -> rates.merge(tenant, SMOOTHING * count / seconds, Double::sum));
         lookups.clear();
+        rates.values().removeIf(rate -> rate < RATE_MIN);
+        Map<Integer, Integer> busiest = new TreeMap<>();
+        rates.entrySet().stream()
+                .filter(tenant -> tenant.getValue() >= 1)
+                .sorted(Map.Entry.<Integer, Double>comparingByValue().reversed())
+                .limit(TENANTS_REPORTED_MAX)
+                .forEach(
+                        tenant -> busiest.put(tenant.getKey(), tenant.getValue().intValue()));
         return new NodeLoad(shards, (int) ((cpuNanos - cpuBefore) / 1e7 / seconds), busiest);
     }
 }

@@ -23,7 +23,6 @@ final class Bin {
     private final Weight capacity;
     private Weight load = Weight.NONE;
     private Weight price = Weight.NONE;
-    private double fairWork = Double.POSITIVE_INFINITY;
 
     /** Only the ratios between the capacities of bins matter. */
     Bin(Weight capacity) {
@@ -36,18 +35,12 @@ final class Bin {
         Weight room = bins.stream().map(bin -> bin.capacity).reduce(Weight.NONE, Weight::plus);
         int count = bins.size();
         for (Bin bin : bins) {
-            bin.fairWork = load.work() * bin.capacity.work() / room.work();
             bin.price = new Weight(
                     price(load.bytes() / count, floor.bytes(), bin.capacity.bytes() * count / room.bytes()),
                     price(load.work() / count, floor.work(), bin.capacity.work() * count / room.work()),
                     price(load.count() / count, floor.count(), bin.capacity.count() * count / room.count())
                             * COUNT_IMPORTANCE);
         }
-    }
-
-    /** 1 for a bin with just its fair share of the work. */
-    double workOverShare() {
-        return load.work() / fairWork;
     }
 
     Weight load() {

@@ -48,15 +48,13 @@ final class CellBalancer {
         Weight capacity = cell.capacity();
         List<Host> members = cell.members();
         double filled = ShardEntry.REPLICAS * load.bytes() / capacity.bytes();
-        double busy = Math.max(
-                ShardEntry.REPLICAS * load.work() / members.size() / layout.settings.eventsPerCore(),
-                members.stream()
-                        .mapToDouble(host -> host.effort.busy())
-                        .average()
-                        .orElse(0));
+        boolean isBusy = members.stream().anyMatch(host -> host.effort.hot())
+                || (members.stream().allMatch(host -> host.effort.mayShedWork())
+                        && ShardEntry.REPLICAS * load.work()
+                                > BUSY_MIN * members.size() * layout.settings.eventsPerCore());
         return (filled > FILLED_SHARE_MIN
                         && standsOut(load.bytes() / capacity.bytes(), allLoad.bytes() / allCapacity.bytes()))
-                || (busy > BUSY_MIN && standsOut(load.work() / capacity.work(), allLoad.work() / allCapacity.work()));
+                || (isBusy && standsOut(load.work() / capacity.work(), allLoad.work() / allCapacity.work()));
     }
 
     private static boolean standsOut(double share, double average) {

@@ -4,47 +4,70 @@ import io.idgraph.control.placement.Observations.Effort;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SequencedMap;
 
 /**
- * Finds the nodes that get less done than their size suggests: a slower machine, or one with work that placement does
- * not count. Their speed is marked down while they are much busier than the rest, and recovers slowly once they are
- * less busy. In between it stays, so what was moved off them does not come straight back.
+ * Decides, from how busy their loops are, which nodes should be relieved of work. Estimates of work only choose what to
+ * move: they swing with every burst, and each move disturbs the requests under way.
+ *
+ * <p>A node may also get less done than its size suggests: a slower machine, or one with work that placement does not
+ * count. Its speed is marked down while it is much busier than the rest, and recovers slowly once it is less busy. In
+ * between it stays, so what was moved off it does not come straight back.
  */
 public final class Efforts {
-    private static final double SMOOTHING = 0.3;
-    private static final double HOT = 0.6;
-    private static final double TIMES_AVERAGE_WHEN_HOT = 1.25;
-    private static final double MARK_DOWN = 0.95;
+    /** Long enough to pass over a burst, or a new process's warming up. */
+    private static final double SMOOTHING = 0.15;
+
+    private static final double HOT = 0.5;
+    private static final double TIMES_AVERAGE_WHEN_HOT = 1.15;
+    private static final double TIMES_AVERAGE_WHEN_SLOW = 1.25;
+    private static final double MARK_DOWN = 0.97;
     private static final double RECOVERY = 1.005;
     private static final double SPEED_MIN = 0.2;
     private static final long SAMPLE_LASTS_MILLIS = 30_000;
 
+    /** For the effect of a move to show. */
+    private static final long REST_MILLIS = 30_000;
+
     /** Oldest first. */
     private final SequencedMap<String, Sample> samples = new LinkedHashMap<>();
 
+    private final Map<String, Long> restEnds = new HashMap<>();
     private double totalBusy;
 
-    private record Sample(Effort effort, long millis) {}
+    private record Sample(double busy, double speed, long millis) {}
 
     public void take(String node, double busyNow, long now) {
         while (!samples.isEmpty() && now - samples.firstEntry().getValue().millis() > SAMPLE_LASTS_MILLIS) {
-            totalBusy -= samples.pollFirstEntry().getValue().effort().busy();
+            totalBusy -= samples.pollFirstEntry().getValue().busy();
         }
-        Sample sample = samples.remove(node);
-        Effort last = sample == null ? Effort.UNKNOWN : sample.effort();
+        Sample last = Objects.requireNonNullElse(samples.remove(node), new Sample(0, 1, now));
         double busy = last.busy() + SMOOTHING * (busyNow - last.busy());
         totalBusy += busy - last.busy();
         double average = totalBusy / (samples.size() + 1);
-        double factor = busy > Math.max(HOT, TIMES_AVERAGE_WHEN_HOT * average)
+        double factor = busy > Math.max(HOT, TIMES_AVERAGE_WHEN_SLOW * average)
                 ? MARK_DOWN
                 : busy <= Math.max(HOT / 2, average) ? RECOVERY : 1;
-        samples.put(node, new Sample(new Effort(busy, Math.clamp(last.speed() * factor, SPEED_MIN, 1)), now));
+        samples.put(node, new Sample(busy, Math.clamp(last.speed() * factor, SPEED_MIN, 1), now));
     }
 
-    public Map<String, Effort> all() {
+    public Map<String, Effort> all(long now) {
+        double hotAbove = Math.max(HOT, TIMES_AVERAGE_WHEN_HOT * totalBusy / samples.size());
+        restEnds.values().removeIf(end -> end <= now);
         Map<String, Effort> all = new HashMap<>();
-        samples.forEach((node, sample) -> all.put(node, sample.effort()));
+        samples.forEach((node, sample) -> all.put(
+                node,
+                new Effort(sample.busy(), sample.speed(), sample.busy() > hotAbove && !restEnds.containsKey(node))));
         return all;
+    }
+
+    /** A plan has had its chance to relieve the nodes that are hot now. */
+    public void rest(long now) {
+        all(now).forEach((node, effort) -> {
+            if (effort.hot()) {
+                restEnds.put(node, now + REST_MILLIS);
+            }
+        });
     }
 }

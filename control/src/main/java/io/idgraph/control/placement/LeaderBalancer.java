@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Evens out leaderships. A shard can only be led from its three nodes, and with about one shard to a node those are
- * often all taken. So a leadership may go to a node that passes one of its own on, and so forth.
+ * often all taken. So a leadership may go to a node that passes one of its own on,  and so forth. Only a
+ * node that is hot, or leads two more than another, gives any up.
  */
 final class LeaderBalancer {
     private static final int CHAIN_LENGTH_MAX = 4;
@@ -72,7 +73,10 @@ final class LeaderBalancer {
                 .toList();
         Chain best = null;
         for (Host to : takers) {
-            double cost = to.leaders.costOf(weight);
+            Host first = visited.getFirst();
+            boolean isWanted = first.effort.mayShedWork()
+                    || to.leaders.load().count() + 1 < first.leaders.load().count();
+            double cost = isWanted ? to.leaders.costOf(weight) : Double.POSITIVE_INFINITY;
             best = cost < (best == null ? limit : best.cost()) ? new Chain(shard, to, cost, null) : best;
         }
         if (best != null || visited.size() == CHAIN_LENGTH_MAX) {

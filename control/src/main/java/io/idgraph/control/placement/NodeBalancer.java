@@ -41,11 +41,15 @@ final class NodeBalancer {
         double offer = from.replicas.offerFor(shard.weight);
         List<Host> staying =
                 shard.hosts.stream().filter(host -> !host.equals(from)).toList();
+        // A node that is neither hot nor full gives up only what it would if no shard had any work.
+        boolean mayShed = from.effort.mayShedWork() || !from.hasAmpleRoomFor(Weight.NONE);
+        var idle = new Weight(shard.weight.bytes(), 0, shard.weight.count());
         boolean addsZone = from.isApartFrom(staying);
         Move best = null;
         for (Host to : layout.availableFor(shard)) {
             double gain = offer - to.replicas.costOf(shard.weight);
             if (gain > (best == null ? gainMin : best.gain())
+                    && (mayShed || to.replicas.costOf(idle) < from.replicas.offerFor(idle))
                     && layout.canReceive(to, shard)
                     && (to.hasAmpleRoomFor(shard.weight) || from.isOverfull())
                     && (!addsZone || to.isApartFrom(staying))) {

@@ -31,9 +31,15 @@ public record Observations(
      *
      * @param busy the share of a core that its loop uses
      * @param speed how much it gets done for that, where 1 is as much as any other
+     * @param hot whether it is to be relieved of work now
      */
-    public record Effort(double busy, double speed) {
-        public static final Effort UNKNOWN = new Effort(0, 1);
+    public record Effort(double busy, double speed, boolean hot) {
+        public static final Effort UNKNOWN = new Effort(0, 1, false);
+
+        /** Where nothing is measured, the estimates of work must do. */
+        boolean mayShedWork() {
+            return hot || busy == 0;
+        }
     }
 
     /** Without any loads. */

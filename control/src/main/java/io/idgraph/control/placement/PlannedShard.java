@@ -65,11 +65,6 @@ final class PlannedShard {
         return part.bytes() == 0 || hosts.stream().allMatch(host -> host.hasAmpleRoomFor(part));
     }
 
-    /** How busy the busiest of its nodes is. */
-    double busy() {
-        return hosts.stream().mapToDouble(host -> host.effort.busy()).max().orElse(0);
-    }
-
     List<Host> hostsWith(Host leaving, Host arriving) {
         return hosts.stream()
                 .map(host -> host.equals(leaving) ? arriving : host)

@@ -24,12 +24,8 @@ final class TenantPlacement {
     private static final double FULL_SHARE = 0.9;
     private static final double HOT_SHARE_OF_CORE = 0.1;
 
-    /** Small requests cost several times what the estimate of work assumes, so the measured load counts too. */
-    private static final double BUSY_WHEN_HOT = 0.4;
-
     private static final double TIMES_AVERAGE_WHEN_OUTSTANDING = 1.25;
     private static final int SHARDS_PER_MOVING_TENANT = 4;
-    private static final double NODE_TIMES_SHARE_WHEN_OUTSTANDING = 1.1;
     private static final int SLICES_GATHERED_MAX = 4;
 
     private final Layout layout;
@@ -157,16 +153,14 @@ final class TenantPlacement {
 
     private boolean isCrowded(PlannedShard shard, Weight total) {
         Weight load = shard.contents.load();
-        double outstanding = TIMES_AVERAGE_WHEN_OUTSTANDING / openShards.size();
-        boolean isBusy =
-                shard.busy() > BUSY_WHEN_HOT || load.work() > HOT_SHARE_OF_CORE * layout.settings.eventsPerCore();
+        double hotWork = Math.max(
+                HOT_SHARE_OF_CORE * layout.settings.eventsPerCore(),
+                TIMES_AVERAGE_WHEN_OUTSTANDING * total.work() / openShards.size());
         return load.bytes() > FULL_SHARE * layout.sizing.shardBytes()
-                || shard.hosts.stream().anyMatch(host -> !host.hasAmpleRoomFor(Weight.NONE))
-                || (isBusy
-                        && (load.work() > outstanding * total.work()
-                                || shard.hosts.stream()
-                                        .anyMatch(host ->
-                                                host.replicas.workOverShare() > NODE_TIMES_SHARE_WHEN_OUTSTANDING)));
+                || shard.hosts.stream()
+                        .anyMatch(host -> !host.hasAmpleRoomFor(Weight.NONE)
+                                || host.effort.hot()
+                                || (host.effort.mayShedWork() && load.work() > hotWork));
     }
 
     /** Moves one part away. The heaviest stays, so a giant ends up with the shard to itself and is never copied. */

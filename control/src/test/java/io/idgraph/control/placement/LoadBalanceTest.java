@@ -5,15 +5,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.control.catalog.Change;
 import io.idgraph.control.catalog.TenantRecord;
-import io.idgraph.control.placement.Observations.Effort;
-import java.util.DoubleSummaryStatistics;
 import java.util.List;
+import java.util.function.ToDoubleFunction;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** 2,400 tenants of Zipf sizes on 18 machines. The 24 largest are spread. */
 class LoadBalanceTest {
     private final PaperCluster cluster = new PaperCluster();
+    private final Efforts efforts = new Efforts();
+    private long now;
 
     @BeforeEach
     void createTenants() {
@@ -29,14 +30,13 @@ class LoadBalanceTest {
     void eachNodeLeadsOneShardAndDoesItsShareOfTheWork() {
         assertThat(cluster.leadersByNode().values()).hasSize(18).containsOnly(1.0);
         cluster.setZipfTotals(2e9, 270_000);
-        cluster.health.keySet().forEach(node -> cluster.efforts.put(node, new Effort(0.6, 1)));
         double before = busiestOverAverage();
 
-        int rounds = cluster.settle();
+        run(60, _ -> 160_000);
 
         System.out.printf(
-                "The busiest node had %.2f times the average work, and after %d moves in %d rounds %.2f%n",
-                before, cluster.tenantMoves - 24, rounds, busiestOverAverage());
+                "The busiest node had %.2f times the average work, and after %d moves %.2f%n",
+                before, cluster.tenantMoves - 24, busiestOverAverage());
         assertThat(cluster.catalog.openShards()).hasSize(18);
         assertThat(busiestOverAverage()).isLessThan(1.2);
         assertThat(cluster.leadersByNode().values()).allMatch(count -> count <= 2);
@@ -62,26 +62,47 @@ class LoadBalanceTest {
     @Test
     void aMachineOfHalfTheSpeedIsRelievedAndThenLeftAlone() {
         cluster.setZipfTotals(2e9, 270_000);
-        var efforts = new Efforts();
-        DoubleSummaryStatistics busy = null;
-        int movesBefore = 0;
-        for (int round = 0; round < 90; round++) {
-            busy = new DoubleSummaryStatistics();
-            for (var node : cluster.workByNode().entrySet()) {
-                double share = node.getValue() / (node.getKey().equals("n7") ? 100_000 : 200_000);
-                efforts.take(node.getKey(), share, 5_000L * round);
-                busy.accept(share);
-            }
-            cluster.efforts.putAll(efforts.all());
-            cluster.round();
-            movesBefore = round < 60 ? cluster.tenantMoves + cluster.replicaMoves : movesBefore;
-        }
+        ToDoubleFunction<String> workPerCore = node -> node.equals("n7") ? 100_000 : 200_000;
 
-        assertThat(busy.getMax() / busy.getAverage()).isLessThan(1.45);
-        assertThat(cluster.tenantMoves + cluster.replicaMoves - movesBefore).isLessThan(5);
+        run(120, workPerCore);
+        int moves = moves();
+        var busy = cluster.workByNode().entrySet().stream()
+                .mapToDouble(node -> node.getValue() / workPerCore.applyAsDouble(node.getKey()))
+                .summaryStatistics();
         System.out.printf(
-                "After 90 rounds, the busiest node is %.2f times as busy as the average; %d moves%n",
-                busy.getMax() / busy.getAverage(), movesBefore - 24);
+                "The busiest node is %.2f times as busy as the average, after %d moves%n",
+                busy.getMax() / busy.getAverage(), moves - 24);
+        assertThat(busy.getMax() / busy.getAverage()).isLessThan(1.45);
+
+        run(30, workPerCore);
+        assertThat(moves() - moves).isLessThan(5);
+    }
+
+    @Test
+    void wildEstimatesMoveNothingWhileNoNodeIsBusy() {
+        cluster.setZipfTotals(2e9, 270_000);
+        cluster.noise = 0.9;
+        int moves = moves();
+
+        run(30, _ -> 400_000);
+
+        assertThat(moves()).isEqualTo(moves);
+    }
+
+    /** Rounds of five seconds, in which each node's loop is as busy as its work makes it. */
+    private void run(int rounds, ToDoubleFunction<String> workPerCore) {
+        for (int round = 0; round < rounds; round++) {
+            now += 5_000;
+            cluster.workByNode()
+                    .forEach((node, work) -> efforts.take(node, work / workPerCore.applyAsDouble(node), now));
+            cluster.efforts.putAll(efforts.all(now));
+            cluster.round();
+            efforts.rest(now);
+        }
+    }
+
+    private int moves() {
+        return cluster.tenantMoves + cluster.replicaMoves + cluster.handovers;
     }
 
     private double busiestOverAverage() {
