@@ -58,14 +58,14 @@ class MixedWritesTest {
 
         for (int i = 0; i < TENANTS; i++) {
             TenantEntry tenant = tenants.get(i);
-            boolean hadItsRegion = tenant.id() % 2 == 0;
-            assertThat(writes.get(i).state()).isEqualTo(hadItsRegion ? Future.State.SUCCESS : Future.State.FAILED);
+            boolean hadItsSpelling = tenant.id() % 2 == 0;
+            assertThat(writes.get(i).state()).isEqualTo(hadItsSpelling ? Future.State.SUCCESS : Future.State.FAILED);
             assertThat(cluster.call("n0", service -> service.describe(tenant)).position())
-                    .isEqualTo(hadItsRegion ? 2 : 1);
+                    .isEqualTo(hadItsSpelling ? 2 : 1);
         }
     }
 
-    private CompletableFuture<Outcomes> write(TenantEntry tenant, String phoneRegion) {
-        return cluster.service("n0").write(tenant, phoneRegion, EventBatch.of(List.of(link(1, "cookie:1"))));
+    private CompletableFuture<Outcomes> write(TenantEntry tenant, String spelling) {
+        return cluster.service("n0").write(tenant, spelling, EventBatch.of(List.of(link(1, "cookie:1"))));
     }
 }

@@ -16,7 +16,7 @@ import java.util.concurrent.CompletableFuture;
 public final class Write {
     private final EventBatch batch;
     private final RequestPart request;
-    private final String phoneRegion;
+    private final String spelling;
     private final long arrivedAt;
     private final long weight;
     private final List<Outcomes> outcomes = new ArrayList<>();
@@ -24,10 +24,10 @@ public final class Write {
     private int taken;
     private int saved;
 
-    public Write(EventBatch batch, RequestPart request, String phoneRegion, long arrivedAt) {
+    public Write(EventBatch batch, RequestPart request, String spelling, long arrivedAt) {
         this.request = request;
         this.batch = batch;
-        this.phoneRegion = phoneRegion;
+        this.spelling = spelling;
         this.arrivedAt = arrivedAt;
         weight = EventWeight.of(batch);
     }
@@ -57,8 +57,8 @@ public final class Write {
         return batch;
     }
 
-    String phoneRegion() {
-        return phoneRegion;
+    String spelling() {
+        return spelling;
     }
 
     long arrivedAt() {

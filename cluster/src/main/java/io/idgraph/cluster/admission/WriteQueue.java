@@ -78,15 +78,16 @@ public final class WriteQueue {
     }
 
     /** The next events, within these limits, but that the last part may pass the bytes, and its last event the weight. */
-    public List<Write.Part> take(int eventsMax, int bytesMax, long weightMax, String phoneRegion) {
+    public List<Write.Part> take(int eventsMax, int bytesMax, long weightMax, String spelling) {
         List<Write.Part> parts = new ArrayList<>();
         int eventsLeft = eventsMax;
         int bytesLeft = bytesMax;
         long weightLeft = weightMax;
         for (Write write = next(); write != null && eventsLeft > 0 && bytesLeft > 0 && weightLeft > 0; write = next()) {
-            if (!write.phoneRegion().equals(phoneRegion)) {
+            if (!write.spelling().equals(spelling)) {
                 write.result()
-                        .completeExceptionally(new ServiceException(Failure.CONFLICT, "phone_region has just changed"));
+                        .completeExceptionally(new ServiceException(
+                                Failure.CONFLICT, "phone_region or hashed_emails has just changed"));
                 continue;
             }
             Write.Part part = write.take(eventsLeft, weightLeft);

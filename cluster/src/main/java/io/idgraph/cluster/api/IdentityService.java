@@ -29,15 +29,15 @@ public interface IdentityService {
 
     CompletableFuture<TenantInfo> describe(TenantEntry tenant);
 
-    /** The region to normalise phones with, or "" for none. */
-    CompletableFuture<String> phoneRegion(TenantEntry tenant);
+    /** The code of the {@code Spelling} to normalise identifiers with. */
+    CompletableFuture<String> spelling(TenantEntry tenant);
 
     /** The same if this node knows that it can no longer change, or else null. Any thread. */
     @Nullable
-    String fixedPhoneRegion(TenantEntry tenant);
+    String fixedSpelling(TenantEntry tenant);
 
-    /** Saves a batch of at least one event, which was normalised with the given region. */
-    CompletableFuture<Outcomes> write(TenantEntry tenant, String phoneRegion, EventBatch batch);
+    /** Saves a batch of at least one event, which was normalised with the given spelling. */
+    CompletableFuture<Outcomes> write(TenantEntry tenant, String spelling, EventBatch batch);
 
     default <R> CompletableFuture<R> read(TenantEntry tenant, Query<R> query, long atLeast) {
         return read(tenant, query, atLeast, Long.MAX_VALUE);

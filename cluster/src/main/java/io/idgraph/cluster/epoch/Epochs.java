@@ -94,8 +94,8 @@ public final class Epochs {
         int slices = home.view().placement().shards().size();
         while (!queue.isEmpty() && (isBusy() ? isWorthOverlapping() : isDue())) {
             lastBegunAt = context.loop().millis();
-            List<Write.Part> parts = queue.take(
-                    Math.min(eventsMax, EVENTS_PER_SLICE * slices), BYTES_MAX, WEIGHT_MAX, home.phoneRegion());
+            List<Write.Part> parts =
+                    queue.take(Math.min(eventsMax, EVENTS_PER_SLICE * slices), BYTES_MAX, WEIGHT_MAX, home.spelling());
             if (parts.isEmpty()) {
                 return;
             }

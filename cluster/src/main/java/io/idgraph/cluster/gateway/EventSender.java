@@ -41,8 +41,8 @@ final class EventSender {
         this.idsByShard = idsByShard;
     }
 
-    CompletableFuture<Outcomes> send(TenantEntry tenant, String phoneRegion, EventBatch batch, long deadline) {
-        var write = new Outgoing(tenant, phoneRegion, batch, deadline, new CompletableFuture<>());
+    CompletableFuture<Outcomes> send(TenantEntry tenant, String spelling, EventBatch batch, long deadline) {
+        var write = new Outgoing(tenant, spelling, batch, deadline, new CompletableFuture<>());
         beat.countWrites(1);
         // Retractions go alone, since their tenant's queue puts them first.
         if (tenant.isMeantToBeWhole() && batch.hasLinks() && batch.byteSize() <= PART_BYTES_MAX) {
@@ -80,7 +80,7 @@ final class EventSender {
         idsByShard
                 .open(shard, id -> {
                     ByteWriter request = new MixedBatch(id, parts).writeTo(new ByteWriter().varint(shard));
-                    request.list(writes, (write, out) -> out.string(write.phoneRegion));
+                    request.list(writes, (write, out) -> out.string(write.spelling));
                     return groups.toLeader(shard, Method.WRITE_MIXED, request, writes.getFirst().deadline);
                 })
                 .thenAccept(results -> writes.forEach(write -> settle(write, results)))
@@ -108,7 +108,7 @@ final class EventSender {
                         id -> router.toLeader(
                                 write.tenant,
                                 Method.WRITE_EVENTS,
-                                (out, _) -> write.batch.writeTo(id.writeTo(out).string(write.phoneRegion)),
+                                (out, _) -> write.batch.writeTo(id.writeTo(out).string(write.spelling)),
                                 write.deadline))
                 .thenAccept(reply -> write.result.complete(Outcomes.read(reply)))
                 .exceptionally(thrown -> {
@@ -119,18 +119,14 @@ final class EventSender {
 
     private static ServiceException failure(Throwable thrown) {
         var error = ServiceException.of(thrown);
-        // Only a new request can help: its events are normalised with a new region, and get outcomes of their own.
+        // Only a new request can help: its events are normalised with a new spelling, and get outcomes of their own.
         return error.failure() == Failure.CONFLICT
                 ? new ServiceException(Failure.UNAVAILABLE, error.getMessage())
                 : error;
     }
 
     private record Outgoing(
-            TenantEntry tenant,
-            String phoneRegion,
-            EventBatch batch,
-            long deadline,
-            CompletableFuture<Outcomes> result) {}
+            TenantEntry tenant, String spelling, EventBatch batch, long deadline, CompletableFuture<Outcomes> result) {}
 
     private static final class Gathering {
         final List<Outgoing> writes = new ArrayList<>();

@@ -47,7 +47,7 @@ public final class Gateway implements IdentityService {
     private final Refusals refusals;
     private final Recovery recovery;
     private final Readers readers;
-    private final Map<Integer, String> fixedPhoneRegions = new ConcurrentHashMap<>();
+    private final Map<Integer, String> fixedSpellings = new ConcurrentHashMap<>();
 
     public Gateway(
             Loop loop,
@@ -88,10 +88,10 @@ public final class Gateway implements IdentityService {
         return describe(tenant, LATEST, deadline());
     }
 
-    /** A replica that has identifiers has the final region, so the leader is needed only for an empty tenant. */
+    /** A replica that has identifiers has the final spelling, so the leader is needed only for an empty tenant. */
     @Override
-    public CompletableFuture<String> phoneRegion(TenantEntry tenant) {
-        String fixed = fixedPhoneRegion(tenant);
+    public CompletableFuture<String> spelling(TenantEntry tenant) {
+        String fixed = fixedSpelling(tenant);
         if (fixed != null) {
             return CompletableFuture.completedFuture(fixed);
         }
@@ -102,17 +102,17 @@ public final class Gateway implements IdentityService {
                 certain.complete(info);
             }
         });
-        return certain.thenApply(Gateway::phoneRegionOf);
+        return certain.thenApply(Gateway::spellingOf);
     }
 
     @Override
-    public @Nullable String fixedPhoneRegion(TenantEntry tenant) {
-        return fixedPhoneRegions.get(tenant.id());
+    public @Nullable String fixedSpelling(TenantEntry tenant) {
+        return fixedSpellings.get(tenant.id());
     }
 
     @Override
-    public CompletableFuture<Outcomes> write(TenantEntry tenant, String phoneRegion, EventBatch batch) {
-        return events.send(tenant, phoneRegion, batch, deadline());
+    public CompletableFuture<Outcomes> write(TenantEntry tenant, String spelling, EventBatch batch) {
+        return events.send(tenant, spelling, batch, deadline());
     }
 
     @Override
@@ -181,13 +181,13 @@ public final class Gateway implements IdentityService {
                 .thenApply(reply -> {
                     var info = TenantInfo.read(reply);
                     if (info.counts().identifiers() > 0) {
-                        fixedPhoneRegions.put(tenant.id(), phoneRegionOf(info));
+                        fixedSpellings.put(tenant.id(), spellingOf(info));
                     }
                     return info;
                 });
     }
 
-    private static String phoneRegionOf(TenantInfo info) {
+    private static String spellingOf(TenantInfo info) {
         return info.policy().spelling().code();
     }
 

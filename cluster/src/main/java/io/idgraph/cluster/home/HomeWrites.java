@@ -42,16 +42,16 @@ public final class HomeWrites {
         var address = Address.read(in);
         Shard shard = shards.leader(address.shard());
         var id = RequestId.read(in);
-        String phoneRegion = in.string();
+        String spelling = in.string();
         var batch = EventBatch.of(in);
         return home(shard, address.tenant())
-                .thenCompose(tenant -> writeUnsaved(shard, tenant, id, batch, phoneRegion, fromPeer))
+                .thenCompose(tenant -> writeUnsaved(shard, tenant, id, batch, spelling, fromPeer))
                 .thenApply(outcomes -> new ByteWriter().add(outcomes::writeTo));
     }
 
     /** An earlier copy may have saved some or all of the events. If one is still on its way, the log voids the later. */
     private CompletableFuture<Outcomes> writeUnsaved(
-            Shard shard, TenantReplica tenant, RequestId id, EventBatch batch, String phoneRegion, boolean fromPeer) {
+            Shard shard, TenantReplica tenant, RequestId id, EventBatch batch, String spelling, boolean fromPeer) {
         Receipts receipts = tenant.ownership().require().receipts();
         int saved = receipts.savedEvents(id);
         if (saved == 0) {
@@ -64,7 +64,7 @@ public final class HomeWrites {
         }
         var request = new RequestPart(id, 0, batch.count());
         if (saved == 0) {
-            return sequencers.of(shard, tenant).write(batch, request, phoneRegion);
+            return sequencers.of(shard, tenant).write(batch, request, spelling);
         }
         Outcomes earlier = receipts.outcomes(id);
         if (earlier == null) {
@@ -75,7 +75,7 @@ public final class HomeWrites {
         }
         return sequencers
                 .of(shard, tenant)
-                .write(batch.slice(saved, batch.count()), request.slice(saved, batch.count()), phoneRegion)
+                .write(batch.slice(saved, batch.count()), request.slice(saved, batch.count()), spelling)
                 .thenApply(rest -> Outcomes.concat(List.of(earlier, rest)));
     }
 

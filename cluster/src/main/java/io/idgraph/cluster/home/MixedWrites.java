@@ -44,9 +44,9 @@ public final class MixedWrites {
     private CompletableFuture<ByteWriter> write(ByteReader in, boolean fromPeer) {
         Shard shard = shards.leader(in.smallVarint());
         var offered = MixedBatch.read(in);
-        List<String> phoneRegions = in.list(ByteReader::string);
-        if (phoneRegions.size() != offered.parts().size()) {
-            throw new MalformedException("a part lacks its region");
+        List<String> spellings = in.list(ByteReader::string);
+        if (spellings.size() != offered.parts().size()) {
+            throw new MalformedException("a part lacks its spelling");
         }
         if (fromPeer) {
             offered.parts().forEach(MixedWrites::check);
@@ -56,10 +56,10 @@ public final class MixedWrites {
         budget.requireRoomFor(offered.byteSize());
 
         IntFunction<@Nullable Sequencer> sequencerOf = sequencers.of(shard);
-        List<MixedBatch.Part> parts = new ArrayList<>(phoneRegions.size());
-        List<Admitted> admitted = new ArrayList<>(phoneRegions.size());
+        List<MixedBatch.Part> parts = new ArrayList<>(spellings.size());
+        List<Admitted> admitted = new ArrayList<>(spellings.size());
         for (MixedBatch.Part part : offered.parts()) {
-            Admitted taken = admit(shard, sequencerOf.apply(part.tenant()), part, phoneRegions.get(parts.size()));
+            Admitted taken = admit(shard, sequencerOf.apply(part.tenant()), part, spellings.get(parts.size()));
             if (taken != null) {
                 budget.charge(taken.bytes, taken.weight);
                 admitted.add(taken);
@@ -77,7 +77,7 @@ public final class MixedWrites {
     }
 
     private @Nullable Admitted admit(
-            Shard shard, @Nullable Sequencer sequencer, MixedBatch.Part part, String phoneRegion) {
+            Shard shard, @Nullable Sequencer sequencer, MixedBatch.Part part, String spelling) {
         EventBatch events = part.events();
         if (events == null || sequencer == null) {
             return null;
@@ -87,7 +87,7 @@ public final class MixedWrites {
                 - sequencers.budget().weight();
         return weight <= PART_WEIGHT_MAX
                         && room > 2 * PART_WEIGHT_MAX
-                        && sequencer.admitPastQueue(events.byteSize(), phoneRegion)
+                        && sequencer.admitPastQueue(events.byteSize(), spelling)
                 ? new Admitted(sequencer, events.byteSize(), weight)
                 : null;
     }

@@ -61,7 +61,7 @@ final class Repairer {
             return CompletableFuture.completedFuture(null);
         }
         var unrequested = new RequestPart(null, 0, repairs.events().count());
-        var write = new Write(repairs.events(), unrequested, home.phoneRegion(), loop.millis());
+        var write = new Write(repairs.events(), unrequested, home.spelling(), loop.millis());
         queue.addFirst(write);
         return write.result();
     }

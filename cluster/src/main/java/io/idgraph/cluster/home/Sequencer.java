@@ -72,8 +72,8 @@ public final class Sequencer {
     private int bytesSinceTick;
     private int eagerTicks;
 
-    /** The tenant's phone region while it is whole and nothing waits, so that a batch may go straight to the log. */
-    private @Nullable String openForRegion;
+    /** The tenant's spelling while it is whole and nothing waits, so that a batch may go straight to the log. */
+    private @Nullable String openForSpelling;
 
     Sequencer(LeaderContext context, Shard shard, TenantReplica tenant, WriteQueue.NodeBudget budget) {
         this.context = context;
@@ -102,8 +102,8 @@ public final class Sequencer {
     }
 
     /** If so, the caller must propose the batch at once, and call {@link #batchEnded}. */
-    boolean admitPastQueue(int bytes, String phoneRegion) {
-        if (!phoneRegion.equals(openForRegion) || bytesInFlight >= BYTES_IN_FLIGHT_MAX || tenant.isBehind()) {
+    boolean admitPastQueue(int bytes, String spelling) {
+        if (!spelling.equals(openForSpelling) || bytesInFlight >= BYTES_IN_FLIGHT_MAX || tenant.isBehind()) {
             return false;
         }
         bytesInFlight += bytes;
@@ -114,13 +114,13 @@ public final class Sequencer {
     void batchEnded(int bytes, boolean succeeded) {
         bytesInFlight -= bytes;
         caughtUp &= succeeded;
-        if (openForRegion == null || !succeeded) {
+        if (openForSpelling == null || !succeeded) {
             advance();
         }
     }
 
-    CompletableFuture<Outcomes> write(EventBatch batch, RequestPart request, String phoneRegion) {
-        var write = new Write(batch, request, phoneRegion, context.loop().millis());
+    CompletableFuture<Outcomes> write(EventBatch batch, RequestPart request, String spelling) {
+        var write = new Write(batch, request, spelling, context.loop().millis());
         requireRoomFor(batch, write.weight());
         queue.add(write);
         eagerTicks = EAGER_TICKS;
@@ -157,7 +157,7 @@ public final class Sequencer {
 
     /** Whether it can do with fewer ticks: it is whole, and lately has had nothing but a few small batches. */
     boolean isCalm() {
-        return openForRegion != null && eagerTicks == 0 && bytesSinceTick < CALM_BYTES_MAX;
+        return openForSpelling != null && eagerTicks == 0 && bytesSinceTick < CALM_BYTES_MAX;
     }
 
     /** Looks for work that no request announces. */
@@ -191,7 +191,7 @@ public final class Sequencer {
 
     void close() {
         closed = true;
-        openForRegion = null;
+        openForSpelling = null;
         epochs.dropDrafts();
         turnAway();
     }
@@ -212,7 +212,7 @@ public final class Sequencer {
     }
 
     private void beginWhatIsDue() {
-        openForRegion = null;
+        openForSpelling = null;
         if (closed) {
             // A step that was under way may have put writes back.
             turnAway();
@@ -237,7 +237,7 @@ public final class Sequencer {
             writesTurn = false;
             if (home.isWhole()) {
                 proposeBatches(home);
-                openForRegion = choresDue || !queue.isEmpty() ? null : home.phoneRegion();
+                openForSpelling = choresDue || !queue.isEmpty() ? null : home.spelling();
             } else {
                 epochs.begin(home);
             }
@@ -268,7 +268,7 @@ public final class Sequencer {
 
     private void proposeBatches(HomeReplica home) {
         while (bytesInFlight < BYTES_IN_FLIGHT_MAX && !queue.isEmpty()) {
-            for (Write.Part part : queue.take(Integer.MAX_VALUE, 1, Long.MAX_VALUE, home.phoneRegion())) {
+            for (Write.Part part : queue.take(Integer.MAX_VALUE, 1, Long.MAX_VALUE, home.spelling())) {
                 int bytes = part.events().byteSize();
 
                 bytesInFlight += bytes;
@@ -357,7 +357,7 @@ public final class Sequencer {
     private void step(Supplier<CompletableFuture<?>> work) {
         inStep = true;
         eagerTicks = EAGER_TICKS;
-        openForRegion = null;
+        openForSpelling = null;
         Futures.whenDone(Futures.attempt(() -> work.get().thenAccept(_ -> {})), (_, thrown) -> {
             Runnable next = () -> {
                 inStep = false;

@@ -55,7 +55,7 @@ public final class HomeReplica {
     }
 
     /** The code of the policy's {@code Spelling}. */
-    public String phoneRegion() {
+    public String spelling() {
         return rules.policy().spelling().code();
     }
 

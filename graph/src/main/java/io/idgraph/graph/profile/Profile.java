@@ -224,9 +224,7 @@ public final class Profile implements LargeRecord, Tally {
 
     /** Adds a member, as yet without edges, and returns its number. */
     public int add(byte[] array, int offset, int length, long age) {
-        int member = members.add(array, offset, length);
-        enrol(member, age, Marks.NONE);
-        return member;
+        return enrol(members.add(array, offset, length), age, Marks.NONE);
     }
 
     /** Gives a member that was known by its hash its address. */
@@ -341,14 +339,15 @@ public final class Profile implements LargeRecord, Tally {
         return OBJECT_BYTES + members.heapBytes() + times.heapBytes() + edges.heapBytes() + holds.heapBytes();
     }
 
-    /** Completes a member whose identifier is in the list already. */
-    void enrol(int member, long age, long seen) {
+    /** Completes a member whose identifier is in the list already, and returns its number. */
+    int enrol(int member, long age, long seen) {
         times.set(member, age, seen);
         if (twins != null) {
             twins.noteMember(this, member);
         }
         types.count(member, 1);
         considerAsOwner(member);
+        return member;
     }
 
     /** Moves a member, without its edges, and returns its number there. Call {@link #replaceLostOwner} after. */
@@ -385,9 +384,8 @@ public final class Profile implements LargeRecord, Tally {
     private int addCopy(Profile other, int member) {
         IdentifierList source = other.members;
         int number = members.add(source.array(), source.offset(member), source.length(member));
-        enrol(number, other.age(member), other.seen(member));
         holds.put(number, other.holds.of(member));
-        return number;
+        return enrol(number, other.age(member), other.seen(member));
     }
 
     private void considerAsOwner(int member) {

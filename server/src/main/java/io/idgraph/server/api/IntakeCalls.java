@@ -153,7 +153,7 @@ final class IntakeCalls {
     private CompletableFuture<Response> parseAndWrite(
             Call call, String source, Function<EventParser, Submission> parse, Answer answer) {
         RequestBody body = call.request().body();
-        return tenants.withRegion(call, tenant -> {
+        return tenants.withSpelling(call, tenant -> {
             long now = intake.nowMillis();
             var parser = new EventParser(body.array(), body.length(), tenant.spelling(), now);
             return intake.parse(call, body.length(), () -> parse.apply(parser))
@@ -168,7 +168,7 @@ final class IntakeCalls {
         if (submission.batch().count() == 0) {
             return completedFuture(null);
         }
-        return call.onLoop(() -> service.write(tenant.entry(), tenant.phoneRegion(), submission.batch()));
+        return call.onLoop(() -> service.write(tenant.entry(), tenant.spellingCode(), submission.batch()));
     }
 
     private interface Answer {

@@ -19,9 +19,9 @@ record LookupCalls(Tenants tenants) {
 
     List<Route> routes() {
         return List.of(
-                Route.get(Route.TENANT + "/resolve", Access.RESOLVE, tenants.withRegion(this::resolveOne))
+                Route.get(Route.TENANT + "/resolve", Access.RESOLVE, tenants.withSpelling(this::resolveOne))
                         .asQuick(),
-                Route.post(Route.TENANT + "/resolve", Access.RESOLVE, tenants.withRegion(this::resolveMany))
+                Route.post(Route.TENANT + "/resolve", Access.RESOLVE, tenants.withSpelling(this::resolveMany))
                         .asQuick()
                         .withBodyUpTo(BODY_BYTES_MAX),
                 Route.post("/v1/resolve", Access.RESOLVE, this::resolveMixed)

@@ -208,7 +208,7 @@ final class MixedEventCalls {
             var parsed = (MixedSubmission.Parsed<Tenants.Tenant>) part;
             Tenants.Tenant tenant = parsed.tenant();
             var started = Futures.attempt(() -> service.write(
-                    tenant.entry(), tenant.phoneRegion(), parsed.submission().batch()));
+                    tenant.entry(), tenant.spellingCode(), parsed.submission().batch()));
             outcomes = started;
             return started;
         }

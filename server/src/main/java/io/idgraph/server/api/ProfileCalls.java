@@ -19,9 +19,9 @@ record ProfileCalls(Tenants tenants) {
         return List.of(
                 Route.get(Route.TENANT + "/profiles/{id}", Access.RESOLVE, this::profile)
                         .asQuick(),
-                Route.get(Route.TENANT + "/explain", Access.READ, tenants.withRegion(this::explain)),
-                Route.get(Route.TENANT + "/links", Access.READ, tenants.withRegion(this::links)),
-                Route.get(Route.TENANT + "/held", Access.READ, tenants.withRegion(this::held)),
+                Route.get(Route.TENANT + "/explain", Access.READ, tenants.withSpelling(this::explain)),
+                Route.get(Route.TENANT + "/links", Access.READ, tenants.withSpelling(this::links)),
+                Route.get(Route.TENANT + "/held", Access.READ, tenants.withSpelling(this::held)),
                 Route.get(Route.TENANT + "/blocked", Access.READ, this::blocked),
                 Route.get(Route.TENANT + "/hotspots", Access.READ, this::hotspots));
     }

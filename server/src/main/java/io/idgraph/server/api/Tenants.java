@@ -16,9 +16,9 @@ import org.jspecify.annotations.Nullable;
 record Tenants(IdentityService service, Administration administration) {
 
     /** A tenant, with the code of its {@link Spelling}. */
-    record Tenant(TenantEntry entry, String phoneRegion) {
+    record Tenant(TenantEntry entry, String spellingCode) {
         Spelling spelling() {
-            return Spelling.of(phoneRegion);
+            return Spelling.of(spellingCode);
         }
 
         Identifier identifier(Call call, String parameter) {
@@ -44,7 +44,7 @@ record Tenants(IdentityService service, Administration administration) {
     }
 
     /** For calls that take identifiers. The work runs on the request's thread. */
-    CompletableFuture<Response> withRegion(Call call, Function<Tenant, CompletableFuture<Response>> work) {
+    CompletableFuture<Response> withSpelling(Call call, Function<Tenant, CompletableFuture<Response>> work) {
         Tenant known = known(call.tenant());
         return call.request()
                 .within(
@@ -54,21 +54,21 @@ record Tenants(IdentityService service, Administration administration) {
                                 : find(call, call.tenant()).thenCompose(work));
     }
 
-    Route.Handler withRegion(BiFunction<Call, Tenant, CompletableFuture<Response>> handler) {
-        return call -> withRegion(call, tenant -> handler.apply(call, tenant));
+    Route.Handler withSpelling(BiFunction<Call, Tenant, CompletableFuture<Response>> handler) {
+        return call -> withSpelling(call, tenant -> handler.apply(call, tenant));
     }
 
-    /** Null unless this node knows the tenant, and that its region can no longer change. Any thread. */
+    /** Null unless this node knows the tenant, and that its spelling can no longer change. Any thread. */
     @Nullable
     Tenant known(String name) {
         TenantEntry entry = administration.cachedTenant(name);
-        String fixedRegion = entry == null ? null : service.fixedPhoneRegion(entry);
-        return entry == null || fixedRegion == null ? null : new Tenant(entry, fixedRegion);
+        String fixedSpelling = entry == null ? null : service.fixedSpelling(entry);
+        return entry == null || fixedSpelling == null ? null : new Tenant(entry, fixedSpelling);
     }
 
     /** Completes on the request's thread. */
     CompletableFuture<Tenant> find(Call call, String name) {
         return call.onLoop(() -> service.tenant(name)
-                .thenCompose(entry -> service.phoneRegion(entry).thenApply(region -> new Tenant(entry, region))));
+                .thenCompose(entry -> service.spelling(entry).thenApply(spelling -> new Tenant(entry, spelling))));
     }
 }

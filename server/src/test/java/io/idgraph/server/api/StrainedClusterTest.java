@@ -49,7 +49,7 @@ class StrainedClusterTest {
             new TenantEntry(1, "t", 0, 1, 1, List.of(1)),
             "tenant",
             completedFuture(new TenantEntry(1, "t", 0, 1, 1, List.of(1))),
-            "fixedPhoneRegion",
+            "fixedSpelling",
             ""));
 
     private final Semaphore writesBegun = new Semaphore(0);
