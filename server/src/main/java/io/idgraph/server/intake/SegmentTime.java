@@ -3,7 +3,7 @@ package io.idgraph.server.intake;
 import static io.idgraph.server.intake.Timestamps.ABSENT;
 import static io.idgraph.server.intake.Timestamps.INVALID;
 
-import io.idgraph.graph.event.Event;
+import java.time.Duration;
 
 /**
  * Chooses among a Segment event's times. The choice must be the same on every delivery, or a retry could outrank its own
@@ -12,6 +12,12 @@ import io.idgraph.graph.event.Event;
 final class SegmentTime {
     /** Each of the four times may have been cut to the millisecond. */
     private static final long ROUNDING_MILLIS = 2;
+
+    /**
+     * A clock this fast is not believed. One that is less so gets its events refused until their time has nearly come.
+     * Without that gap, an event saved as untimed could be resent a moment later and believed.
+     */
+    private static final long WRONG_CLOCK_MILLIS = Duration.ofDays(30).toMillis();
 
     private SegmentTime() {}
 
@@ -25,7 +31,7 @@ final class SegmentTime {
         long device = original == receivedAt ? ABSENT : original;
         long caller =
                 timestamp == receivedAt || isCorrected(timestamp, original, sentAt, receivedAt) ? ABSENT : timestamp;
-        if (isTime(device) && Math.max(device, sentAt) > receivedAt + Event.AHEAD_MILLIS_MAX) {
+        if (isTime(device) && Math.max(device, sentAt) > receivedAt + WRONG_CLOCK_MILLIS) {
             return caller;
         }
         if (isTime(device) && isTime(caller)) {
