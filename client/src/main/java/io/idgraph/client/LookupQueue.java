@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class LookupQueue {
     private static final int REQUESTS_IN_FLIGHT_MAX = 2;
+    /** A request costs both ends many times what a lookup in it does, so lookups that coincide wait this long for more. */
+    private static final Duration SPACING = Duration.ofMillis(1);
+
     private static final int LOOKUPS_MAX = 1_000;
     private static final int CHARACTERS_MAX = 256 << 10;
     private static final Request RESOLVE = Request.of("POST", "v1", "resolve");
@@ -40,6 +43,9 @@ final class LookupQueue {
     private final Deque<Lookup> waiting = new ArrayDeque<>();
     /** For each request in flight, when it will count as late. */
     private final Deque<Deadline> inFlight = new ArrayDeque<>();
+
+    private Deadline nextStart = Deadline.in(Duration.ZERO);
+    private boolean startIsTimed;
 
     /** Unless {@code patient}, it has the node give up on a slow tenant soon, so that the others need not wait. */
     LookupQueue(Lookups lookups, URI node, boolean patient) {
@@ -68,10 +74,12 @@ final class LookupQueue {
         Duration lateAfter = lookups.lateAfter();
         Deadline late = Deadline.in(lateAfter);
         synchronized (this) {
-            batch = inFlight.size() < REQUESTS_IN_FLIGHT_MAX ? takeBatch() : List.of();
+            batch = mayStart() ? takeBatch() : List.of();
             if (batch.isEmpty()) {
                 return;
             }
+            boolean coincide = batch.size() > 1 || !inFlight.isEmpty();
+            nextStart = Deadline.in(coincide ? SPACING : Duration.ZERO);
             inFlight.add(late);
         }
         List<Asked> asked = batch.stream().map(Lookup::asked).toList();
@@ -88,6 +96,27 @@ final class LookupQueue {
             }
             deliver(batch, asked, answer);
         });
+    }
+
+    private boolean mayStart() {
+        if (waiting.isEmpty() || inFlight.size() >= REQUESTS_IN_FLIGHT_MAX) {
+            return false;
+        }
+        if (nextStart.hasPassed() || waiting.size() >= LOOKUPS_MAX) {
+            return true;
+        }
+        if (!startIsTimed) {
+            startIsTimed = true;
+            Timers.at(nextStart, this::startOnTime);
+        }
+        return false;
+    }
+
+    private void startOnTime() {
+        synchronized (this) {
+            startIsTimed = false;
+        }
+        sendIfRoom();
     }
 
     private List<Lookup> takeBatch() {
