@@ -33,14 +33,16 @@ final class ScratchOptions {
             description = "An option of 'idgraph node' for each of its nodes.")
     private List<String> nodeOptions = List.of();
 
+    private List<String> defaultOption = List.of();
+
     /** The last of two options with one name counts, so the command line can override this one. */
     void defaultNodeOption(String option) {
-        nodeOptions = Stream.concat(Stream.of(option), nodeOptions.stream()).toList();
+        defaultOption = List.of(option);
     }
 
     /** Runs the test and returns the exit code. A cluster that fails it is left on disk. */
     int run(int nodes, Terminal terminal, ScratchCluster.Test test) throws IOException {
-        try (var cluster = new ScratchCluster(parent, port, nodes, nodeOptions)) {
+        try (var cluster = new ScratchCluster(parent, port, nodes, Stream.concat(defaultOption.stream(), nodeOptions.stream()).toList())) {
             return cluster.passes(test, terminal) ? Exit.OK : Exit.FAILED;
         }
     }

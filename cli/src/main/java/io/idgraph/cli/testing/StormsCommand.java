@@ -18,7 +18,7 @@ import picocli.CommandLine.Parameters;
 @Command(
         name = "storms",
         description = {
-            "Throw hubs, merge races, split storms and overload at one tenant, while others carry on.",
+            "Throw hubs, merge races, split storms, overload and greed at one tenant, while others carry on.",
             "Each storm gets a cluster of its own. Every answer is checked, and every figure is shown as met or missed."
         })
 public final class StormsCommand implements Callable<Integer> {
@@ -59,24 +59,24 @@ public final class StormsCommand implements Callable<Integer> {
             throw new IllegalArgumentException(
                     "flood must be positive, and members from " + MEMBERS_MIN + " to " + MEMBERS_MAX);
         }
-        target.defaultNodeOption("--memory=" + StormRunner.NODE_MEBIBYTES + "m");
         boolean passed = true;
         for (int i = 0; i < storms.size(); i++) {
             Storm storm = storms.get(i);
-            long ownSeed = (long) seed + i;
-            passed &= Exit.OK
-                    == target.run(
-                            terminal,
-                            (api, pids, _) -> run(
-                                    storm, new StormRunner(api, pids, Strength.FULL.with(flood, members), ownSeed)));
+            target.defaultNodeOption("--memory=" + storm.nodeMebibytes() + "m");
+            for (List<Integer> counts : storm.fillsNodes() ? partitions.stream().map(List::of).toList() : List.of(partitions)) {
+                long ownSeed = (long) seed + i;
+                Target.Test test = (api, pids, _) ->
+                        run(storm, counts, new StormRunner(api, pids, Strength.FULL.with(flood, members), ownSeed));
+                passed &= target.run(terminal, test) == Exit.OK;
+            }
         }
         terminal.say(passed ? "passed" : "FAILED");
         return passed ? Exit.OK : Exit.FAILED;
     }
 
-    private boolean run(Storm storm, StormRunner runner) throws IOException {
+    private boolean run(Storm storm, List<Integer> counts, StormRunner runner) throws IOException {
         boolean passed = true;
-        for (int count : partitions) {
+        for (int count : counts) {
             double load = ManagementFactory.getOperatingSystemMXBean().getSystemLoadAverage();
             terminal.say("%s, partitions=%d, this machine's load %.1f".formatted(storm, count, load));
             StormRunner.Report report = runner.run(storm, count, figure -> terminal.say("  " + figure));

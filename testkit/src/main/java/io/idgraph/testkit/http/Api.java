@@ -53,6 +53,11 @@ public final class Api implements AutoCloseable {
         return (authorities == null ? client : client.caFile(authorities)).build();
     }
 
+    /** A connection of the caller's own, with any key. */
+    public Connection connect(URI node, String otherKey) throws IOException {
+        return new Connection(node, otherKey, tls.getSocketFactory());
+    }
+
     public void addNode(URI node) {
         nodes.addIfAbsent(node);
     }

@@ -21,7 +21,7 @@ import javax.net.ssl.SSLSocketFactory;
  * One blocking HTTP/1.1 connection. Unlike a general client it never retries by itself, which would
  * falsify a history, and it answers on the caller's thread, so latencies are the server's alone.
  */
-final class Connection implements Closeable {
+public final class Connection implements Closeable {
     static final int CONNECT_MILLIS = 2000;
     private static final int HTTP_PORT = 80;
     private static final int HTTPS_PORT = 443;
@@ -39,14 +39,24 @@ final class Connection implements Closeable {
     }
 
     Response exchange(Request request, int timeoutMillis) throws IOException {
+        send(request, request.body().length);
+        socket.setSoTimeout(timeoutMillis);
+        return readResponse(true);
+    }
+
+    /** Sends the head, and only this much of the body. */
+    public void send(Request request, int bodyBytes) throws IOException {
         byte[] body = request.body();
         byte[] head = (request.method() + " " + request.target() + commonHeaders + body.length + "\r\n\r\n")
                 .getBytes(US_ASCII);
-        byte[] message = Arrays.copyOf(head, head.length + body.length);
-        System.arraycopy(body, 0, message, head.length, body.length);
-        socket.setSoTimeout(timeoutMillis);
+        byte[] message = Arrays.copyOf(head, head.length + bodyBytes);
+        System.arraycopy(body, 0, message, head.length, bodyBytes);
         socket.getOutputStream().write(message);
-        return readResponse();
+    }
+
+    /** Reads an answer of any length without keeping it, and gives its status. */
+    public int skipAnswer() throws IOException {
+        return readResponse(false).status();
     }
 
     boolean isReusable() {
@@ -85,7 +95,7 @@ final class Connection implements Closeable {
         return wrapped;
     }
 
-    private Response readResponse() throws IOException {
+    private Response readResponse(boolean keep) throws IOException {
         String statusLine = readLine();
         if (!statusLine.startsWith("HTTP/1.")) {
             throw new IOException("the answer is not HTTP");
@@ -102,15 +112,19 @@ final class Connection implements Closeable {
                 default -> {}
             }
         }
-        return new Response(status, chunked ? readChunks() : readFully(length));
+        return new Response(status, chunked ? readChunks(keep) : readFully(length));
     }
 
-    private byte[] readChunks() throws IOException {
+    private byte[] readChunks(boolean keep) throws IOException {
         var body = new ByteArrayOutputStream();
         int size;
         do {
             size = Integer.parseInt(readLine(), 16);
-            body.writeBytes(readFully(size));
+            if (keep) {
+                body.writeBytes(readFully(size));
+            } else {
+                in.skipNBytes(size);
+            }
             readLine();
         } while (size > 0);
         return body.toByteArray();

@@ -11,7 +11,7 @@ public record Response(int status, byte[] body) {
     public static final int NOT_FOUND = 404;
     public static final int OVERLOADED = 429;
 
-    private static final int UNAVAILABLE = 503;
+    public static final int UNAVAILABLE = 503;
     private static final int NO_ANSWER = 0;
     private static final int SHOWN_BYTES_MAX = 300;
 

@@ -36,7 +36,7 @@ public record Figure(String name, double value, double least, double most) {
 
     @Override
     public String toString() {
-        String measured = "%-28s %9s".formatted(name, text(value));
+        String measured = "%-38s %9s".formatted(name, text(value));
         String verdict = isMet() ? "  met, " : "  MISSED, ";
         if (Double.isFinite(most)) {
             return measured + verdict + "at most " + text(most);

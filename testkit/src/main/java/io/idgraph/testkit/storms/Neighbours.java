@@ -25,6 +25,8 @@ import org.HdrHistogram.Histogram;
 
 /** Other tenants, on every shard, who send ordinary traffic at a fixed rate through all nodes. */
 final class Neighbours {
+    static final String TURNED_AWAY = "neighbours_turned_away";
+
     private static final int TENANTS = 8;
     private static final int BATCH_SIZE = 50;
     private static final int SENDERS_MAX = 128;
@@ -87,7 +89,7 @@ final class Neighbours {
                 compare("neighbours_ack_p99_ms", calm.acknowledgments, stormy.acknowledgments),
                 compare("neighbours_lookup_p99_ms", calm.singleLookups, stormy.singleLookups),
                 Figure.of("neighbours_ack_max_ms", millisAt(stormy.acknowledgments, 100)),
-                Figure.of("neighbours_turned_away", stormy.overloadedAttempts.sum() + stormy.failedAttempts.sum()));
+                Figure.of(TURNED_AWAY, stormy.overloadedAttempts.sum() + stormy.failedAttempts.sum()));
     }
 
     private static Figure compare(String name, Histogram calm, Histogram stormy) {

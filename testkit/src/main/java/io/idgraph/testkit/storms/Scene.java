@@ -36,6 +36,7 @@ final class Scene {
     private final Api api;
     private final Strength strength;
     private final Population population;
+    private final long seed;
     private final int partitions;
     private final Neighbours neighbours;
     private final Violations violations;
@@ -56,6 +57,7 @@ final class Scene {
         this.api = api;
         this.strength = strength;
         this.population = new Population(seed, namePrefix, 1, strength.people());
+        this.seed = seed;
         this.partitions = partitions;
         this.neighbours = neighbours;
         this.violations = violations;
@@ -72,6 +74,10 @@ final class Scene {
     Strength strength() {
         return strength;
     }
+
+    long seed() {
+return seed;
+}
 
     Population population() {
         return population;
@@ -144,6 +150,14 @@ final class Scene {
         } finally {
             over.set(true);
             watch.join();
+        }
+    }
+
+    /** Runs one named part of a storm that is not recorded, and of which no neighbour may get an error. */
+    void rageUnfelt(String part, Workers.Task storm) throws IOException {
+        for (Figure figure : neighbours.during(storm, violations)) {
+            double most = figure.name().equals(Neighbours.TURNED_AWAY) ? 0 : figure.most();
+            report(new Figure(part + "_" + figure.name(), figure.value(), figure.least(), most));
         }
     }
 

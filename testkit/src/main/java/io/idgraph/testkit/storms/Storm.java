@@ -18,7 +18,8 @@ public enum Storm {
     STARS,
     DENSE,
     SHATTER,
-    OVERLOAD;
+    OVERLOAD,
+    GREED;
 
     private static final int LARGEST_CAP = 250_000;
 
@@ -27,11 +28,21 @@ public enum Storm {
         return name().toLowerCase(Locale.ROOT);
     }
 
+    /** What each node may use. */
+    public int nodeMebibytes() {
+        return fillsNodes() ? 1024 : 4096;
+    }
+
+    /** If so, each of its tenants needs a new cluster. */
+    public boolean fillsNodes() {
+        return this == GREED;
+    }
+
     Policy policy() {
         return switch (this) {
             // Without repair the hub is never blocked, and the cap alone must hold.
             case HUB -> Policy.cappedAt(Policy.DEFAULT.maxProfileSize());
-            case RING, CHAIN, STARS, DENSE, SHATTER -> Policy.cappedAt(LARGEST_CAP);
+            case RING, CHAIN, STARS, DENSE, SHATTER, GREED -> Policy.cappedAt(LARGEST_CAP);
             case BLOB, KIOSK, PLACEHOLDER, RACES, OVERLOAD -> Policy.DEFAULT;
         };
     }
@@ -49,6 +60,7 @@ public enum Storm {
             case DENSE -> new Cuts(scene, Shape.DENSE).inHalf();
             case SHATTER -> new Cuts(scene, Shape.STARS).toPieces();
             case OVERLOAD -> new Overload(scene).play();
+case GREED -> new Greed(scene).play();
         }
     }
 }

@@ -10,8 +10,6 @@ import java.util.function.Consumer;
 
 /** Runs storms on one cluster, each in a new tenant and beside the same calm neighbours. */
 public final class StormRunner {
-    /** What a node may use. */
-    public static final int NODE_MEBIBYTES = 4096;
 
     /** A storm's figures, and what the checker found in its tenant and the neighbours'. */
     public record Report(List<Figure> figures, Violations violations) {
@@ -54,7 +52,7 @@ public final class StormRunner {
                 listener.andThen(figures::add));
         storm.play(scene);
         if (!servers.pids().isEmpty()) {
-            scene.report(Figure.atMost("node_peak_resident_mib", servers.peakResidentBytes() >> 20, NODE_MEBIBYTES));
+            scene.report(Figure.atMost("node_peak_resident_mib", servers.peakResidentBytes() >> 20, storm.nodeMebibytes()));
         }
         return new Report(figures, violations);
     }
