@@ -49,6 +49,7 @@ import java.util.function.Supplier;
 public final class Node {
     private final Control control;
     private final ReplicaHost replicas;
+    private final Memory memory = new Memory();
     private final Shards shards;
     private final Gateway gateway;
 
@@ -65,7 +66,7 @@ public final class Node {
         var scheduler = new WorkScheduler(loop, settings.shards().workPerTurn());
 
         var context = new ShardContext(
-                loop, platform.beat(), settings.shards(), new Memory(), scratch, scheduler, new RecentResults());
+                loop, platform.beat(), settings.shards(), memory, scratch, scheduler, new RecentResults());
         control = new Control(platform, calls, self, seeds, settings.control());
         shards = new Shards(context);
         replicas = new ReplicaHost(
@@ -147,6 +148,11 @@ public final class Node {
 
     public Replicas replicas() {
         return replicas;
+    }
+
+    /** What the tables have taken from the system, outside the heap. */
+    public long tableBytes() {
+        return memory.pooledBytes();
     }
 
     public List<ShardLoad> loads() {

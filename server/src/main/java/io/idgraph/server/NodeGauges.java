@@ -46,7 +46,7 @@ final class NodeGauges {
                 () -> certificate.expiry().getEpochSecond());
     }
 
-    static long graphBytes(Node node) {
+    private static long graphBytes(Node node) {
         return node.loads().stream().mapToLong(ShardLoad::bytes).sum();
     }
 

@@ -35,8 +35,8 @@ import org.slf4j.LoggerFactory;
 public final class NodeProcess implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(NodeProcess.class);
 
-    private static final long JVM_BYTES = 320 << 20;
-    private static final long HEAP_WATCH_MILLIS = 500;
+    private static final long JVM_BYTES = 512 << 20;
+    private static final long HEAP_WATCH_MILLIS = 50;
 
     private final NodeOptions options;
     private final SystemLoop loop = new SystemLoop();
@@ -167,7 +167,7 @@ public final class NodeProcess implements AutoCloseable {
         }
         var heapWatch = new HeapWatch(
                 options.memoryBytes(),
-                () -> NodeGauges.graphBytes(node),
+                node::tableBytes,
                 Runtime.getRuntime()::totalMemory,
                 System::gc);
         loop.execute(() -> loop.every(HEAP_WATCH_MILLIS, heapWatch));

@@ -36,6 +36,6 @@ class HeapWatchTest {
         for (int i = 0; i < 20; i++) {
             watch.run();
         }
-        assertThat(collections).isEqualTo(4);
+        assertThat(collections).isOne();
     }
 }

@@ -10,6 +10,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A growing buffer. {@link ByteReader} has the matching method for each one here. */
 public final class ByteWriter {
+    /** Without slack, the first small write after a very large one would double the buffer. */
+    private static final int SLACK_ONE_IN = 1024;
+
     private byte[] bytes;
     private int size;
 
@@ -142,7 +145,7 @@ public final class ByteWriter {
 
     public void reserve(int moreBytes) {
         if (moreBytes > bytes.length - size) {
-            bytes = Arrays.copyOf(bytes, Math.max(size + moreBytes, bytes.length * 2));
+            bytes = Arrays.copyOf(bytes, Math.max(size + moreBytes + moreBytes / SLACK_ONE_IN, bytes.length * 2));
         }
     }
 

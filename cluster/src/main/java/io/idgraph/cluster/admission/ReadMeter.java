@@ -22,7 +22,7 @@ public final class ReadMeter {
     private static final long FREE_NANOS = 50_000;
 
     /** For the copies that a reply takes on its way. */
-    private static final int NANOS_PER_BYTE = 2;
+    private static final int NANOS_PER_BYTE = 4;
 
     /** A tenant may be this far behind, so that one who reads now and then is never put off. */
     private static final long CREDIT_NANOS = 20 * NANOS_PER_MILLI;

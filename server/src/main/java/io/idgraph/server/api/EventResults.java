@@ -21,7 +21,8 @@ import java.util.Locale;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** Writes one result for each event of a request. The usual one, a status and a position, goes straight to bytes. */
+/** Writes one result for each event of a request. The usual one, a status and a position, goes straight to bytes. Only
+ * the others can make the answer long enough to be streamed. */
 final class EventResults {
     private static final String SAVED = "saved";
     private static final byte[] START = "{\"results\":[".getBytes(US_ASCII);
@@ -126,6 +127,7 @@ final class EventResults {
             boolean isUnlink = isInBatch && ops != null && ops.next() && ops.op() == Op.UNLINK;
             if (remark != null && refusal != null) {
                 writeRefused(remark, sink.bytes());
+sink.passOnIfFull();
             } else if (part.retry != null) {
                 sink.bytes().raw(RETRIES[part.retry.ordinal()]);
                 return false;
@@ -176,10 +178,7 @@ final class EventResults {
                 JsonParts.remark(json, remark);
             }
         });
-        if (showHeld) {
-            // Only the pairs can make an answer many times its request.
-            sink.passOnIfFull();
-        }
+        sink.passOnIfFull();
     }
 
     private static void append(ByteWriter out, JsonFields fields) {

@@ -1,5 +1,7 @@
 package io.idgraph.server.api;
 
+import io.idgraph.graph.identifier.Flaw;
+import io.idgraph.server.intake.RefusalReason;
 import io.idgraph.graph.result.Outcomes;
 import io.idgraph.graph.result.Status;
 import io.idgraph.server.intake.Remark;
@@ -34,6 +36,7 @@ public final class Metrics {
 
     private final PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
     private final Map<RouteStatus, Timer> requests = new ConcurrentHashMap<>();
+    private final Map<Enum<?>, Counter> reasons = new ConcurrentHashMap<>();
     private final List<Runnable> gaugeReaders = new CopyOnWriteArrayList<>();
     private final Counter[] saved = Arrays.stream(Status.values())
             .map(status -> Counter.builder("idgraph.events.saved")
@@ -111,18 +114,14 @@ public final class Metrics {
 
     void remarked(List<Remark> remarks) {
         for (Remark remark : remarks) {
-            if (remark.refusal() != null) {
-                registry.counter(
-                                "idgraph.events.refused",
-                                "reason",
-                                remark.refusal().code())
+            RefusalReason refusal = remark.refusal();
+            if (refusal != null) {
+                reasons.computeIfAbsent(refusal, _ -> registry.counter("idgraph.events.refused", "reason", refusal.code()))
                         .increment();
             }
             for (Remark.Ignored ignored : remark.ignored()) {
-                registry.counter(
-                                "idgraph.identifiers.ignored",
-                                "reason",
-                                ignored.flaw().code())
+                Flaw flaw = ignored.flaw();
+                reasons.computeIfAbsent(flaw, _ -> registry.counter("idgraph.identifiers.ignored", "reason", flaw.code()))
                         .increment();
             }
         }
