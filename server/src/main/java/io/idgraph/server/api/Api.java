@@ -129,7 +129,7 @@ public final class Api implements Application {
         return new Admission(
                 route.kind() == Route.Kind.PROBE ? PROBES : account,
                 hasKey,
-                hasKey && route.kind().isQuick(),
+                hasKey ? route.kind().work : Work.OTHER,
                 maxBodyBytes,
                 () -> serve(route, call, account));
     }

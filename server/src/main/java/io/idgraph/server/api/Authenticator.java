@@ -46,7 +46,7 @@ final class Authenticator {
 
     /** The key in the Authorization header: a Bearer token, or the user name of Basic credentials. */
     static @Nullable String headerKey(Request request, boolean basicToo) {
-        String header = request.header(HttpHeaderNames.AUTHORIZATION);
+        String header = request.authorization();
         if (header == null) {
             return null;
         }

@@ -49,20 +49,16 @@ record Call(
 
     @Nullable
     String text(String name) {
-        List<String> values = request.query().getOrDefault(name, List.of(""));
-        if (values.size() > 1) {
-            throw HttpError.malformed(name + " is given more than once");
-        }
-        return values.getFirst().isEmpty() ? null : values.getFirst();
+        return request.query().text(name);
     }
 
     /** The parameter's bytes as they were sent, valid UTF-8 or not. */
     byte[] requiredBytes(String name) {
-        String text = text(name);
-        if (text == null) {
+        byte[] bytes = request.query().bytes(name);
+        if (bytes == null) {
             throw HttpError.malformed("this call needs the parameter " + name);
         }
-        return text.getBytes(ISO_8859_1);
+        return bytes;
     }
 
     boolean flag(String name) {

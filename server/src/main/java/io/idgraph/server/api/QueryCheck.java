@@ -40,18 +40,17 @@ final class QueryCheck {
 
     void check(Route route, Request request) {
         // Nobody chooses what an SDK adds to its URL, and the SDK would drop a batch that got a 400.
-        if (route.access() == Access.SEGMENT || request.rawQuery().isEmpty()) {
+        if (route.access() == Access.SEGMENT) {
             return;
         }
         List<String> known = parameters.getOrDefault(route, List.of());
-        for (String name : request.query().keySet()) {
-            if (!known.contains(name)) {
-                throw HttpError.malformed(
-                        "unknown query parameter " + name + "; this call takes " + (known.isEmpty() ? "none" : known));
-            }
+        String unknown = request.query().firstUnknown(known);
+        if (unknown != null) {
+            throw HttpError.malformed(
+                    "unknown query parameter " + unknown + "; this call takes " + (known.isEmpty() ? "none" : known));
         }
-        if (request.rawQuery().indexOf('+') >= 0) {
-            requireNoAmbiguousPlus(request.rawQuery());
+        if (request.query().hasBarePlus()) {
+            requireNoAmbiguousPlus(request.query().raw());
         }
     }
 

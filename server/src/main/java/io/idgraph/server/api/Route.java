@@ -1,5 +1,6 @@
 package io.idgraph.server.api;
 
+import io.idgraph.server.http.Application.Work;
 import io.idgraph.server.http.Response;
 import io.netty.handler.codec.http.HttpMethod;
 import java.util.concurrent.CompletableFuture;
@@ -18,16 +19,22 @@ record Route(HttpMethod method, String path, Access access, Kind kind, int maxBo
     /** Decides how a call is kept within its tenant's share. */
     enum Kind {
         /** Tells whether the node is well, and so is never refused. */
-        PROBE,
-        LOOKUP,
-        READ,
-        EVENTS,
+        PROBE(Work.OTHER),
+LOOKUP(Work.LOOKUP),
+READ(Work.OTHER),
+EVENTS(Work.EVENTS),
         /** Is cheap, or takes its own turns. */
-        OTHER;
+OTHER(Work.OTHER);
+
+final Work work;
+
+Kind(Work work) {
+this.work = work;
+}
 
         /** Whether a small body means little work. */
         boolean isQuick() {
-            return this == LOOKUP || this == EVENTS;
+            return work != Work.OTHER;
         }
     }
 

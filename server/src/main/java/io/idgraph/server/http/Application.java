@@ -23,9 +23,16 @@ public interface Application {
      *
      * @param account whose share of memory the request uses
      * @param trusted whether the sender has shown a key, and so may reserve memory for bytes it has not yet sent
-     * @param quick whether a small body means little work, so that the node's loop may do it
+     * @param work says whether the node's loop may serve the request, if its body is small
      */
-    record Admission(String account, boolean trusted, boolean quick, int maxBodyBytes, Endpoint endpoint) {}
+    record Admission(String account, boolean trusted, Work work, int maxBodyBytes, Endpoint endpoint) {}
+
+    /** What a request asks for. */
+    enum Work {
+        LOOKUP,
+        EVENTS,
+        OTHER
+    }
 
     /** Answers a request whose body has arrived. */
     interface Endpoint {

@@ -1,38 +1,37 @@
 package io.idgraph.server.http;
 
+import io.netty.channel.socket.ChannelInputShutdownEvent;
+import java.io.IOException;
+import io.netty.handler.codec.DecoderException;
+import io.idgraph.platform.InternalErrors;
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
 import io.idgraph.rpc.Futures;
 import io.idgraph.server.http.Application.Admission;
+import io.idgraph.server.http.Application.Work;
+import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.socket.ChannelInputShutdownReadComplete;
 import io.netty.channel.socket.DuplexChannel;
-import io.netty.handler.codec.http.DefaultFullHttpResponse;
-import io.netty.handler.codec.http.HttpContent;
-import io.netty.handler.codec.http.HttpObject;
-import io.netty.handler.codec.http.HttpRequest;
-import io.netty.handler.codec.http.HttpResponseStatus;
-import io.netty.handler.codec.http.HttpUtil;
-import io.netty.handler.codec.http.HttpVersion;
-import io.netty.handler.codec.http.LastHttpContent;
-import io.netty.handler.codec.http.TooLongHttpHeaderException;
-import io.netty.handler.codec.http.TooLongHttpLineException;
-import io.netty.util.ReferenceCountUtil;
-import java.util.ArrayDeque;
 import java.util.Objects;
-import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One client's requests, served strictly one after another, so pipelined events are saved and answered in order. Input
- * that comes early waits in a backlog, and while it does the socket is not read.
+ * One client's requests, served strictly one after another, so pipelined events are saved and answered in order. A
+ * request that need not wait for anything is answered within the read that brought it.
  */
 final class HttpConnection extends ChannelInboundHandlerAdapter implements ResponseWriter.Progress {
     private static final Logger LOG = LoggerFactory.getLogger(HttpConnection.class);
     private static final long NEVER = Long.MAX_VALUE;
+    private static final long QUEUED_NANOS_MAX = 2_000_000_000;
+    private static final RequestHead UNREADABLE = new RequestHead("GET / HTTP/1.1\r\n\r\n".getBytes(US_ASCII), null);
 
     private enum State {
         IDLE,
@@ -52,32 +51,16 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Respo
     private final Connections.Seat seat;
     private final HttpLimits limits;
     private final ResponseWriter writer;
-    private final Queue<HttpObject> backlog = new ArrayDeque<>();
-    private final InputGate gate = new InputGate(this::bytesWanted, this::inputEnded);
+    private final ConnectionInput input;
+    private final HeadReader heads = new HeadReader();
+    private final BodyReader bodies = new BodyReader();
     private HttpWorker worker;
     private boolean isFirstRequest = true;
     private State state = State.IDLE;
     private long deadline;
-    private boolean draining;
+    private boolean advancing;
+    private boolean isUnreadable;
     private @Nullable Exchange exchange;
-
-    /** What is known of the current request. */
-    private static final class Exchange {
-        final Request request;
-        final long startNanos = System.nanoTime();
-        long startMillis;
-        boolean keepAlive;
-        boolean awaitsContinue;
-        boolean received;
-        Application.@Nullable Endpoint endpoint;
-        MemoryBudget.@Nullable Lease lease;
-
-        Exchange(Request request) {
-            this.request = request;
-            this.keepAlive = HttpUtil.isKeepAlive(request.head());
-            this.awaitsContinue = HttpUtil.is100ContinueExpected(request.head());
-        }
-    }
 
     HttpConnection(
             Channel channel,
@@ -86,14 +69,15 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Respo
             MemoryBudget budget,
             Connections.Seat seat,
             HttpLimits limits) {
-        this.seat = seat;
         this.channel = channel;
         this.application = application;
         this.threads = threads;
-        this.worker = threads.workerOf(channel.eventLoop());
         this.budget = budget;
+        this.seat = seat;
         this.limits = limits;
-        this.writer = new ResponseWriter(channel, application, this);
+        worker = threads.workerOf(channel.eventLoop());
+        writer = new ResponseWriter(channel, application, this);
+        input = new ConnectionInput(channel);
     }
 
     @Override
@@ -106,43 +90,41 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Respo
     @Override
     public void handlerRemoved(ChannelHandlerContext context) {
         worker.remove(this);
-        backlog.forEach(ReferenceCountUtil::release);
-        backlog.clear();
+        input.drop();
         // A request being served keeps its memory until it ends, or hanging up would be a way around the budget.
-        if (state != State.BUSY) {
-            releaseMemory();
+        if (state != State.BUSY && exchange != null) {
+            exchange.release(seat);
         }
     }
 
     @Override
-    public void channelRead(ChannelHandlerContext context, Object message) {
-        backlog.add((HttpObject) message);
-        drain();
+    public void channelRead(ChannelHandlerContext context, Object bytes) {
+        input.add((ByteBuf) bytes);
+        advance();
     }
 
-    /** Goes before {@link #headTimer}. */
-    ChannelHandler gate() {
-        return gate;
-    }
-
-    /** Goes before the decoder, to start the clock on a request's head at its first byte. */
-    ChannelHandler headTimer() {
-        return new ChannelInboundHandlerAdapter() {
-            @Override
-            public void channelRead(ChannelHandlerContext context, Object bytes) {
-                if (state == State.IDLE) {
-                    deadline = Math.min(deadline, worker.millis() + limits.stallMillis());
-                }
-                context.fireChannelRead(bytes);
-            }
-        };
+    /** A client may close its half, and still await the answers to all that it has sent. */
+    @Override
+    public void userEventTriggered(ChannelHandlerContext context, Object event) {
+        if (event instanceof ChannelInputShutdownEvent || event instanceof ChannelInputShutdownReadComplete) {
+            input.noteHalfClosed(event instanceof ChannelInputShutdownReadComplete);
+            advance();
+        }
     }
 
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-        // The message is left out: a TLS or decoder error may quote what the client sent.
-        LOG.debug("Closing a client's connection after {}", cause.getClass().getName());
+        if (cause instanceof IOException || cause instanceof DecoderException) {
+            // The message is left out: a TLS error may quote what the client sent.
+            LOG.debug("Closing a client's connection after {}", cause.getClass().getName());
+        } else {
+            InternalErrors.report(cause);
+        }
         channel.close();
+    }
+
+    LoopBridge bridge() {
+        return worker.bridge();
     }
 
     boolean isLate(long nowMillis) {
@@ -151,7 +133,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Respo
 
     void expire() {
         if (state == State.RECEIVING) {
-            abort(new HttpError(408, "timeout", "the body came too slowly; nothing was saved"));
+            current().keepAlive = false;
+            answer(new HttpError(408, "timeout", "the body came too slowly; nothing was saved").toResponse());
         } else {
             channel.close();
         }
@@ -160,9 +143,19 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Respo
     @Override
     public void sending(int bytes, long heldBytes) {
         allow(limits.unreadMillis() + limits.transferMillis(bytes));
-        MemoryBudget.Lease lease = current().lease;
-        if (lease != null) {
-            lease.set(Math.max(RequestBody.OVERHEAD_BYTES, bytes + heldBytes));
+        current().hold(bytes + heldBytes);
+        if (current().isProbeBeyondShare()) {
+            channel.close();
+        }
+    }
+
+    /** Netty 4.2 takes a half-closed socket out of epoll and cannot put it back, unless it is registered afresh. */
+    @Override
+    public void whenWritable(Runnable write) {
+        if (input.isHalfClosed() && channel.isActive()) {
+            worker.adopt(channel, write);
+        } else {
+            write.run();
         }
     }
 
@@ -173,12 +166,11 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Respo
 
     @Override
     public void done(boolean whole) {
-        releaseMemory();
         Exchange ended = current();
+        ended.release(seat);
         if (!whole) {
-            state = State.CLOSING;
-            channel.close();
-        } else if (ended.received) {
+            close();
+        } else if (bodies.isDone() && !isUnreadable) {
             awaitNextRequest();
         } else {
             state = ended.keepAlive ? State.DISCARDING : State.CLOSING;
@@ -187,157 +179,197 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Respo
                 ((DuplexChannel) channel).shutdownOutput();
             }
         }
-        drain();
+        advance();
     }
 
-    private void drain() {
-        if (draining) {
+    private void advance() {
+        if (advancing) {
             return;
         }
-        draining = true;
+        advancing = true;
         try {
-            while (state != State.BUSY && !backlog.isEmpty()) {
-                handle(backlog.remove());
-            }
+            while (state != State.BUSY && step(input.bytes())) {}
         } finally {
-            draining = false;
+            advancing = false;
         }
-        gate.feed();
-    }
-
-    private void inputEnded() {
-        if (state != State.BUSY && !draining) {
+        int backlogBytes = input.settle(state == State.BUSY);
+        if (backlogBytes > 0) {
+            current().holdBacklog(backlogBytes);
+        } else if (input.hasEnded() && state != State.BUSY) {
             channel.close();
         }
     }
 
-    private long bytesWanted() {
-        if (!backlog.isEmpty()) {
-            return 0;
-        }
-        long restOfBody = state == State.RECEIVING
-                ? current().request.declaredLength() - current().request.body().length()
-                : 0;
-        return Math.max(restOfBody, InputGate.STEP_BYTES);
-    }
-
-    private void handle(HttpObject message) {
+    /** Returns false if more bytes are needed. */
+    private boolean step(ByteBuf bytes) {
         try {
-            if (state == State.IDLE && message instanceof HttpRequest head) {
-                begin(head);
-            } else if (state == State.RECEIVING && message instanceof HttpContent content) {
-                receive(content);
-            } else if (state == State.DISCARDING && message instanceof LastHttpContent) {
-                current().keepAlive &= message.decoderResult().isSuccess();
-                awaitNextRequest();
+            if (state == State.CLOSING) {
+                bytes.skipBytes(bytes.readableBytes());
+                return false;
             }
-        } finally {
-            ReferenceCountUtil.release(message);
+            return state == State.IDLE ? readHead(bytes) : readBody(bytes);
+        } catch (HttpError unreadable) {
+            isUnreadable = true;
+            if (state == State.DISCARDING) {
+                close();
+            } else {
+                (state == State.IDLE ? open(UNREADABLE, System.nanoTime()) : current()).keepAlive = false;
+                answer(unreadable.toResponse());
+            }
+            return true;
         }
     }
 
-    private void begin(HttpRequest head) {
-        Request request = new Request(head, channel, () -> worker.bridge());
-        exchange = new Exchange(request);
-        becomeBusy();
-        if (head.decoderResult().isFailure()) {
-            abort(undecodable(head.decoderResult().cause()));
-            return;
+    private boolean readHead(ByteBuf bytes) {
+        if (!bytes.isReadable()) {
+            return false;
         }
-        Futures.attempt(() -> application.admit(request))
-                .thenCompose(this::moveToBestThread)
-                .thenAccept(this::openBody)
-                .whenComplete((_, thrown) -> {
-                    if (thrown != null) {
-                        answer(application.failure(thrown));
-                    }
-                    drain();
-                });
+        deadline = Math.min(deadline, worker.millis() + limits.stallMillis());
+        RequestHead head = heads.read(bytes);
+        if (head == null) {
+            return false;
+        }
+        bodies.begin(head);
+        Request request = open(head, System.nanoTime()).request;
+        CompletableFuture<Admission> admission = Futures.attempt(() -> application.admit(request));
+        if (admission.state() == Future.State.SUCCESS) {
+            moveToBestThread(admission.resultNow());
+        } else {
+            admission.whenComplete((admitted, thrown) -> {
+                if (thrown == null) {
+                    moveToBestThread(admitted);
+                } else {
+                    answer(application.failure(thrown));
+                }
+            });
+        }
+        return true;
+    }
+
+    private Exchange open(RequestHead head, long now) {
+        becomeBusy();
+        exchange = new Exchange(new Request(head, this, channel, now), now);
+        return exchange;
     }
 
     /** A move costs more than it saves a client that makes only one request. */
-    private CompletableFuture<Admission> moveToBestThread(Admission admission) {
-        HttpWorker best = threads.choose(worker, current().request, admission.quick() && !isFirstRequest);
+    private void moveToBestThread(Admission admission) {
+        HttpWorker best = threads.choose(worker, current().request.head(), isFirstRequest ? Work.OTHER : admission.work());
         isFirstRequest = false;
         if (best.equals(worker) || !channel.isActive()) {
-            return CompletableFuture.completedFuture(admission);
+            openBody(admission);
+            return;
         }
         worker.remove(this);
-        return best.adopt(channel).thenApply(_ -> {
+        best.adopt(channel, () -> {
             worker = best;
             if (channel.isActive()) {
                 worker.add(this);
             }
-            return admission;
+            openBody(admission);
         });
     }
 
     private void openBody(Admission admission) {
-        Exchange open = current();
         if (!channel.isActive()) {
             return;
         }
-        open.startMillis = worker.millis();
-        open.endpoint = admission.endpoint();
-        open.lease = budget.lease(admission.account(), RequestBody.OVERHEAD_BYTES);
-        if (!admission.account().equals(Application.PROBES)) {
-            seat.setBusy(true);
-            if (admission.trusted()) {
-                seat.claimFor(admission.account());
-            }
-        }
-        open.request.setBody(new RequestBody(open.request, admission, open.lease));
-        if (open.awaitsContinue) {
-            open.awaitsContinue = false;
-            channel.writeAndFlush(new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
-        }
-        state = State.RECEIVING;
-        allow(limits.stallMillis());
-    }
-
-    private void receive(HttpContent content) {
-        if (content.decoderResult().isFailure()) {
-            abort(undecodable(content.decoderResult().cause()));
-            return;
-        }
         Exchange open = current();
-        RequestBody body = open.request.body();
-        open.received = content instanceof LastHttpContent;
         try {
-            body.append(content.content());
-            if (open.received) {
-                body.unpack();
-            }
+            open.open(admission, budget, seat);
         } catch (HttpError refusal) {
             answer(refusal.toResponse());
             return;
         }
-        if (open.received) {
-            open.request.bodyArrived();
-            becomeBusy();
-            Futures.attempt(Objects.requireNonNull(open.endpoint)::serve)
-                    .whenComplete(
-                            (response, thrown) -> answer(thrown == null ? response : application.failure(thrown)));
-        } else {
-            long earned = open.startMillis + limits.transferMillis(body.length());
-            deadline = Math.min(earned, worker.millis()) + limits.stallMillis();
+        if (open.awaitsContinue) {
+            open.awaitsContinue = false;
+            writer.sendContinue();
         }
+        open.openedMillis = worker.millis();
+        open.openedNanos = advancing ? open.startNanos : System.nanoTime();
+        state = State.RECEIVING;
+        allow(limits.stallMillis());
+        advance();
     }
 
-    private void abort(HttpError error) {
-        current().keepAlive = false;
-        answer(error.toResponse());
+    private boolean readBody(ByteBuf bytes) {
+        int count = bodies.nextBytes(bytes);
+        if (state == State.DISCARDING) {
+            bytes.skipBytes(count);
+            if (bodies.isDone()) {
+                awaitNextRequest();
+            }
+            return count > 0 || bodies.isDone();
+        }
+        Exchange open = current();
+        RequestBody body = open.request.body();
+        try {
+            body.append(bytes, count);
+        } catch (HttpError refusal) {
+            bytes.skipBytes(count);
+            answer(refusal.toResponse());
+            return true;
+        }
+        if (bodies.isDone()) {
+            serveInTurn(open);
+        } else if (count > 0) {
+            long earned = open.openedMillis + limits.transferMillis(body.length());
+            deadline = Math.min(earned, worker.millis()) + limits.stallMillis();
+        }
+        return count > 0 || bodies.isDone();
+    }
+
+    private void serveInTurn(Exchange open) {
+        becomeBusy();
+        long now = open.request.body().length() == 0 ? open.openedNanos : System.nanoTime();
+        open.request.bodyTook(now - open.openedNanos);
+        FairQueue queue = worker.queue();
+        if (queue.mayServeAt(now)) {
+            serve(open);
+            queue.served(now);
+            return;
+        }
+        queue.add(open.line(), () -> {
+            if (System.nanoTime() - now < QUEUED_NANOS_MAX) {
+                serve(open);
+            } else {
+                answer(HttpError.overloaded("this tenant is sending more than its share; nothing was saved").toResponse());
+            }
+        });
+    }
+
+    private void serve(Exchange open) {
+        CompletableFuture<Response> response = Futures.attempt(() -> {
+            open.request.body().unpack();
+            return open.admission().endpoint().serve();
+        });
+        if (response.state() == Future.State.SUCCESS) {
+            answer(response.resultNow());
+        } else {
+            response.whenComplete((value, thrown) -> answer(thrown == null ? value : application.failure(thrown)));
+        }
     }
 
     private void answer(Response response) {
         Exchange open = current();
-        state = State.BUSY;
+        becomeBusy();
+        application.answered(open.request, response.status().code(), System.nanoTime() - open.startNanos);
+        long delay = response.status().code() == 429 ? worker.refusalDelayNanos(open.request.declaredLength()) : 0;
+        if (delay > 0) {
+            open.release(seat);
+            channel.eventLoop().schedule(() -> send(open, response), delay, NANOSECONDS);
+        } else {
+            send(open, response);
+        }
+    }
+
+    private void send(Exchange open, Response response) {
         // A client that waits for leave to send may now either send its body or drop it.
         open.keepAlive &= !open.awaitsContinue && seat.mayKeepAlive();
-        application.answered(open.request, response.status().code(), System.nanoTime() - open.startNanos);
-        writer.send(open.request.head(), response, open.keepAlive);
-        if (state == State.BUSY && open.lease != null && open.lease.isProbeBeyondShare()) {
-            channel.close();
+        if (input.isHalfClosed()) {
+            whenWritable(() -> writer.send(open.request.head(), response, open.keepAlive, worker.scratch()));
+        } else {
+            writer.send(open.request.head(), response, open.keepAlive, worker.scratch());
         }
     }
 
@@ -347,22 +379,18 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Respo
             exchange = null;
             allow(limits.idleMillis());
         } else {
-            state = State.CLOSING;
-            channel.close();
+            close();
         }
+    }
+
+    private void close() {
+        state = State.CLOSING;
+        channel.close();
     }
 
     private void becomeBusy() {
         state = State.BUSY;
         deadline = NEVER;
-    }
-
-    private void releaseMemory() {
-        if (exchange != null && exchange.lease != null) {
-            exchange.request.dropBody();
-            exchange.lease.end();
-            seat.setBusy(false);
-        }
     }
 
     private void allow(long millis) {
@@ -371,13 +399,5 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Respo
 
     private Exchange current() {
         return Objects.requireNonNull(exchange);
-    }
-
-    private static HttpError undecodable(Throwable cause) {
-        return switch (cause) {
-            case TooLongHttpLineException _ -> new HttpError(414, "too_large", "the URL is too long");
-            case TooLongHttpHeaderException _ -> new HttpError(431, "too_large", "the headers are too long");
-            default -> HttpError.malformed("this is not a valid HTTP/1.1 request");
-        };
     }
 }

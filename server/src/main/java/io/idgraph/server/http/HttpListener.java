@@ -18,12 +18,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Serves an {@link Application} over HTTP/1.1. */
 public final class HttpListener implements AutoCloseable {
-    /** Two identifiers of the greatest length fit in a request line, even with every byte escaped. */
-    private static final int LINE_BYTES_MAX = 8 * 1024;
-
-    private static final int HEADER_BYTES_MAX = 16 * 1024;
-    private static final int CHUNK_BYTES_MAX = 64 * 1024;
-
     private final HttpLimits limits;
     private final MemoryBudget budget;
     private final HttpThreads threads;
@@ -106,12 +100,6 @@ public final class HttpListener implements AutoCloseable {
         if (tls != null) {
             channel.pipeline().addLast(tls.newHandler(channel.alloc()));
         }
-        HttpDecoderConfig decoding = new HttpDecoderConfig()
-                .setMaxInitialLineLength(LINE_BYTES_MAX)
-                .setMaxHeaderSize(HEADER_BYTES_MAX)
-                .setMaxChunkSize(CHUNK_BYTES_MAX);
-        HttpConnection connection = new HttpConnection(channel, application, threads, budget, seat, limits);
-        channel.pipeline()
-                .addLast(connection.gate(), connection.headTimer(), new HttpServerCodec(decoding), connection);
+        channel.pipeline().addLast(new HttpConnection(channel, application, threads, budget, seat, limits));
     }
 }

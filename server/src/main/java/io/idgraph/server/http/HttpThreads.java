@@ -23,6 +23,7 @@ final class HttpThreads implements AutoCloseable {
     /** Parsing is about a third of an event's cost, and one loop does the rest, so more threads would only idle. */
     private static final int THREADS_MAX = 2;
 
+    private static final String MODE = System.getProperty("mode", "spare");
     private static final int SMALL_BODY_BYTES = 256 << 10;
 
     /** A thread that also served would take only 16 new connections each time round its hundreds of busy ones. */
@@ -54,8 +55,9 @@ final class HttpThreads implements AutoCloseable {
         return Objects.requireNonNull(workers.get(httpThread));
     }
 
-    HttpWorker choose(HttpWorker current, Request request, boolean quick) {
-        if (quick && request.hasPlainBodyBelow(SMALL_BODY_BYTES) && spareTime.isLeft()) {
+    HttpWorker choose(HttpWorker current, RequestHead head, Application.Work work) {
+        boolean isSmall = head.contentLength() < SMALL_BODY_BYTES && !head.isChunked() && head.contentEncoding() == null;
+        if (isSmall && work != Application.Work.OTHER && (MODE.equals("loop") || (MODE.equals("spare") && spareTime.isLeft()))) {
             return onLoop;
         }
         return current.equals(onLoop) ? workerOf(group.next()) : current;

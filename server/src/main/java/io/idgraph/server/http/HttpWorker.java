@@ -1,5 +1,6 @@
 package io.idgraph.server.http;
 
+import io.idgraph.wire.ByteWriter;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.idgraph.platform.system.SystemLoop;
@@ -16,15 +17,24 @@ import java.util.concurrent.CompletableFuture;
  */
 final class HttpWorker {
     private static final int SWEEPS_PER_STALL = 10;
+    private static final long NANOS_PER_REFUSAL = 300_000;
+    private static final long NANOS_PER_REFUSED_BYTE = 2;
+    private static final long REFUSAL_CREDIT_NANOS = 20_000_000;
+    private static final long REFUSAL_DELAY_NANOS_MAX = 1_000_000_000;
 
     private final EventLoop thread;
     private final LoopBridge bridge;
     private final Set<HttpConnection> connections = new HashSet<>();
+    private final FairQueue queue;
+    private final ByteWriter scratch = new ByteWriter();
     private long millis;
+    private long refusalsDueAt = System.nanoTime();
 
     HttpWorker(EventLoop thread, SystemLoop loop, HttpLimits limits) {
         this.thread = thread;
         bridge = new LoopBridge(thread, loop, thread.equals(loop.eventLoop()));
+        // Netty polls the sockets before it next looks at its timers.
+        queue = new FairQueue(System::nanoTime, task -> thread.schedule(task, 0, MILLISECONDS));
         long period = limits.stallMillis() / SWEEPS_PER_STALL;
         thread.scheduleWithFixedDelay(() -> sweep(period), period, period, MILLISECONDS);
     }
@@ -33,15 +43,37 @@ final class HttpWorker {
         return bridge;
     }
 
+    FairQueue queue() {
+        return queue;
+    }
+
+    /** Empty, and valid until the caller returns. */
+    ByteWriter scratch() {
+        scratch.resize(0);
+        return scratch;
+    }
+
+    /**
+     * How long a 429 is held back. A few go at once, but clients that ignore {@code Retry-After} must not fill the
+     * thread with their refusals, or with the bodies that it has to pass over.
+     */
+    long refusalDelayNanos(long bodyBytes) {
+        long now = System.nanoTime();
+        long delay = Math.clamp(refusalsDueAt - now, -REFUSAL_CREDIT_NANOS, REFUSAL_DELAY_NANOS_MAX);
+        refusalsDueAt = now + delay + NANOS_PER_REFUSAL + NANOS_PER_REFUSED_BYTE * Math.min(bodyBytes, Integer.MAX_VALUE);
+        return delay;
+    }
+
     long millis() {
         return millis;
     }
 
-    /** Takes over another thread's channel. Completes on this thread, even if the channel has closed meanwhile. */
-    CompletableFuture<Void> adopt(Channel channel) {
-        var adopted = new CompletableFuture<Void>();
-        channel.deregister().addListener(_ -> thread.register(channel).addListener(_ -> adopted.complete(null)));
-        return adopted;
+    /**
+     * Takes over another thread's channel, once that has finished its present task. Then runs the task on this thread,
+     * even if the channel has closed meanwhile.
+     */
+    void adopt(Channel channel, Runnable then) {
+        channel.deregister().addListener(_ -> thread.register(channel).addListener(_ -> then.run()));
     }
 
     void add(HttpConnection connection) {

@@ -93,15 +93,12 @@ final class MemoryBudget {
     final class Lease {
         private Account account;
         private long bytes;
+        private long backlogBytes;
         private boolean ended;
 
         private Lease(Account account, long bytes) {
             this.account = account;
             this.bytes = bytes;
-        }
-
-        long bytes() {
-            return bytes;
         }
 
         /** Throws a 429 if there is no room. */
@@ -119,6 +116,7 @@ final class MemoryBudget {
             if (!other.equals(account.name) && !ended) {
                 long held = bytes;
                 set(0);
+setBacklog(0);
                 Account opened = open(other, held);
                 close(account, 0);
                 account = opened;
@@ -134,6 +132,14 @@ final class MemoryBudget {
             }
         }
 
+        /** For later requests that have been read, and wait behind this one. */
+        void setBacklog(long newBytes) {
+            if (newBytes != backlogBytes && !ended) {
+                charge(account, newBytes - backlogBytes);
+                backlogBytes = newBytes;
+            }
+        }
+
         /** Since probes are never refused, their unread answers must be bounded by hanging up. */
         boolean isProbeBeyondShare() {
             synchronized (MemoryBudget.this) {
@@ -144,7 +150,7 @@ final class MemoryBudget {
         void end() {
             if (!ended) {
                 ended = true;
-                close(account, bytes);
+                close(account, bytes + backlogBytes);
             }
         }
     }

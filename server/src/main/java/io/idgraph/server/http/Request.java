@@ -22,24 +22,20 @@ import org.jspecify.annotations.Nullable;
 
 /** One request. It belongs to its connection's thread. */
 public final class Request {
-    private static final int PARAMETERS_MAX = 64;
-
-    private final HttpRequest head;
-    private final QueryStringDecoder uri;
+    private final RequestHead head;
+    private final HttpConnection connection;
     private final Channel channel;
-    private final Supplier<LoopBridge> bridge;
-    private long waitingSinceNanos = System.nanoTime();
-    private long bodyOpenedNanos;
+    private long waitingSinceNanos;
+    private @Nullable Parameters parameters;
     private @Nullable RequestBody body;
-    private IntConsumer answerListener = _ -> {};
+    private @Nullable IntConsumer answerListener;
     private String label = "unknown";
 
-    Request(HttpRequest head, Channel channel, Supplier<LoopBridge> bridge) {
-        this.channel = channel;
+    Request(RequestHead head, HttpConnection connection, Channel channel, long startNanos) {
         this.head = head;
-        this.bridge = bridge;
-        // Latin-1 keeps every byte as it came. UTF-8 would replace the bad ones.
-        this.uri = new QueryStringDecoder(head.uri(), ISO_8859_1, true, PARAMETERS_MAX, true);
+        this.connection = connection;
+        this.channel = channel;
+        waitingSinceNanos = startNanos;
     }
 
     public HttpMethod method() {
@@ -48,29 +44,25 @@ public final class Request {
 
     /** Not percent-decoded: every name that can be in a path is URL-safe. */
     public String path() {
-        return uri.rawPath();
+        return head.path();
     }
 
-    public @Nullable String header(CharSequence name) {
-        return head.headers().get(name);
+    /** The very same string as the connection's last request had, if all its headers are the same. */
+    public @Nullable String authorization() {
+        return head.authorization();
     }
 
-    public String rawQuery() {
-        return uri.rawQuery();
-    }
-
-    /** The query's parameters, with one character for each byte. */
-    public Map<String, List<String>> query() {
-        try {
-            return uri.parameters();
-        } catch (IllegalArgumentException e) {
-            throw HttpError.malformed("the query has a broken percent-escape");
+    /** Throws a 400 if the query is malformed. */
+    public Parameters query() {
+        if (parameters == null) {
+            parameters = head.parameters();
         }
+        return parameters;
     }
 
     /** 0 if the body comes in chunks. */
     public long declaredLength() {
-        return HttpUtil.getContentLength(head, 0L);
+        return head.contentLength();
     }
 
     public RequestBody body() {
@@ -79,12 +71,12 @@ public final class Request {
 
     /** Whether this request's thread is the node's loop, so that protocol code may be called directly. */
     public boolean isOnLoop() {
-        return bridge.get().isOnLoop();
+        return connection.bridge().isOnLoop();
     }
 
     /** Starts the call on the node's loop. The result completes on this request's thread. */
     public <T> CompletableFuture<T> onLoop(Supplier<CompletableFuture<T>> call) {
-        return bridge.get().call(call);
+        return connection.bridge().call(call);
     }
 
     /** The result of work on another thread, brought back to this request's. */
@@ -139,30 +131,25 @@ public final class Request {
     }
 
     public void answered(int status) {
-        answerListener.accept(status);
+        if (answerListener != null) {
+answerListener.accept(status);
+}
     }
 
     public void setLabel(String label) {
         this.label = label;
     }
 
-    boolean hasPlainBodyBelow(int bytes) {
-        return declaredLength() < bytes
-                && !head.headers().contains(HttpHeaderNames.CONTENT_ENCODING)
-                && !head.headers().contains(HttpHeaderNames.TRANSFER_ENCODING);
-    }
-
-    HttpRequest head() {
+    RequestHead head() {
         return head;
     }
 
     void setBody(RequestBody body) {
         this.body = body;
-        bodyOpenedNanos = System.nanoTime();
     }
 
-    void bodyArrived() {
-        waitingSinceNanos += System.nanoTime() - bodyOpenedNanos;
+    void bodyTook(long nanos) {
+        waitingSinceNanos += nanos;
     }
 
     void dropBody() {

@@ -23,7 +23,7 @@ public final class RequestBody {
 
     RequestBody(Request request, Application.Admission admission, MemoryBudget.Lease lease) {
         this.limit = admission.maxBodyBytes();
-        this.gzipped = isGzip(request.header(HttpHeaderNames.CONTENT_ENCODING));
+        this.gzipped = isGzip(request.head().contentEncoding());
         this.lease = lease;
         long declared = request.declaredLength();
         checkSize(declared);
@@ -64,8 +64,8 @@ public final class RequestBody {
         lease.moveTo(account);
     }
 
-    void append(ByteBuf content) {
-        int more = content.readableBytes();
+    /** If it throws, it has taken nothing. */
+void append(ByteBuf content, int more) {
         makeRoom(more);
         content.readBytes(bytes, length, more);
         length += more;

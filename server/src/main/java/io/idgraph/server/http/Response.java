@@ -14,26 +14,19 @@ import org.jspecify.annotations.Nullable;
 /**
  * An answer, to be sent once.
  *
+ * @param headers whole lines. No name or value comes from a client, so they need no checking
  * @param rest null if the body is whole
  */
 public record Response(
-        HttpResponseStatus status,
-        HttpHeaders headers,
-        ByteWriter body,
-        @Nullable BodyStream rest) {
+        HttpResponseStatus status, CharSequence contentType, String headers, ByteWriter body, @Nullable BodyStream rest) {
     /** About a third of a millisecond's writing. */
     private static final int WHOLE_BYTES_MAX = 128 << 10;
 
     /** Two thousand pairs of the longest identifiers. */
     private static final long USUAL_HELD_BYTES_MAX = 9 << 18;
 
-    /** No header's name or value comes from a client, so they need no checking. */
-    private static final HttpHeadersFactory HEADERS =
-            DefaultHttpHeadersFactory.headersFactory().withValidation(false);
-
     public static Response of(CharSequence contentType, ByteWriter body) {
-        return new Response(
-                HttpResponseStatus.OK, HEADERS.newHeaders().add(HttpHeaderNames.CONTENT_TYPE, contentType), body, null);
+        return new Response(HttpResponseStatus.OK, contentType, "", body, null);
     }
 
     /**
@@ -67,16 +60,15 @@ public record Response(
     }
 
     public Response withStatus(HttpResponseStatus other) {
-        return new Response(other, headers, body, rest);
+        return new Response(other, contentType, headers, body, rest);
     }
 
     public Response withHeader(String name, String value) {
-        headers.set(name, value);
-        return this;
+        return new Response(status, contentType, headers + name + ": " + value + "\r\n", body, rest);
     }
 
     public Response followedBy(BodyStream stream) {
-        return new Response(status, headers, body, stream);
+        return new Response(status, contentType, headers, body, stream);
     }
 
     private static @Nullable ByteWriter writeIfShort(BodySink.Writer writer) {

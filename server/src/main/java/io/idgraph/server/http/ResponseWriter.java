@@ -1,5 +1,11 @@
 package io.idgraph.server.http;
 
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import org.jspecify.annotations.Nullable;
+import com.fasterxml.jackson.core.io.NumberOutput;
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static io.netty.handler.codec.http.HttpHeaderValues.APPLICATION_JSON;
 import io.idgraph.rpc.Futures;
 import io.idgraph.wire.ByteWriter;
 import io.netty.buffer.ByteBuf;
@@ -26,9 +32,27 @@ final class ResponseWriter {
         /** The client has had everything so far, and it is the server's turn. */
         void producing();
 
+        /** Runs the write at once, or later on the same thread. */
+        void whenWritable(Runnable write);
+
         /** False means that the connection must be closed. */
         void done(boolean whole);
     }
+
+    /** A larger body is not worth copying behind its head. */
+    private static final int COPIED_BYTES_MAX = 8 << 10;
+
+    private static final int NUMBER_CHARS_MAX = 20;
+    private static final byte[] LINE_BREAK = ascii("\r\n");
+    private static final byte[] END_OF_HEAD = ascii("\r\n\r\n");
+    private static final byte[] CONTENT_LENGTH = ascii("content-length: ");
+    private static final byte[] CHUNKED = ascii("transfer-encoding: chunked\r\n");
+    private static final byte[] CLOSE = ascii("connection: close\r\n");
+    private static final byte[] KEEP_ALIVE = ascii("connection: keep-alive\r\n");
+    private static final byte[] LAST_CHUNK = ascii("0\r\n\r\n");
+    private static final byte[] CONTINUE = ascii("HTTP/1.1 100 Continue\r\n\r\n");
+    private static final byte[] JSON_OK = opening(HttpResponseStatus.OK, APPLICATION_JSON);
+    private static final byte[] JSON_NOT_FOUND = opening(HttpResponseStatus.NOT_FOUND, APPLICATION_JSON);
 
     private final Channel channel;
     private final Application application;
@@ -40,75 +64,117 @@ final class ResponseWriter {
         this.progress = progress;
     }
 
-    void send(HttpRequest request, Response response, boolean keepAlive) {
-        boolean modern = request.protocolVersion().isKeepAliveDefault();
-        BodyStream rest = response.rest();
-        if (!keepAlive || (rest != null && !modern)) {
-            response.headers().set(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE);
-        } else if (!modern) {
-            response.headers().set(HttpHeaderNames.CONNECTION, HttpHeaderValues.KEEP_ALIVE);
-        }
-        if (rest == null) {
-            sendWhole(response);
-            return;
-        }
-        if (modern) {
-            response.headers().set(HttpHeaderNames.TRANSFER_ENCODING, HttpHeaderValues.CHUNKED);
-        }
-        channel.write(new DefaultHttpResponse(HttpVersion.HTTP_1_1, response.status(), response.headers()));
-        stream(response.body(), rest, modern);
+    void sendContinue() {
+        channel.writeAndFlush(Unpooled.wrappedBuffer(CONTINUE));
     }
 
-    private void sendWhole(Response response) {
-        response.headers()
-                .setInt(HttpHeaderNames.CONTENT_LENGTH, response.body().size());
-        progress.sending(response.body().size(), 0);
-        channel.writeAndFlush(new DefaultFullHttpResponse(
-                        HttpVersion.HTTP_1_1,
-                        response.status(),
-                        wrap(response.body()),
-                        response.headers(),
-                        EmptyHttpHeaders.INSTANCE))
-                .addListener(sent -> progress.done(sent.isSuccess()));
+    /** The head is put together in {@code out}, which must be empty. */
+    void send(RequestHead request, Response response, boolean keepAlive, ByteWriter out) {
+        BodyStream rest = response.rest();
+        out.raw(openingOf(response));
+        if (!response.headers().isEmpty()) {
+            out.raw(ascii(response.headers()));
+        }
+        if (!keepAlive || (rest != null && !request.isModern())) {
+            out.raw(CLOSE);
+        } else if (!request.isModern()) {
+            out.raw(KEEP_ALIVE);
+        }
+        boolean headOnly = request.method().equals(HttpMethod.HEAD);
+        if (rest == null) {
+            out.raw(CONTENT_LENGTH).reserve(NUMBER_CHARS_MAX);
+            out.resize(NumberOutput.outputInt(response.body().size(), out.array(), out.size()));
+            sendWhole(out.raw(END_OF_HEAD), headOnly ? new ByteWriter(0) : response.body(), true);
+            return;
+        }
+        (request.isModern() ? out.raw(CHUNKED) : out).raw(LINE_BREAK);
+        if (headOnly) {
+            rest.close();
+            sendWhole(out, new ByteWriter(0), request.isModern());
+        } else {
+            channel.write(copyOf(out));
+            stream(response.body(), rest, request.isModern());
+        }
+    }
+
+    private void sendWhole(ByteWriter head, ByteWriter body, boolean reusable) {
+        ChannelFuture sent;
+        if (body.size() <= COPIED_BYTES_MAX) {
+            sent = channel.writeAndFlush(copyOf(head.raw(body.array(), 0, body.size())));
+        } else {
+            channel.write(copyOf(head));
+            sent = channel.writeAndFlush(wrap(body));
+        }
+        if (sent.isDone()) {
+            progress.done(sent.isSuccess() && reusable);
+        } else {
+            progress.sending(body.size(), 0);
+            sent.addListener(_ -> progress.done(sent.isSuccess() && reusable));
+        }
     }
 
     private void stream(ByteWriter part, BodyStream rest, boolean chunked) {
-        sendPart(part, rest.heldBytes()).addListener(sent -> {
-            if (!sent.isSuccess()) {
+        sendPart(part, rest.heldBytes(), chunked).addListener(sent -> {
+            if (sent.isSuccess()) {
+                progress.producing();
+                Futures.attempt(rest::next).whenCompleteAsync(
+                        (next, thrown) -> progress.whenWritable(() -> carryOn(thrown == null ? next.orElse(null) : null, thrown, rest, chunked)), channel.eventLoop());
+            } else {
                 rest.close();
                 progress.done(false);
-                return;
             }
-            progress.producing();
-            Futures.attempt(rest::next)
-                    .whenCompleteAsync(
-                            (next, thrown) -> {
-                                if (thrown == null && next.isPresent()) {
-                                    stream(next.get(), rest, chunked);
-                                    return;
-                                }
-                                rest.close();
-                                if (thrown == null) {
-                                    progress.sending(0, 0);
-                                    channel.writeAndFlush(LastHttpContent.EMPTY_LAST_CONTENT)
-                                            .addListener(ended -> progress.done(ended.isSuccess() && chunked));
-                                } else {
-                                    // The error is the last line, and the closing chunk is withheld, so no client sees
-                                    // a whole answer.
-                                    sendPart(application.failure(thrown).body(), 0)
-                                            .addListener(_ -> progress.done(false));
-                                }
-                            },
-                            channel.eventLoop());
         });
     }
 
-    private ChannelFuture sendPart(ByteWriter part, long heldBytes) {
+    private void carryOn(@Nullable ByteWriter part, @Nullable Throwable thrown, BodyStream rest, boolean chunked) {
+        if (part != null) {
+            stream(part, rest, chunked);
+            return;
+        }
+        rest.close();
+        if (thrown != null) {
+            // The error is the last line, and the closing chunk is withheld, so no client sees a whole answer.
+            sendPart(application.failure(thrown).body(), 0, chunked).addListener(_ -> progress.done(false));
+        } else if (chunked) {
+            progress.sending(0, 0);
+            channel.writeAndFlush(Unpooled.wrappedBuffer(LAST_CHUNK)).addListener(sent -> progress.done(sent.isSuccess()));
+        } else {
+            progress.done(false);
+        }
+    }
+
+    private ChannelFuture sendPart(ByteWriter part, long heldBytes, boolean chunked) {
         progress.sending(part.size(), heldBytes);
-        return channel.writeAndFlush(new DefaultHttpContent(wrap(part)));
+        if (!chunked || part.size() == 0) {
+            return channel.writeAndFlush(wrap(part));
+        }
+        channel.write(Unpooled.wrappedBuffer(ascii(Integer.toHexString(part.size()) + "\r\n")));
+        channel.write(wrap(part));
+        return channel.writeAndFlush(Unpooled.wrappedBuffer(LINE_BREAK));
+    }
+
+    private ByteBuf copyOf(ByteWriter bytes) {
+        return channel.alloc().ioBuffer(bytes.size()).writeBytes(bytes.array(), 0, bytes.size());
     }
 
     private static ByteBuf wrap(ByteWriter bytes) {
         return Unpooled.wrappedBuffer(bytes.array(), 0, bytes.size());
+    }
+
+    private static byte[] openingOf(Response response) {
+        int status = APPLICATION_JSON.equals(response.contentType()) ? response.status().code() : 0;
+        return switch (status) {
+            case 200 -> JSON_OK;
+            case 404 -> JSON_NOT_FOUND;
+            default -> opening(response.status(), response.contentType());
+        };
+    }
+
+    private static byte[] opening(HttpResponseStatus status, CharSequence contentType) {
+        return ascii("HTTP/1.1 " + status + "\r\ncontent-type: " + contentType + "\r\n");
+    }
+
+    private static byte[] ascii(String text) {
+        return text.getBytes(US_ASCII);
     }
 }

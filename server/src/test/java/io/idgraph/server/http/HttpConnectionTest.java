@@ -1,5 +1,6 @@
 package io.idgraph.server.http;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -28,7 +29,7 @@ class HttpConnectionTest implements Application {
 
     @Test
     void aHangUpWhileChangingThreadsFreesTheUnreadBody() throws IOException {
-        ByteBuf body = Unpooled.buffer().writeZero(10);
+        ByteBuf body = request().writeZero(10);
         try (var peer = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
                 var loop = new SystemLoop();
                 var threads = new HttpThreads(loop, LIMITS, () -> 0)) {
@@ -36,8 +37,8 @@ class HttpConnectionTest implements Application {
 
             channel.eventLoop()
                     .submit(() -> {
-                        receive(channel, Unpooled.EMPTY_BUFFER);
-                        receive(channel, body);
+                        channel.pipeline().fireChannelRead(request().writeZero(10));
+                        channel.pipeline().fireChannelRead(body);
                         channel.close();
                     })
                     .syncUninterruptibly();
@@ -49,7 +50,7 @@ class HttpConnectionTest implements Application {
     @Override
     public CompletableFuture<Admission> admit(Request request) {
         return completedFuture(
-                new Admission("", true, true, 100, () -> completedFuture(Response.of("text/plain", new ByteWriter()))));
+                new Admission("", true, Work.LOOKUP, 100, () -> completedFuture(Response.of("text/plain", new ByteWriter()))));
     }
 
     @Override
@@ -75,7 +76,7 @@ class HttpConnectionTest implements Application {
                                 budget,
                                 new Connections(1).seat(channel),
                                 LIMITS);
-                        channel.pipeline().addLast(new HttpResponseEncoder(), connection);
+                        channel.pipeline().addLast(connection);
                     }
                 })
                 .connect(peer.getLocalSocketAddress())
@@ -83,9 +84,7 @@ class HttpConnectionTest implements Application {
                 .channel();
     }
 
-    private static void receive(Channel channel, ByteBuf body) {
-        channel.pipeline()
-                .fireChannelRead(new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.POST, "/"))
-                .fireChannelRead(new DefaultLastHttpContent(body));
+    private static ByteBuf request() {
+        return Unpooled.buffer().writeBytes(RawClient.head("/", "Content-Length: 10").getBytes(US_ASCII));
     }
 }

@@ -1,5 +1,6 @@
 package io.idgraph.server.http;
 
+import java.util.Objects;
 import static io.idgraph.server.TestCluster.await;
 import static io.idgraph.server.http.RawClient.head;
 import static io.idgraph.server.http.RawClient.post;
@@ -201,6 +202,8 @@ class HttpListenerTest implements Application {
             assertThat(client.read().body()).isEqualTo("b");
         }
         assertThat(client.readToEnd()).isEmpty();
+        assertThat(connect(PATIENT).send(post("/huge", "")).endOutput().readToEnd()).hasSizeGreaterThan(32 << 20);
+        assertThat(connect(PATIENT).send(post("/long", "")).endOutput().readToEnd()).endsWith("\r\n0\r\n\r\n");
         assertThat(connect(PATIENT)
                         .send(head("/echo", "Content-Length: 9") + "cut")
                         .endOutput()
@@ -328,9 +331,9 @@ class HttpListenerTest implements Application {
                 throw new HttpError(401, "unauthorized", "no key");
             }
             String account =
-                    request.query().getOrDefault("account", List.of("")).getFirst();
+                    Objects.requireNonNullElse(request.query().text("account"), "");
             return new Admission(
-                    account, true, !request.query().containsKey("slow"), BODY_BYTES_MAX, () -> serve(request));
+                    account, true, request.query().raw().equals("slow") ? Work.OTHER : Work.LOOKUP, BODY_BYTES_MAX, () -> serve(request));
         });
     }
 
@@ -372,12 +375,12 @@ class HttpListenerTest implements Application {
 
         Parts(Request request) {
             this.request = request;
-            this.left = Integer.parseInt(request.query().get("parts").getFirst());
+            this.left = Integer.parseInt(request.query().text("parts"));
         }
 
         @Override
         public CompletableFuture<Optional<ByteWriter>> next() {
-            if (left == 0 && request.query().containsKey("fail")) {
+            if (left == 0 && request.query().raw().endsWith("fail")) {
                 throw HttpError.unavailable("a node is gone");
             }
             partsMade.incrementAndGet();
