@@ -35,7 +35,8 @@ final class HeapWatch implements Runnable {
     public void run() {
         long heap = heapBytes.getAsLong();
         heapAfterLast = Math.min(heapAfterLast, heap);
-        if (heap > heapAfterLast + WORTH_COLLECTING_BYTES && tableBytes.getAsLong() + heap + OTHER_BYTES > memoryBytes) {
+        if (heap > heapAfterLast + WORTH_COLLECTING_BYTES
+                && tableBytes.getAsLong() + heap + OTHER_BYTES > memoryBytes) {
             collect.run();
             heapAfterLast = heapBytes.getAsLong();
         }

@@ -165,11 +165,8 @@ public final class NodeProcess implements AutoCloseable {
             loop.execute(() -> node.reportProblems(() -> certificate.problems(Instant.now())));
             NodeGauges.register(metrics, certificate);
         }
-        var heapWatch = new HeapWatch(
-                options.memoryBytes(),
-                node::tableBytes,
-                Runtime.getRuntime()::totalMemory,
-                System::gc);
+        var heapWatch =
+                new HeapWatch(options.memoryBytes(), node::tableBytes, Runtime.getRuntime()::totalMemory, System::gc);
         loop.execute(() -> loop.every(HEAP_WATCH_MILLIS, heapWatch));
         var backend = new Api.Backend(
                 node.service(), node.administration(), node.health(), credentials.adminKey(), options.openMetrics());

@@ -42,7 +42,11 @@ final class ScratchOptions {
 
     /** Runs the test and returns the exit code. A cluster that fails it is left on disk. */
     int run(int nodes, Terminal terminal, ScratchCluster.Test test) throws IOException {
-        try (var cluster = new ScratchCluster(parent, port, nodes, Stream.concat(defaultOption.stream(), nodeOptions.stream()).toList())) {
+        try (var cluster = new ScratchCluster(
+                parent,
+                port,
+                nodes,
+                Stream.concat(defaultOption.stream(), nodeOptions.stream()).toList())) {
             return cluster.passes(test, terminal) ? Exit.OK : Exit.FAILED;
         }
     }

@@ -63,7 +63,8 @@ public final class StormsCommand implements Callable<Integer> {
         for (int i = 0; i < storms.size(); i++) {
             Storm storm = storms.get(i);
             target.defaultNodeOption("--memory=" + storm.nodeMebibytes() + "m");
-            for (List<Integer> counts : storm.fillsNodes() ? partitions.stream().map(List::of).toList() : List.of(partitions)) {
+            for (List<Integer> counts :
+                    storm.fillsNodes() ? partitions.stream().map(List::of).toList() : List.of(partitions)) {
                 long ownSeed = (long) seed + i;
                 Target.Test test = (api, pids, _) ->
                         run(storm, counts, new StormRunner(api, pids, Strength.FULL.with(flood, members), ownSeed));

@@ -14,16 +14,12 @@ import io.idgraph.server.intake.RequestTooLargeException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The HTTP API: routes each request, checks its key, and turns failures into answers. */
 public final class Api implements Application {
-    private static final Pattern TENANT_NAME = Pattern.compile("[a-z0-9][a-z0-9_-]{0,62}");
-    // No tenant can have either name.
-    private static final String KEYLESS_ACCOUNT = "(keyless)";
-    private static final String OPERATOR_ACCOUNT = "(operator)";
+    private static final int TENANT_NAME_LENGTH_MAX = 63;
 
     private final List<Route> routes;
     private final Router router;
@@ -75,21 +71,16 @@ public final class Api implements Application {
         Router.Match match = router.match(request.method(), request.path());
         Access access = match.route().access();
         request.setLabel(match.route().path());
+        Caller known = access == Access.OPEN ? null : authenticator.recognise(request);
+        if (known != null) {
+            return CompletableFuture.completedFuture(admit(match, request, known));
+        }
         String key = access == Access.OPEN ? null : Authenticator.headerKey(request, access == Access.SEGMENT);
         if (access == Access.OPEN || (access == Access.SEGMENT && key == null)) {
             return CompletableFuture.completedFuture(
                     admit(match.route(), new Call(request, match.parameters(), null, null)));
         }
-        return authenticator.identify(key, request).thenApply(caller -> {
-            String named = tenantInPath(match);
-            caller.require(access, named);
-            if (named != null && !TENANT_NAME.matcher(named).matches()) {
-                throw HttpError.malformed("a tenant's name must match " + TENANT_NAME);
-            }
-            return admit(
-                    match.route(),
-                    new Call(request, match.parameters(), caller, named == null ? caller.tenant() : named));
-        });
+        return authenticator.identify(key, request).thenApply(caller -> admit(match, request, caller));
     }
 
     @Override
@@ -116,6 +107,26 @@ public final class Api implements Application {
         new Metrics().answered("", failure(HttpError.unavailable("")).status().code(), 0);
     }
 
+    private Admission admit(Router.Match match, Request request, Caller caller) {
+        String named = tenantInPath(match);
+        caller.require(match.route().access(), named);
+        if (named != null && !named.equals(caller.tenant()) && !isTenantName(named)) {
+            throw HttpError.malformed("a tenant's name must match [a-z0-9][a-z0-9_-]{0,62}");
+        }
+        return admit(
+                match.route(), new Call(request, match.parameters(), caller, named == null ? caller.tenant() : named));
+    }
+
+    /** A regular expression would cost as much as routing does. */
+    private static boolean isTenantName(String name) {
+        boolean valid = !name.isEmpty() && name.length() <= TENANT_NAME_LENGTH_MAX;
+        for (int i = 0; valid && i < name.length(); i++) {
+            char c = name.charAt(i);
+            valid = (c >= 'a' && c <= 'z') || (c >= '0' && c <= '9') || (i > 0 && (c == '_' || c == '-'));
+        }
+        return valid;
+    }
+
     private Admission admit(Route route, Call call) {
         queryCheck.check(route, call.request());
         if (health.isCutOff() && (route.kind().isQuick() || route.path().startsWith(Route.TENANT))) {
@@ -123,7 +134,7 @@ public final class Api implements Application {
         }
         route.gate().check(call);
         boolean hasKey = call.caller() != null;
-        String account = call.knownTenant() != null ? call.tenant() : hasKey ? OPERATOR_ACCOUNT : KEYLESS_ACCOUNT;
+        String account = call.account();
         int maxBodyBytes =
                 hasKey ? route.maxBodyBytes() : Math.min(route.maxBodyBytes(), IntakeCalls.KEYLESS_BYTES_MAX);
         return new Admission(

@@ -9,8 +9,6 @@ import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.ServiceException;
 import io.idgraph.server.http.HttpError;
 import io.idgraph.server.http.Request;
-import io.netty.handler.codec.http.HttpHeaderNames;
-import io.netty.util.Attribute;
 import io.netty.util.AttributeKey;
 import java.security.SecureRandom;
 import java.util.Base64;
@@ -25,9 +23,11 @@ final class Authenticator {
     private static final String BEARER = "Bearer ";
     private static final String BASIC = "Basic ";
 
-    private static final AttributeKey<Hashed> LAST_KEY = AttributeKey.valueOf("last key");
+    private static final AttributeKey<LastKey> LAST_KEY = AttributeKey.valueOf("last key");
 
-    private record Hashed(String key, KeyHash hash) {}
+    /** The entry is null for the cluster's admin key. */
+    private record LastKey(
+            @Nullable String header, KeyHash hash, @Nullable KeyEntry entry, Caller caller) {}
 
     private final KeyHash adminKey;
     private final Administration administration;
@@ -65,17 +65,31 @@ final class Authenticator {
         }
     }
 
+    /**
+     * The caller, if the request has the same Bearer header as the connection's last, and that key still stands. The
+     * directory is asked each time, so a revocation takes effect at once.
+     */
+    @Nullable
+    Caller recognise(Request request) {
+        LastKey last = request.ofConnection(LAST_KEY).get();
+        boolean stands = last != null
+                && last.header != null
+                && last.header.equals(request.authorization())
+                && (last.entry == null || last.entry.equals(administration.cachedKey(last.hash)));
+        return last != null && stands ? last.caller : null;
+    }
+
     CompletableFuture<Caller> identify(@Nullable String key, Request request) {
         if (key == null) {
             throw new HttpError(401, "unauthorized", "this call needs the header Authorization: Bearer KEY");
         }
-        KeyHash hash = hashOf(key, request);
+        KeyHash hash = KeyHash.of(key);
         if (hash.equals(adminKey)) {
-            return CompletableFuture.completedFuture(Caller.CLUSTER_ADMIN);
+            return CompletableFuture.completedFuture(remember(request, key, hash, null));
         }
         KeyEntry cached = administration.cachedKey(hash);
         if (cached != null) {
-            return CompletableFuture.completedFuture(Caller.of(cached));
+            return CompletableFuture.completedFuture(remember(request, key, hash, cached));
         }
         if (!key.startsWith(KEY_PREFIX) || key.length() != KEY_PREFIX.length() + 2 * KEY_BYTES) {
             throw unknownKey();
@@ -89,17 +103,11 @@ final class Authenticator {
         });
     }
 
-    /**
-     * A connection tends to repeat one key. Its hash is kept but not its owner, so a revocation takes effect at once.
-     */
-    private static KeyHash hashOf(String key, Request request) {
-        Attribute<Hashed> last = request.ofConnection(LAST_KEY);
-        Hashed hashed = last.get();
-        if (hashed == null || !hashed.key().equals(key)) {
-            hashed = new Hashed(key, KeyHash.of(key));
-            last.set(hashed);
-        }
-        return hashed.hash();
+    private static Caller remember(Request request, String key, KeyHash hash, @Nullable KeyEntry entry) {
+        Caller caller = entry == null ? Caller.CLUSTER_ADMIN : Caller.of(entry);
+        String header = key.equals(headerKey(request, false)) ? request.authorization() : null;
+        request.ofConnection(LAST_KEY).set(new LastKey(header, hash, entry, caller));
+        return caller;
     }
 
     private static HttpError unknownKey() {

@@ -1,7 +1,5 @@
 package io.idgraph.server.api;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-
 import io.idgraph.cluster.api.IdentityService;
 import io.idgraph.server.http.HttpError;
 import io.idgraph.server.http.Request;
@@ -26,6 +24,14 @@ record Call(
         @Nullable String knownTenant) {
     /** Clients are promised an answer within 8 seconds. */
     private static final long TIMEOUT_MILLIS_MAX = 7_000;
+
+    /** No tenant can have this name. */
+    private static final String KEYLESS_ACCOUNT = "(keyless)";
+
+    /** Whose share of the node the call uses. */
+    String account() {
+        return knownTenant != null ? knownTenant : caller != null ? caller.account() : KEYLESS_ACCOUNT;
+    }
 
     String tenant() {
         return Objects.requireNonNull(knownTenant);

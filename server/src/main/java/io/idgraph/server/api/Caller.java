@@ -10,12 +10,15 @@ import org.jspecify.annotations.Nullable;
  * Whoever holds the key that came with a request.
  *
  * @param tenant null for a key for every tenant, which the cluster's admin key is too
+ * @param account whose share of a node is used by a call that names no tenant
  */
-record Caller(@Nullable String tenant, KeyScope scope, boolean isClusterAdmin) {
-    static final Caller CLUSTER_ADMIN = new Caller(null, KeyScope.ADMIN, true);
+record Caller(@Nullable String tenant, KeyScope scope, boolean isClusterAdmin, String account) {
+    static final Caller CLUSTER_ADMIN = new Caller(null, KeyScope.ADMIN, true, "(operator)");
 
     static Caller of(KeyEntry key) {
-        return new Caller(key.tenant().equals(KeyEntry.EVERY_TENANT) ? null : key.tenant(), key.scope(), false);
+        return key.tenant().equals(KeyEntry.EVERY_TENANT)
+                ? new Caller(null, key.scope(), false, "(key " + key.id() + ")")
+                : new Caller(key.tenant(), key.scope(), false, key.tenant());
     }
 
     boolean mayUse(String wantedTenant) {

@@ -52,7 +52,7 @@ final class EventIntake {
     <T> CompletableFuture<T> parse(Call call, int bodyBytes, Supplier<T> parser) {
         return bodyBytes < LONG_BODY_BYTES
                 ? Futures.attempt(() -> CompletableFuture.completedFuture(parser.get()))
-                : call.request().onOwnThread(longParses.run(call.tenant(), parser));
+                : call.request().onOwnThread(longParses.run(call.account(), parser));
     }
 
     /** The outcomes are null if every event was refused. */

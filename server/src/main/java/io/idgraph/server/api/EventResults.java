@@ -127,7 +127,7 @@ final class EventResults {
             boolean isUnlink = isInBatch && ops != null && ops.next() && ops.op() == Op.UNLINK;
             if (remark != null && refusal != null) {
                 writeRefused(remark, sink.bytes());
-sink.passOnIfFull();
+                sink.passOnIfFull();
             } else if (part.retry != null) {
                 sink.bytes().raw(RETRIES[part.retry.ordinal()]);
                 return false;

@@ -1,9 +1,9 @@
 package io.idgraph.server.api;
 
 import io.idgraph.graph.identifier.Flaw;
-import io.idgraph.server.intake.RefusalReason;
 import io.idgraph.graph.result.Outcomes;
 import io.idgraph.graph.result.Status;
+import io.idgraph.server.intake.RefusalReason;
 import io.idgraph.server.intake.Remark;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.FunctionCounter;
@@ -116,12 +116,14 @@ public final class Metrics {
         for (Remark remark : remarks) {
             RefusalReason refusal = remark.refusal();
             if (refusal != null) {
-                reasons.computeIfAbsent(refusal, _ -> registry.counter("idgraph.events.refused", "reason", refusal.code()))
+                reasons.computeIfAbsent(
+                                refusal, _ -> registry.counter("idgraph.events.refused", "reason", refusal.code()))
                         .increment();
             }
             for (Remark.Ignored ignored : remark.ignored()) {
                 Flaw flaw = ignored.flaw();
-                reasons.computeIfAbsent(flaw, _ -> registry.counter("idgraph.identifiers.ignored", "reason", flaw.code()))
+                reasons.computeIfAbsent(
+                                flaw, _ -> registry.counter("idgraph.identifiers.ignored", "reason", flaw.code()))
                         .increment();
             }
         }

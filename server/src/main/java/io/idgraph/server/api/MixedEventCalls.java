@@ -24,9 +24,6 @@ import org.jspecify.annotations.Nullable;
 /** Takes the events of many tenants in one call. Each tenant's are saved, or not, whatever becomes of the others'. */
 final class MixedEventCalls {
 
-    /** Stands in for the tenant until the body has been read. No tenant can have this name. */
-    private static final String EVERY_TENANT = "*";
-
     private final Tenants tenants;
     private final EventIntake intake;
     private final WriteShedder shedder = new WriteShedder();
@@ -37,18 +34,10 @@ final class MixedEventCalls {
     }
 
     List<Route> routes() {
-        return List.of(Route.post("/v1/events", Access.WRITE, call -> events(withAccount(call)))
+        return List.of(Route.post("/v1/events", Access.WRITE, this::events)
                 .asQuick()
                 .withBodyUpTo(EventIntake.BODY_BYTES_MAX)
-                .withGate(call -> shedder.checkHead(withAccount(call))));
-    }
-
-    private static Call withAccount(Call call) {
-        return new Call(
-                call.request(),
-                call.parameters(),
-                call.caller(),
-                Objects.requireNonNullElse(call.knownTenant(), EVERY_TENANT));
+                .withGate(shedder::checkHead));
     }
 
     private CompletableFuture<Response> events(Call call) {

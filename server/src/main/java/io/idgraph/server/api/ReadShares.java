@@ -46,6 +46,10 @@ final class ReadShares {
 
     /** The same answer, or a 429. */
     static CompletableFuture<Response> ifRoom(Request request, CompletableFuture<Response> answer) {
+        if (answer.state() == Future.State.SUCCESS) {
+            request.body().reserveFor(answer.resultNow());
+            return answer;
+        }
         return answer.thenApply(response -> {
             request.body().reserveFor(response);
             return response;

@@ -20,17 +20,17 @@ record Route(HttpMethod method, String path, Access access, Kind kind, int maxBo
     enum Kind {
         /** Tells whether the node is well, and so is never refused. */
         PROBE(Work.OTHER),
-LOOKUP(Work.LOOKUP),
-READ(Work.OTHER),
-EVENTS(Work.EVENTS),
+        LOOKUP(Work.LOOKUP),
+        READ(Work.OTHER),
+        EVENTS(Work.EVENTS),
         /** Is cheap, or takes its own turns. */
-OTHER(Work.OTHER);
+        OTHER(Work.OTHER);
 
-final Work work;
+        final Work work;
 
-Kind(Work work) {
-this.work = work;
-}
+        Kind(Work work) {
+            this.work = work;
+        }
 
         /** Whether a small body means little work. */
         boolean isQuick() {

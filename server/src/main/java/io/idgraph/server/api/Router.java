@@ -3,40 +3,62 @@ package io.idgraph.server.api;
 import io.idgraph.server.http.HttpError;
 import io.netty.handler.codec.http.HttpMethod;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the route for a path, in a tree with one level for each part of the path. */
 final class Router {
-    private final Branch root = new Branch();
+    private final Branch root = new Branch("");
 
     /** A route, and the varying parts of its path in order. */
     record Match(Route route, List<String> parameters) {}
 
     private static final class Branch {
-        final Map<String, Branch> fixed = new HashMap<>();
-        final Map<HttpMethod, Route> routes = new TreeMap<>();
+        final String part;
+        final List<Branch> fixed = new ArrayList<>();
+        final Map<HttpMethod, Route> routes = new LinkedHashMap<>();
 
         @Nullable
         Branch varying;
 
-        Branch grow(String part) {
-            if (!part.startsWith("{")) {
-                return fixed.computeIfAbsent(part, _ -> new Branch());
+        Branch(String part) {
+            this.part = part;
+        }
+
+        Branch grow(String next) {
+            if (next.startsWith("{")) {
+                varying = Objects.requireNonNullElseGet(varying, () -> new Branch(next));
+                return varying;
             }
-            varying = Objects.requireNonNullElseGet(varying, Branch::new);
-            return varying;
+            Branch branch = find(next, 0, next.length());
+            if (branch == null) {
+                branch = new Branch(next);
+                fixed.add(branch);
+            }
+            return branch;
+        }
+
+        /** There are too few to be worth cutting out and hashing the part. */
+        @Nullable
+        Branch find(String path, int start, int end) {
+            for (int i = 0; i < fixed.size(); i++) {
+                Branch branch = fixed.get(i);
+                if (branch.part.length() == end - start && path.startsWith(branch.part, start)) {
+                    return branch;
+                }
+            }
+            return null;
         }
     }
 
     Router(List<Route> routes) {
         for (Route route : routes) {
             Branch branch = root;
-            for (String part : partsOf(route.path())) {
+            for (String part : route.path().split("/", -1)) {
                 branch = branch.grow(part);
             }
             branch.routes.put(route.method(), route);
@@ -46,11 +68,18 @@ final class Router {
     Match match(HttpMethod method, String path) {
         Branch branch = root;
         List<String> parameters = new ArrayList<>(2);
-        for (String part : partsOf(path)) {
-            Branch next = branch.fixed.get(part);
+        // Segment's Java SDK sends a final slash.
+        int length = path.length();
+        while (length > 0 && path.charAt(length - 1) == '/') {
+            length--;
+        }
+        for (int start = 0, end; start < length; start = end + 1) {
+            int slash = path.indexOf('/', start);
+            end = slash < 0 ? length : slash;
+            Branch next = branch.find(path, start, end);
             if (next == null) {
                 next = branch.varying;
-                parameters.add(part);
+                parameters.add(path.substring(start, end));
             }
             if (next == null) {
                 throw noSuchPath();
@@ -64,13 +93,7 @@ final class Router {
         if (branch.routes.isEmpty()) {
             throw noSuchPath();
         }
-        throw HttpError.methodNotAllowed(branch.routes.keySet());
-    }
-
-    /** Drops a final slash, which Segment's Java SDK sends. */
-    @SuppressWarnings("StringSplitter") // Dropping the empty last part is the point.
-    private static String[] partsOf(String path) {
-        return path.split("/");
+        throw HttpError.methodNotAllowed(new TreeSet<>(branch.routes.keySet()));
     }
 
     private static HttpError noSuchPath() {

@@ -23,17 +23,14 @@ final class WriteShedder {
 
     /** Throws a 429 if the body is not even worth reading. */
     void checkHead(Call call) {
-        if (call.request().declaredLength() > CURE_BYTES && call.knownTenant() != null) {
-            windows.requireRoom(call.tenant());
+        if (call.request().declaredLength() > CURE_BYTES && call.caller() != null) {
+            windows.requireRoom(call.account());
         }
     }
 
     CompletableFuture<Response> runOrRefuse(Call call, Supplier<CompletableFuture<Response>> write) {
         RequestBody body = call.request().body();
-        if (!mayBeCure(body)) {
-            windows.requireRoom(call.tenant());
-        }
-        WriteWindows.Place place = windows.enter(call.tenant(), body.length() + 1);
+        WriteWindows.Place place = windows.enter(call.account(), body.length() + 1, () -> mayBeCure(body));
         return Futures.attempt(write).whenComplete((_, thrown) -> windows.leave(place, overloadMessage(thrown)));
     }
 

@@ -3,6 +3,7 @@ package io.idgraph.server.api;
 import io.idgraph.server.http.HttpError;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -46,14 +47,21 @@ final class WriteWindows {
     /** Throws a 429 if the tenant's window is full or shut. */
     synchronized void requireRoom(String tenant) {
         Window window = windows.get(tenant);
-        if (window != null && (window.used >= window.width || millis.getAsLong() < window.shutUntil)) {
+        if (window != null && isFull(window)) {
             throw HttpError.overloaded(window.reason);
         }
     }
 
-    /** @param bytes at least 1 */
-    synchronized Place enter(String tenant, long bytes) {
+    /**
+     * Throws a 429 if the tenant's window is full or shut, unless the write is urgent.
+     *
+     * @param bytes at least 1
+     */
+    synchronized Place enter(String tenant, long bytes, BooleanSupplier isUrgent) {
         Window window = windows.computeIfAbsent(tenant, _ -> new Window());
+        if (isFull(window) && !isUrgent.getAsBoolean()) {
+            throw HttpError.overloaded(window.reason);
+        }
         window.used += bytes;
         return new Place(tenant, bytes, window.shrinks);
     }
@@ -73,6 +81,10 @@ final class WriteWindows {
             }
             return window.used == 0 && window.pauseMillis < PAUSE_MILLIS_MIN ? null : window;
         });
+    }
+
+    private boolean isFull(Window window) {
+        return window.used >= window.width || (window.pauseMillis > 0 && millis.getAsLong() < window.shutUntil);
     }
 
     private static void widen(Window window, Place place) {

@@ -1,12 +1,9 @@
 package io.idgraph.server.http;
 
-import io.netty.channel.socket.ChannelInputShutdownEvent;
-import java.io.IOException;
-import io.netty.handler.codec.DecoderException;
-import io.idgraph.platform.InternalErrors;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import io.idgraph.platform.InternalErrors;
 import io.idgraph.rpc.Futures;
 import io.idgraph.server.http.Application.Admission;
 import io.idgraph.server.http.Application.Work;
@@ -14,8 +11,11 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.channel.socket.ChannelInputShutdownReadComplete;
 import io.netty.channel.socket.DuplexChannel;
+import io.netty.handler.codec.DecoderException;
+import java.io.IOException;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -160,6 +160,15 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Respo
     }
 
     @Override
+    public void flushSoon(Runnable flush) {
+        if (input.bytes().isReadable() || input.isHalfClosed()) {
+            flush.run();
+        } else {
+            worker.flushSoon(flush);
+        }
+    }
+
+    @Override
     public void producing() {
         deadline = NEVER;
     }
@@ -254,7 +263,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Respo
 
     /** A move costs more than it saves a client that makes only one request. */
     private void moveToBestThread(Admission admission) {
-        HttpWorker best = threads.choose(worker, current().request.head(), isFirstRequest ? Work.OTHER : admission.work());
+        HttpWorker best =
+                threads.choose(worker, current().request.head(), isFirstRequest ? Work.OTHER : admission.work());
         isFirstRequest = false;
         if (best.equals(worker) || !channel.isActive()) {
             openBody(admission);
@@ -333,7 +343,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Respo
             if (System.nanoTime() - now < QUEUED_NANOS_MAX) {
                 serve(open);
             } else {
-                answer(HttpError.overloaded("this tenant is sending more than its share; nothing was saved").toResponse());
+                answer(HttpError.overloaded("this tenant is sending more than its share; nothing was saved")
+                        .toResponse());
             }
         });
     }

@@ -9,8 +9,6 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
-import io.netty.handler.codec.http.HttpDecoderConfig;
-import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -28,7 +26,7 @@ public final class HttpListener implements AutoCloseable {
         this.limits = limits;
         this.budget = new MemoryBudget(limits.inFlightBytes(), limits.requests());
         this.connections = new Connections(limits.connections());
-        this.threads = new HttpThreads(loop, limits, budget::leaseCount);
+        this.threads = new HttpThreads(loop, limits);
     }
 
     /** Starts listening, and returns the address with its real port. */

@@ -12,19 +12,18 @@ import io.netty.util.concurrent.EventExecutor;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.IntSupplier;
 
 /**
- * Says which thread serves a request. Every connection starts on an HTTP thread. While the node's loop has time to
- * spare, connections that make small requests move to it, which saves waking a thread twice for each. They move back
- * for anything that could keep the loop from its heartbeats, and when a second thread would get more done.
+ * Says which thread serves a request. Every connection starts on an HTTP thread. One that makes small lookups or writes
+ * moves to the node's loop, which saves waking a thread twice for each. It moves back for anything that could hold the
+ * loop for long.
  */
 final class HttpThreads implements AutoCloseable {
     /** Parsing is about a third of an event's cost, and one loop does the rest, so more threads would only idle. */
     private static final int THREADS_MAX = 2;
 
-    private static final String MODE = System.getProperty("mode", "spare");
-    private static final int SMALL_BODY_BYTES = 256 << 10;
+    /** About a hundred events, or three hundred lookups: a third of a millisecond. */
+    private static final int SMALL_BODY_BYTES = 16 << 10;
 
     /** A thread that also served would take only 16 new connections each time round its hundreds of busy ones. */
     private final EventLoopGroup acceptor =
@@ -33,14 +32,12 @@ final class HttpThreads implements AutoCloseable {
     private final EventLoopGroup group;
     private final Map<EventExecutor, HttpWorker> workers = new HashMap<>();
     private final HttpWorker onLoop;
-    private final SpareTime spareTime;
 
-    HttpThreads(SystemLoop loop, HttpLimits limits, IntSupplier requestsInFlight) {
+    HttpThreads(SystemLoop loop, HttpLimits limits) {
         int count = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, THREADS_MAX);
         group = new MultiThreadIoEventLoopGroup(count, new DefaultThreadFactory("http"), Transport.BEST.ioHandlers());
         group.forEach(thread -> workers.put(thread, new HttpWorker((EventLoop) thread, loop, limits)));
         onLoop = new HttpWorker(loop.eventLoop(), loop, limits);
-        spareTime = new SpareTime(loop::nanoTime, loop::cpuNanos, requestsInFlight);
     }
 
     EventLoopGroup acceptor() {
@@ -56,8 +53,9 @@ final class HttpThreads implements AutoCloseable {
     }
 
     HttpWorker choose(HttpWorker current, RequestHead head, Application.Work work) {
-        boolean isSmall = head.contentLength() < SMALL_BODY_BYTES && !head.isChunked() && head.contentEncoding() == null;
-        if (isSmall && work != Application.Work.OTHER && (MODE.equals("loop") || (MODE.equals("spare") && spareTime.isLeft()))) {
+        boolean isSmall =
+                head.contentLength() < SMALL_BODY_BYTES && !head.isChunked() && head.contentEncoding() == null;
+        if (isSmall && work != Application.Work.OTHER) {
             return onLoop;
         }
         return current.equals(onLoop) ? workerOf(group.next()) : current;

@@ -1,15 +1,16 @@
 package io.idgraph.server.http;
 
-import io.idgraph.wire.ByteWriter;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.idgraph.platform.system.SystemLoop;
+import io.idgraph.wire.ByteWriter;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
+import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Queue;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 
 /**
  * What the connections of one thread share. One sweep checks all their deadlines, and its count serves as their clock.
@@ -27,6 +28,8 @@ final class HttpWorker {
     private final Set<HttpConnection> connections = new HashSet<>();
     private final FairQueue queue;
     private final ByteWriter scratch = new ByteWriter();
+    private final Queue<Runnable> flushes = new ArrayDeque<>();
+    private final Runnable flushAll = this::flushAll;
     private long millis;
     private long refusalsDueAt = System.nanoTime();
 
@@ -60,8 +63,17 @@ final class HttpWorker {
     long refusalDelayNanos(long bodyBytes) {
         long now = System.nanoTime();
         long delay = Math.clamp(refusalsDueAt - now, -REFUSAL_CREDIT_NANOS, REFUSAL_DELAY_NANOS_MAX);
-        refusalsDueAt = now + delay + NANOS_PER_REFUSAL + NANOS_PER_REFUSED_BYTE * Math.min(bodyBytes, Integer.MAX_VALUE);
+        refusalsDueAt =
+                now + delay + NANOS_PER_REFUSAL + NANOS_PER_REFUSED_BYTE * Math.min(bodyBytes, Integer.MAX_VALUE);
         return delay;
+    }
+
+    /** Answers that are sent in a row wake a client once, and their requests are served from warm caches. */
+    void flushSoon(Runnable flush) {
+        flushes.add(flush);
+        if (flushes.size() == 1) {
+            thread.execute(flushAll);
+        }
     }
 
     long millis() {
@@ -82,6 +94,12 @@ final class HttpWorker {
 
     void remove(HttpConnection connection) {
         connections.remove(connection);
+    }
+
+    private void flushAll() {
+        for (Runnable flush = flushes.poll(); flush != null; flush = flushes.poll()) {
+            flush.run();
+        }
     }
 
     private void sweep(long period) {

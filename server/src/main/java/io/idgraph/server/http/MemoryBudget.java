@@ -116,7 +116,7 @@ final class MemoryBudget {
             if (!other.equals(account.name) && !ended) {
                 long held = bytes;
                 set(0);
-setBacklog(0);
+                setBacklog(0);
                 Account opened = open(other, held);
                 close(account, 0);
                 account = opened;

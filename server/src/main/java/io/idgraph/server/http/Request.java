@@ -1,17 +1,9 @@
 package io.idgraph.server.http;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-
 import io.netty.channel.Channel;
-import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
-import io.netty.handler.codec.http.HttpRequest;
-import io.netty.handler.codec.http.HttpUtil;
-import io.netty.handler.codec.http.QueryStringDecoder;
 import io.netty.util.Attribute;
 import io.netty.util.AttributeKey;
-import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -132,8 +124,8 @@ public final class Request {
 
     public void answered(int status) {
         if (answerListener != null) {
-answerListener.accept(status);
-}
+            answerListener.accept(status);
+        }
     }
 
     public void setLabel(String label) {

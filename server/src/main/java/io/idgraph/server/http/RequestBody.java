@@ -1,7 +1,6 @@
 package io.idgraph.server.http;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.handler.codec.http.HttpHeaderNames;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -65,7 +64,7 @@ public final class RequestBody {
     }
 
     /** If it throws, it has taken nothing. */
-void append(ByteBuf content, int more) {
+    void append(ByteBuf content, int more) {
         makeRoom(more);
         content.readBytes(bytes, length, more);
         length += more;

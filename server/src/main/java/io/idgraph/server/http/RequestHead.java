@@ -67,7 +67,12 @@ final class RequestHead {
         headersStart = afterLineBreak(minor + 1);
         boolean repeated = previous != null
                 && Arrays.equals(
-                        bytes, headersStart, bytes.length, previous.bytes, previous.headersStart, previous.bytes.length);
+                        bytes,
+                        headersStart,
+                        bytes.length,
+                        previous.bytes,
+                        previous.headersStart,
+                        previous.bytes.length);
         headers = previous != null && repeated ? previous.headers : parseHeaders();
         require(!headers.chunked || (modern && headers.contentLength < 0));
     }

@@ -1,11 +1,7 @@
 package io.idgraph.server.http;
 
 import io.idgraph.wire.ByteWriter;
-import io.netty.handler.codec.http.DefaultHttpHeadersFactory;
-import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
-import io.netty.handler.codec.http.HttpHeaders;
-import io.netty.handler.codec.http.HttpHeadersFactory;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -18,7 +14,11 @@ import org.jspecify.annotations.Nullable;
  * @param rest null if the body is whole
  */
 public record Response(
-        HttpResponseStatus status, CharSequence contentType, String headers, ByteWriter body, @Nullable BodyStream rest) {
+        HttpResponseStatus status,
+        CharSequence contentType,
+        String headers,
+        ByteWriter body,
+        @Nullable BodyStream rest) {
     /** About a third of a millisecond's writing. */
     private static final int WHOLE_BYTES_MAX = 128 << 10;
 

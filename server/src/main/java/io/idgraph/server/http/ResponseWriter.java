@@ -1,26 +1,18 @@
 package io.idgraph.server.http;
 
-import io.netty.handler.codec.http.HttpMethod;
-import io.netty.handler.codec.http.HttpResponseStatus;
-import org.jspecify.annotations.Nullable;
-import com.fasterxml.jackson.core.io.NumberOutput;
-import static java.nio.charset.StandardCharsets.US_ASCII;
 import static io.netty.handler.codec.http.HttpHeaderValues.APPLICATION_JSON;
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import com.fasterxml.jackson.core.io.NumberOutput;
 import io.idgraph.rpc.Futures;
 import io.idgraph.wire.ByteWriter;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
-import io.netty.handler.codec.http.DefaultFullHttpResponse;
-import io.netty.handler.codec.http.DefaultHttpContent;
-import io.netty.handler.codec.http.DefaultHttpResponse;
-import io.netty.handler.codec.http.EmptyHttpHeaders;
-import io.netty.handler.codec.http.HttpHeaderNames;
-import io.netty.handler.codec.http.HttpHeaderValues;
-import io.netty.handler.codec.http.HttpRequest;
-import io.netty.handler.codec.http.HttpVersion;
-import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import org.jspecify.annotations.Nullable;
 
 /** Sends one response, whole or streamed. */
 final class ResponseWriter {
@@ -34,6 +26,9 @@ final class ResponseWriter {
 
         /** Runs the write at once, or later on the same thread. */
         void whenWritable(Runnable write);
+
+        /** Runs the flush at once, or together with others before the thread next waits. */
+        void flushSoon(Runnable flush);
 
         /** False means that the connection must be closed. */
         void done(boolean whole);
@@ -100,25 +95,32 @@ final class ResponseWriter {
     private void sendWhole(ByteWriter head, ByteWriter body, boolean reusable) {
         ChannelFuture sent;
         if (body.size() <= COPIED_BYTES_MAX) {
-            sent = channel.writeAndFlush(copyOf(head.raw(body.array(), 0, body.size())));
+            sent = channel.write(copyOf(head.raw(body.array(), 0, body.size())));
         } else {
             channel.write(copyOf(head));
-            sent = channel.writeAndFlush(wrap(body));
+            sent = channel.write(wrap(body));
         }
-        if (sent.isDone()) {
-            progress.done(sent.isSuccess() && reusable);
-        } else {
-            progress.sending(body.size(), 0);
-            sent.addListener(_ -> progress.done(sent.isSuccess() && reusable));
-        }
+        int bytes = body.size();
+        progress.flushSoon(() -> {
+            channel.flush();
+            if (sent.isDone()) {
+                progress.done(sent.isSuccess() && reusable);
+            } else {
+                progress.sending(bytes, 0);
+                sent.addListener(_ -> progress.done(sent.isSuccess() && reusable));
+            }
+        });
     }
 
     private void stream(ByteWriter part, BodyStream rest, boolean chunked) {
         sendPart(part, rest.heldBytes(), chunked).addListener(sent -> {
             if (sent.isSuccess()) {
                 progress.producing();
-                Futures.attempt(rest::next).whenCompleteAsync(
-                        (next, thrown) -> progress.whenWritable(() -> carryOn(thrown == null ? next.orElse(null) : null, thrown, rest, chunked)), channel.eventLoop());
+                Futures.attempt(rest::next)
+                        .whenCompleteAsync(
+                                (next, thrown) -> progress.whenWritable(() ->
+                                        carryOn(thrown == null ? next.orElse(null) : null, thrown, rest, chunked)),
+                                channel.eventLoop());
             } else {
                 rest.close();
                 progress.done(false);
@@ -137,7 +139,8 @@ final class ResponseWriter {
             sendPart(application.failure(thrown).body(), 0, chunked).addListener(_ -> progress.done(false));
         } else if (chunked) {
             progress.sending(0, 0);
-            channel.writeAndFlush(Unpooled.wrappedBuffer(LAST_CHUNK)).addListener(sent -> progress.done(sent.isSuccess()));
+            channel.writeAndFlush(Unpooled.wrappedBuffer(LAST_CHUNK))
+                    .addListener(sent -> progress.done(sent.isSuccess()));
         } else {
             progress.done(false);
         }
@@ -162,7 +165,9 @@ final class ResponseWriter {
     }
 
     private static byte[] openingOf(Response response) {
-        int status = APPLICATION_JSON.equals(response.contentType()) ? response.status().code() : 0;
+        int status = APPLICATION_JSON.contentEquals(response.contentType())
+                ? response.status().code()
+                : 0;
         return switch (status) {
             case 200 -> JSON_OK;
             case 404 -> JSON_NOT_FOUND;

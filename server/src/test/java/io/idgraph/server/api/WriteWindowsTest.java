@@ -46,16 +46,16 @@ class WriteWindowsTest {
     @Test
     void loneWritesThatKeepBeingRefusedShutTheWindowForLongerEachTime() {
         for (long pause : new long[] {4, 8, 16, 32, 64, 128, 256, 512, 1000, 1000}) {
-            windows.leave(windows.enter("t", 1), "out of memory");
+            windows.leave(windows.enter("t", 1, () -> true), "out of memory");
             millis += pause - 1;
             assertThatThrownBy(() -> windows.requireRoom("t")).hasMessage("out of memory");
             millis++;
             windows.requireRoom("t");
         }
         for (int i = 0; i < 20; i++) {
-            windows.leave(windows.enter("t", 1), null);
+            windows.leave(windows.enter("t", 1, () -> true), null);
         }
-        windows.leave(windows.enter("t", 1), "full");
+        windows.leave(windows.enter("t", 1, () -> true), "full");
         millis += 4;
         windows.requireRoom("t");
     }
@@ -65,7 +65,7 @@ class WriteWindowsTest {
         try {
             while (true) {
                 windows.requireRoom(tenant);
-                underWay.add(windows.enter(tenant, BODY_BYTES));
+                underWay.add(windows.enter(tenant, BODY_BYTES, () -> true));
             }
         } catch (HttpError refusal) {
             return underWay.size();

@@ -12,11 +12,6 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelInitializer;
-import io.netty.handler.codec.http.DefaultHttpRequest;
-import io.netty.handler.codec.http.DefaultLastHttpContent;
-import io.netty.handler.codec.http.HttpMethod;
-import io.netty.handler.codec.http.HttpResponseEncoder;
-import io.netty.handler.codec.http.HttpVersion;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -32,7 +27,7 @@ class HttpConnectionTest implements Application {
         ByteBuf body = request().writeZero(10);
         try (var peer = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
                 var loop = new SystemLoop();
-                var threads = new HttpThreads(loop, LIMITS, () -> 0)) {
+                var threads = new HttpThreads(loop, LIMITS)) {
             Channel channel = connect(peer, threads);
 
             channel.eventLoop()
@@ -49,8 +44,8 @@ class HttpConnectionTest implements Application {
 
     @Override
     public CompletableFuture<Admission> admit(Request request) {
-        return completedFuture(
-                new Admission("", true, Work.LOOKUP, 100, () -> completedFuture(Response.of("text/plain", new ByteWriter()))));
+        return completedFuture(new Admission(
+                "", true, Work.LOOKUP, 100, () -> completedFuture(Response.of("text/plain", new ByteWriter()))));
     }
 
     @Override
@@ -85,6 +80,7 @@ class HttpConnectionTest implements Application {
     }
 
     private static ByteBuf request() {
-        return Unpooled.buffer().writeBytes(RawClient.head("/", "Content-Length: 10").getBytes(US_ASCII));
+        return Unpooled.buffer()
+                .writeBytes(RawClient.head("/", "Content-Length: 10").getBytes(US_ASCII));
     }
 }

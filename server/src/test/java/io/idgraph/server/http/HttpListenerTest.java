@@ -1,6 +1,5 @@
 package io.idgraph.server.http;
 
-import java.util.Objects;
 import static io.idgraph.server.TestCluster.await;
 import static io.idgraph.server.http.RawClient.head;
 import static io.idgraph.server.http.RawClient.post;
@@ -22,6 +21,7 @@ import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -202,8 +202,10 @@ class HttpListenerTest implements Application {
             assertThat(client.read().body()).isEqualTo("b");
         }
         assertThat(client.readToEnd()).isEmpty();
-        assertThat(connect(PATIENT).send(post("/huge", "")).endOutput().readToEnd()).hasSizeGreaterThan(32 << 20);
-        assertThat(connect(PATIENT).send(post("/long", "")).endOutput().readToEnd()).endsWith("\r\n0\r\n\r\n");
+        assertThat(connect(PATIENT).send(post("/huge", "")).endOutput().readToEnd())
+                .hasSizeGreaterThan(32 << 20);
+        assertThat(connect(PATIENT).send(post("/long", "")).endOutput().readToEnd())
+                .endsWith("\r\n0\r\n\r\n");
         assertThat(connect(PATIENT)
                         .send(head("/echo", "Content-Length: 9") + "cut")
                         .endOutput()
@@ -330,10 +332,13 @@ class HttpListenerTest implements Application {
             if (request.path().equals("/denied")) {
                 throw new HttpError(401, "unauthorized", "no key");
             }
-            String account =
-                    Objects.requireNonNullElse(request.query().text("account"), "");
+            String account = Objects.requireNonNullElse(request.query().text("account"), "");
             return new Admission(
-                    account, true, request.query().raw().equals("slow") ? Work.OTHER : Work.LOOKUP, BODY_BYTES_MAX, () -> serve(request));
+                    account,
+                    true,
+                    request.query().raw().equals("slow") ? Work.OTHER : Work.LOOKUP,
+                    BODY_BYTES_MAX,
+                    () -> serve(request));
         });
     }
 

@@ -141,7 +141,8 @@ class RequestReadingTest {
                 break;
             }
             request.append(part instanceof HttpRequest head ? describe(head) : "");
-            request.append(part instanceof HttpContent content ? content.content().toString(ISO_8859_1) : "");
+            request.append(
+                    part instanceof HttpContent content ? content.content().toString(ISO_8859_1) : "");
             if (part instanceof LastHttpContent) {
                 read.add(request.toString());
                 request.setLength(0);
@@ -159,6 +160,7 @@ class RequestReadingTest {
 
     private static String describe(HttpRequest head) {
         return head.method() + " " + new QueryStringDecoder(head.uri()).rawPath() + " " + HttpUtil.isKeepAlive(head)
-                + " " + HttpUtil.is100ContinueExpected(head) + " " + head.headers().get("authorization") + " ";
+                + " " + HttpUtil.is100ContinueExpected(head) + " "
+                + head.headers().get("authorization") + " ";
     }
 }

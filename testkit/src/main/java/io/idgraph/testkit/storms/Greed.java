@@ -80,7 +80,9 @@ final class Greed {
         scene.report(Figure.of("refused", crowd.answers(status -> status != Response.OK && ALLOWED.contains(status))));
         scene.report(Figure.of("unavailable", crowd.answers(status -> status == Response.UNAVAILABLE)));
         scene.report(Figure.atMost(
-                "other_answers", crowd.answers(status -> !ALLOWED.contains(status) && status != Response.UNAVAILABLE), 0));
+                "other_answers",
+                crowd.answers(status -> !ALLOWED.contains(status) && status != Response.UNAVAILABLE),
+                0));
         scene.report(Figure.atMost("failed_probes", failedProbes.get(), 0));
     }
 
@@ -109,7 +111,8 @@ final class Greed {
         Demand polls = Demand.of(read, some(10_000), worst.get("changes?wait=30&after=" + position()));
         return List.of(
                 largestPages.but(Manner.NEVER_READS),
-                Demand.of(read, some(135), worst.lookups("long", LONGEST_VALUE, true)).but(Manner.NEVER_READS),
+                Demand.of(read, some(135), worst.lookups("long", LONGEST_VALUE, true))
+                        .but(Manner.NEVER_READS),
                 Demand.of(read, some(135), Request.export(tenant)).but(Manner.NEVER_READS),
                 Demand.of(newKey(tenantKeys, "write"), some(135), worst.heldPairs(940, LONGEST_VALUE))
                         .but(Manner.NEVER_FINISHES),
@@ -152,7 +155,6 @@ final class Greed {
     private void press(List<Demand> demands) throws IOException {
         Duration time = scene.strength().overload().dividedBy(3);
         Request change = worst.chain("waking" + random.nextInt(), 0, 1, USUAL_VALUE);
-        System.err.println(java.time.LocalTime.now().toString().substring(0, 8) + " DBG " + demands.stream().map(d -> d.connections() + " " + d.manner() + " " + d.requests().get().toString().replaceAll(".*/(\\w+.{0,25}).*", "$1")).toList()); // DEBUG
         var waker = new Workers();
         waker.start(() -> {
             LockSupport.parkNanos(time.toNanos() / 2);

@@ -76,8 +76,8 @@ final class Scene {
     }
 
     long seed() {
-return seed;
-}
+        return seed;
+    }
 
     Population population() {
         return population;

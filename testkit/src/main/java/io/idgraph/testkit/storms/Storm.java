@@ -60,7 +60,7 @@ public enum Storm {
             case DENSE -> new Cuts(scene, Shape.DENSE).inHalf();
             case SHATTER -> new Cuts(scene, Shape.STARS).toPieces();
             case OVERLOAD -> new Overload(scene).play();
-case GREED -> new Greed(scene).play();
+            case GREED -> new Greed(scene).play();
         }
     }
 }

@@ -52,7 +52,8 @@ public final class StormRunner {
                 listener.andThen(figures::add));
         storm.play(scene);
         if (!servers.pids().isEmpty()) {
-            scene.report(Figure.atMost("node_peak_resident_mib", servers.peakResidentBytes() >> 20, storm.nodeMebibytes()));
+            scene.report(
+                    Figure.atMost("node_peak_resident_mib", servers.peakResidentBytes() >> 20, storm.nodeMebibytes()));
         }
         return new Report(figures, violations);
     }

@@ -43,7 +43,10 @@ final class WorstRequests {
     Request chain(String profile, int first, int links, int valueBytes) {
         return events(
                 links,
-                i -> event("link", "", List.of(member(profile, first + i, valueBytes), member(profile, first + i + 1L, valueBytes))));
+                i -> event(
+                        "link",
+                        "",
+                        List.of(member(profile, first + i, valueBytes), member(profile, first + i + 1L, valueBytes))));
     }
 
     /** Every two logins of an event are a pair that is held. */
@@ -78,7 +81,8 @@ final class WorstRequests {
 
     Request lookupsOfManyTenants(String profile, int valueBytes, boolean members) {
         String body = IntStream.range(0, LOOKUPS_MAX)
-                .mapToObj(i -> "{\"tenant\":\"" + tenant + "\",\"identifier\":\"" + member(profile, i, valueBytes) + "\"}")
+                .mapToObj(i ->
+                        "{\"tenant\":\"" + tenant + "\",\"identifier\":\"" + member(profile, i, valueBytes) + "\"}")
                 .collect(joining(",", "{\"members\":" + members + ",\"lookups\":[", "]}"));
         return new Request("POST", "/v1/resolve", body.getBytes(UTF_8));
     }
@@ -106,6 +110,7 @@ final class WorstRequests {
 
     private Request events(int count, IntFunction<String> event) {
         return Request.events(
-                tenant, IntStream.range(0, count).mapToObj(event).collect(joining("\n")).getBytes(UTF_8));
+                tenant,
+                IntStream.range(0, count).mapToObj(event).collect(joining("\n")).getBytes(UTF_8));
     }
 }
