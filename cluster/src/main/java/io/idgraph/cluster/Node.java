@@ -146,6 +146,10 @@ public final class Node {
         return control.problems();
     }
 
+    public long lookupsWaited() {
+        return gateway.lookupsWaited();
+    }
+
     public Replicas replicas() {
         return replicas;
     }

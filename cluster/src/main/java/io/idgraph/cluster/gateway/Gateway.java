@@ -48,6 +48,7 @@ public final class Gateway implements IdentityService {
     private final Recovery recovery;
     private final Readers readers;
     private final Map<Integer, String> fixedSpellings = new ConcurrentHashMap<>();
+    private long lookupsWaited;
 
     public Gateway(
             Loop loop,
@@ -128,7 +129,14 @@ public final class Gateway implements IdentityService {
             return read(tenant, Query.resolve(identifiers, true), atLeast, timeoutMillis);
         }
         directory.countLookup(tenant.id());
-        return readers.of(tenant).lookUp(identifiers, atLeast, deadlineWithin(timeoutMillis));
+        var found = readers.of(tenant).lookUp(identifiers, atLeast, deadlineWithin(timeoutMillis));
+        lookupsWaited += atLeast != LATEST && !found.isDone() ? 1 : 0;
+        return found;
+    }
+
+    /** How many lookups with a least position, and without members, this node could not answer by itself at once. */
+    public long lookupsWaited() {
+        return lookupsWaited;
     }
 
     @Override
