@@ -159,7 +159,9 @@ public final class NodeProcess implements AutoCloseable {
         NodeGauges.register(metrics, node, listener);
         metrics.counter("idgraph.peer.messages", "Messages from other nodes", network::messagesReceived);
         metrics.counter(
-                "idgraph.lookups.waited", "Lookups with at_least that needed another node or a wait", node::lookupsWaited);
+                "idgraph.lookups.waited",
+                "Lookups with at_least that needed another node or a wait",
+                node::lookupsWaited);
         metrics.counter("idgraph.disk.syncs", "Syncs of the log and other files", platformDisk::syncs);
         loop.execute(() -> node.reportProblems(network::problems));
         if (options.https() || !options.peer().getAddress().isLoopbackAddress()) {

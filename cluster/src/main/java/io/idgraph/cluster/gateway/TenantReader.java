@@ -39,6 +39,9 @@ final class TenantReader {
     private final SharedViews sharedViews;
     private final LocalLookups local;
 
+    /** Saves a search of the directory, whose cache misses cost as much as the lookup's own. */
+    private int likelyHome;
+
     TenantReader(Readers.Context context, TenantEntry tenant) {
         this.tenant = tenant;
         loop = context.loop();
@@ -103,7 +106,12 @@ final class TenantReader {
 
     private @Nullable Resolution lookUpHere(List<Identifier> identifiers, long atLeast) {
         if (views.furthest() == null) {
-            return local.inHome(router.lastKnown(tenant).shard(), identifiers, atLeast);
+            Resolution here = local.inHome(likelyHome, identifiers, atLeast);
+            if (here != null) {
+                return here;
+            }
+            likelyHome = router.lastKnown(tenant).shard();
+            return local.inHome(likelyHome, identifiers, atLeast);
         }
         ReadPoint point = knownPoint(atLeast);
         return point == null ? null : local.inSlices(point, identifiers);
