@@ -17,6 +17,7 @@ import io.idgraph.server.intake.MixedLookupRequest.Lookup;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -34,6 +35,7 @@ final class MixedLookups {
     private final List<Lookup> lookups;
     private final boolean members;
     private final long timeoutMillis;
+    private final Map<String, Normaliser> normalisers = new HashMap<>();
 
     // Filled in on the request's thread, as tenants answer.
     private final LookupResults.Result[] results;
@@ -79,7 +81,7 @@ final class MixedLookups {
     }
 
     private CompletableFuture<Void> read(Tenant tenant, IntArrayList places) {
-        Normaliser normaliser = tenant.normaliser();
+        Normaliser normaliser = normalisers.computeIfAbsent(tenant.spellingCode(), _ -> tenant.normaliser());
         List<@Nullable Identifier> asked = new ArrayList<>(places.size());
         long atLeast = 0;
         for (int i = 0; i < places.size(); i++) {

@@ -7,6 +7,8 @@ import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.identifier.Normaliser;
 import io.idgraph.graph.identifier.Spelling;
 import io.idgraph.server.http.Response;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Function;
@@ -17,15 +19,22 @@ record Tenants(IdentityService service, Administration administration) {
 
     /** A tenant, with the code of its {@link Spelling}. */
     record Tenant(TenantEntry entry, String spellingCode) {
+        /** By spelling. A new one for each lookup would be nearly half of all that the lookup allocates. */
+        private static final ThreadLocal<Map<String, Normaliser>> NORMALISERS = ThreadLocal.withInitial(HashMap::new);
+
         Spelling spelling() {
             return Spelling.of(spellingCode);
         }
 
         Identifier identifier(Call call, String parameter) {
             byte[] text = call.requiredBytes(parameter);
-            return normaliser().parse(text, 0, text.length);
+            return NORMALISERS
+                    .get()
+                    .computeIfAbsent(spellingCode, _ -> normaliser())
+                    .parse(text, 0, text.length);
         }
 
+        /** A new one, for a body: it would keep the body's array alive. */
         Normaliser normaliser() {
             return Normaliser.of(spelling());
         }
