@@ -7,6 +7,7 @@ import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.result.Outcomes;
 import io.idgraph.platform.Beat;
 import io.idgraph.rpc.Failure;
+import io.idgraph.rpc.Futures;
 import io.idgraph.rpc.GroupCalls;
 import io.idgraph.rpc.Method;
 import io.idgraph.rpc.ServiceException;
@@ -18,7 +19,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
-/** Gets batches to their tenants' homes. The small ones of one beat share a {@link MixedBatch} for each shard. */
+/**
+ * Gets batches to their tenants' homes. A tenant's small batches of one beat are joined, and those of one-shard tenants
+ * share a {@link MixedBatch} for each shard.
+ */
 final class EventSender {
     /** Above this a batch's own call costs little beside it, and its tenant's queue keeps it from delaying others. */
     private static final int PART_BYTES_MAX = 16 << 10;
@@ -31,7 +35,8 @@ final class EventSender {
     private final GroupCalls groups;
     private final RequestIds idsByTenant;
     private final RequestIds idsByShard;
-    private final Int2ObjectMap<Gathering> gathering = new Int2ObjectLinkedOpenHashMap<>();
+    private final Int2ObjectMap<Gathering> byTenant = new Int2ObjectLinkedOpenHashMap<>();
+    private boolean isSendDue;
 
     EventSender(Beat beat, HomeRouter router, GroupCalls groups, RequestIds idsByTenant, RequestIds idsByShard) {
         this.beat = beat;
@@ -45,10 +50,8 @@ final class EventSender {
         var write = new Outgoing(tenant, spelling, batch, deadline, new CompletableFuture<>());
         beat.countWrites(1);
         // Retractions go alone, since their tenant's queue puts them first.
-        if (tenant.isMeantToBeWhole() && batch.hasLinks() && batch.byteSize() <= PART_BYTES_MAX) {
+        if (batch.hasLinks() && batch.byteSize() <= PART_BYTES_MAX) {
             gather(write);
-        } else if (batch.byteSize() <= PART_BYTES_MAX && beat.periodMillis() > 0) {
-            beat.at(Beat.Step.GATHER, () -> sendAlone(write));
         } else {
             sendAlone(write);
         }
@@ -56,22 +59,61 @@ final class EventSender {
     }
 
     private void gather(Outgoing write) {
-        if (gathering.isEmpty()) {
+        if (!isSendDue) {
+            isSendDue = true;
             beat.at(Beat.Step.GATHER, this::sendGathered);
         }
-        int shard = router.lastKnown(write.tenant).shard();
-        Gathering forShard = gathering.computeIfAbsent(shard, _ -> new Gathering());
-        forShard.writes.add(write);
-        forShard.bytes += write.batch.byteSize();
-        if (forShard.bytes >= MIXED_BYTES_WANTED) {
-            sendMixed(shard, gathering.remove(shard).writes);
+        Gathering earlier = byTenant.computeIfAbsent(write.tenant.id(), _ -> new Gathering());
+        boolean fits = earlier.bytes + write.batch.byteSize() <= PART_BYTES_MAX;
+        if (!earlier.writes.isEmpty()
+                && !(fits && earlier.writes.getFirst().spelling.equals(write.spelling))) {
+            sendAlone(joined(earlier.take()));
         }
+        earlier.add(write);
     }
 
     private void sendGathered() {
-        var due = new Int2ObjectLinkedOpenHashMap<>(gathering);
-        gathering.clear();
-        due.int2ObjectEntrySet().forEach(each -> sendMixed(each.getIntKey(), each.getValue().writes));
+        isSendDue = false;
+        List<Gathering> due = List.copyOf(byTenant.values());
+        byTenant.clear();
+        Int2ObjectMap<Gathering> byShard = new Int2ObjectLinkedOpenHashMap<>();
+        for (Gathering ofTenant : due) {
+            Outgoing write = joined(ofTenant.writes);
+            if (!write.tenant.isMeantToBeWhole()) {
+                sendAlone(write);
+                continue;
+            }
+            int shard = router.lastKnown(write.tenant).shard();
+            Gathering forShard = byShard.computeIfAbsent(shard, _ -> new Gathering());
+            if (forShard.bytes >= MIXED_BYTES_WANTED) {
+                sendMixed(shard, forShard.take());
+            }
+            forShard.add(write);
+        }
+        byShard.int2ObjectEntrySet().forEach(each -> sendMixed(each.getIntKey(), each.getValue().writes));
+    }
+
+    /** One tenant's writes as one, whose end is theirs. */
+    private static Outgoing joined(List<Outgoing> writes) {
+        Outgoing first = writes.getFirst();
+        if (writes.size() == 1) {
+            return first;
+        }
+        var all = new CompletableFuture<Outcomes>();
+        Futures.whenDone(all, (outcomes, thrown) -> {
+            int from = 0;
+            for (Outgoing write : writes) {
+                if (thrown != null) {
+                    write.result.completeExceptionally(thrown);
+                } else {
+                    write.result.complete(outcomes.slice(from, from + write.batch.count()));
+                }
+                from += write.batch.count();
+            }
+        });
+        EventBatch batch =
+                EventBatch.concat(writes.stream().map(Outgoing::batch).toList());
+        return new Outgoing(first.tenant, first.spelling, batch, first.deadline, all);
     }
 
     private void sendMixed(int shard, List<Outgoing> writes) {
@@ -129,7 +171,19 @@ final class EventSender {
             TenantEntry tenant, String spelling, EventBatch batch, long deadline, CompletableFuture<Outcomes> result) {}
 
     private static final class Gathering {
-        final List<Outgoing> writes = new ArrayList<>();
+        List<Outgoing> writes = new ArrayList<>(1);
         int bytes;
+
+        void add(Outgoing write) {
+            writes.add(write);
+            bytes += write.batch.byteSize();
+        }
+
+        List<Outgoing> take() {
+            List<Outgoing> taken = writes;
+            writes = new ArrayList<>();
+            bytes = 0;
+            return taken;
+        }
     }
 }

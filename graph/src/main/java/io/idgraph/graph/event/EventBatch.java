@@ -128,6 +128,15 @@ public final class EventBatch {
                 .array());
     }
 
+    public static EventBatch concat(List<EventBatch> batches) {
+        var out = new ByteWriter(batches.stream().mapToInt(EventBatch::byteSize).sum())
+                .i32(header(
+                        batches.stream().mapToInt(EventBatch::count).sum(),
+                        batches.stream().anyMatch(EventBatch::hasLinks)));
+        batches.forEach(batch -> out.raw(batch.bytes, batch.offset + HEADER_BYTES, batch.length - HEADER_BYTES));
+        return new EventBatch(out.array(), 0, out.size());
+    }
+
     public List<Event> events() {
         List<Event> events = new ArrayList<>(count());
         for (EventCursor cursor = cursor(); cursor.next(); ) {

@@ -62,6 +62,22 @@ public final class Outcomes {
         return count;
     }
 
+    /** A copy of the outcomes from {@code from} up to, but without, {@code to}. */
+    public Outcomes slice(int from, int to) {
+        var out = new ByteWriter();
+        for (int event = from; event < to; event++) {
+            int start = index().offsets[event];
+            var end = new ByteReader(bytes, start + 1, bytes.length - start - 1);
+            if (status(event) == Status.HELD) {
+                end.skip(end.count());
+            }
+            out.varint(position(event))
+                    .raw(bytes, start, end.position() - start)
+                    .u8(END_OF_RUN);
+        }
+        return new Outcomes(to - from, out.toBytes());
+    }
+
     public long position(int event) {
         return index().positions[event];
     }
