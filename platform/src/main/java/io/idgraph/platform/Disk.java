@@ -1,5 +1,6 @@
 package io.idgraph.platform;
 
+import org.jspecify.annotations.Nullable;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -28,6 +29,12 @@ public interface Disk {
 
     CompletableFuture<Void> syncDirectory();
 
+    /**
+     * Runs calls that may block, such as reads and writes of an open file, on another thread. They must touch nothing
+     * that the loop changes meanwhile. Closing the file makes them fail.
+     */
+    <T> CompletableFuture<T> offLoop(Blocking<T> calls);
+
     long freeBytes();
 
     /**
@@ -44,4 +51,9 @@ public interface Disk {
 
     /** All zeros if there is none. */
     byte[] lastNote();
+
+    /** Calls of a disk. */
+    interface Blocking<T> {
+        T call() throws IOException;
+    }
 }

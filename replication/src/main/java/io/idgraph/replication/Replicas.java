@@ -39,8 +39,14 @@ public interface Replicas {
      */
     void acceptLoss(Collection<String> gone);
 
-    /** True from the start until the log is read, and each state machine has what this disk knew to be committed. */
+    /**
+     * True from the start until each state machine has what this disk knew to be committed. When peers are starting
+     * too, so that this node must lead, it ends once every group that is still loading here has a leader elsewhere.
+     */
     boolean isLoading();
+
+    /** Whether this replica's state is still being built from its own disk. */
+    boolean isLoading(int id);
 
     /**
      * Hands each group that this node leads to a voter that has caught up, as soon as there is one, and never stands for

@@ -8,6 +8,11 @@ public interface StateMachine {
     @Nullable
     Object apply(byte[] entry);
 
+    /** Whether it has put off some of the work of entries that it took. A replica that is far behind waits for that. */
+    default boolean hasBacklog() {
+        return false;
+    }
+
     /** The state as of the entries applied so far. Later entries are applied while it is being read. */
     Snapshot snapshot();
 

@@ -194,6 +194,11 @@ public final class Drive {
                 () -> outcome.finish(world.chance(syncFailureChance) ? new IOException("Input/output error") : null));
     }
 
+    /** Reads and writes mostly meet the page cache, so they take a fraction of a sync. */
+    void afterAccessDelay(Runnable access) {
+        world.at(world.nanos() + world.random().nextLong(syncMicrosMax / 8 + 1L) * 1_000, access);
+    }
+
     interface SyncOutcome {
         void finish(@Nullable IOException failure);
     }

@@ -69,6 +69,19 @@ final class SimulatedDisk implements Disk {
     }
 
     @Override
+    public <T> CompletableFuture<T> offLoop(Blocking<T> calls) {
+        CompletableFuture<T> done = new CompletableFuture<>();
+        drive.afterAccessDelay(() -> loop.execute(() -> {
+            try {
+                done.complete(calls.call());
+            } catch (IOException failure) {
+                done.completeExceptionally(failure);
+            }
+        }));
+        return done;
+    }
+
+    @Override
     public long freeBytes() {
         return drive.freeBytes();
     }

@@ -111,9 +111,10 @@ public final class LocalCluster implements AutoCloseable {
 
     /** Waits until each of these nodes has joined and sees a leader for every shard. */
     public void awaitServing(List<Integer> nodes) throws IOException {
-        long deadline = System.nanoTime() + START_TIMEOUT.toNanos();
+        long began = System.nanoTime();
+        long deadline = began + START_TIMEOUT.toNanos();
         for (int node : nodes) {
-            Readiness readiness = new Readiness(url(node), ClusterDirectory.nodeId(node), node >= firstNew, adminKey());
+            Readiness readiness = new Readiness(url(node), ClusterDirectory.nodeId(node), node >= firstNew, adminKey(), began);
             for (var obstacle = readiness.obstacle(); obstacle.isPresent(); obstacle = readiness.obstacle()) {
                 requireRunning(nodes);
                 if (System.nanoTime() - deadline > 0) {

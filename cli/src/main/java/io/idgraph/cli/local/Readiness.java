@@ -1,5 +1,6 @@
 package io.idgraph.cli.local;
 
+import io.idgraph.client.Request;
 import io.idgraph.client.ClusterInfo;
 import io.idgraph.client.IdgraphClient;
 import io.idgraph.client.IdgraphException;
@@ -11,17 +12,18 @@ import java.util.Optional;
 /** Asks one node whether it and its cluster serve. */
 final class Readiness {
     /** A recovering node already serves through its peers, and may have much to copy. */
-    private static final Duration RECOVERY_WAIT = Duration.ofSeconds(20);
+    private static final Duration RECOVERY_WAIT = Duration.ofSeconds(5);
 
     private static final String NO_MEMBER = "not a member";
 
     private final IdgraphClient client;
     private final String nodeId;
     private final boolean isNew;
-    private final long began = System.nanoTime();
+    private final long began;
 
     /** A node that is not new and is no member has been decommissioned, and will never join. */
-    Readiness(URI url, String nodeId, boolean isNew, String adminKey) {
+    Readiness(URI url, String nodeId, boolean isNew, String adminKey, long beganNanos) {
+        this.began = beganNanos;
         this.client = IdgraphClient.builder(List.of(url), adminKey)
                 .routeToLeaders(false)
                 .retryFor(Duration.ZERO)
@@ -51,10 +53,19 @@ final class Readiness {
                 .findFirst();
     }
 
+    private boolean isReady() {
+        try {
+            client.call(Request.get("readyz"));
+            return true;
+        } catch (IdgraphException notYet) {
+            return false;
+        }
+    }
+
     private boolean isServing(String state) {
         return switch (state) {
             case "up", "draining" -> true;
-            case "recovering" -> System.nanoTime() - began > RECOVERY_WAIT.toNanos();
+            case "recovering" -> System.nanoTime() - began > RECOVERY_WAIT.toNanos() && isReady();
             case NO_MEMBER -> !isNew;
             default -> false;
         };

@@ -13,16 +13,15 @@ final class Block {
 
     private final ScratchFile scratch;
     private final Int2LongOpenHashMap lastPositions = new Int2LongOpenHashMap(2);
-    private @Nullable ByteWriter inMemory;
+    private @Nullable ByteWriter inMemory ;
     private ScratchFile.@Nullable Extent onDisk;
     private long weight;
+    private boolean isFreed;
 
-    /** Takes over the previous block's buffer if that can go to disk. */
-    Block(ScratchFile scratch, @Nullable Block previous) {
+    Block(ScratchFile scratch, boolean isFirst) {
+        // A history that has filled one block will fill the next.
+        inMemory = isFirst ? new ByteWriter() : new ByteWriter(BYTES_WANTED);
         this.scratch = scratch;
-        ByteWriter spare = previous == null ? null : previous.moveToDisk();
-        inMemory = spare != null && spare.array().length <= 2 * BYTES_WANTED ? spare : new ByteWriter();
-        inMemory.resize(0);
     }
 
     boolean hasRoomFor(HistoryRecord record) {
@@ -50,18 +49,21 @@ final class Block {
     }
 
     void free() {
+        isFreed = true;
         if (onDisk != null) {
             scratch.free(onDisk);
         }
     }
 
-    private @Nullable ByteWriter moveToDisk() {
+    /** For a block that takes no more records. It stays in memory until the disk has it, or if that fails. */
+    void moveToDisk() {
         ByteWriter buffer = Objects.requireNonNull(inMemory);
-        onDisk = scratch.write(buffer.array(), buffer.size());
-        if (onDisk == null) {
-            return null;
-        }
-        inMemory = null;
-        return buffer;
+        scratch.write(buffer.array(), buffer.size(), extent -> {
+            onDisk = extent;
+            inMemory = null;
+            if (isFreed) {
+                scratch.free(extent);
+            }
+        });
     }
 }

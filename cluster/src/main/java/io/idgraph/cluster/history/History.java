@@ -34,7 +34,10 @@ public final class History {
         Block last = blocks.peekLast();
         if (last == null || !last.hasRoomFor(record)) {
             dropOldBlocks();
-            last = new Block(scratch, last);
+            if (last != null) {
+                last.moveToDisk();
+            }
+            last = new Block(scratch, last == null);
             blocks.add(last);
         }
         last.add(record);

@@ -1,5 +1,7 @@
 package io.idgraph.cluster.history;
 
+import io.idgraph.rpc.Futures;
+import java.util.Optional;
 import io.idgraph.platform.Disk;
 import io.idgraph.platform.DiskFile;
 import io.idgraph.wire.Checksum;
@@ -17,32 +19,52 @@ public final class ScratchFile {
     static final int SLOT_BYTES = 64 << 10;
     private static final String NAME = "scratch-history";
 
+    private static final int WRITES_UNDER_WAY_MAX = 32;
+
+    private final Disk disk;
     private final DiskFile file;
     private final Consumer<RuntimeException> stopNode;
     private final IntArrayList freeSlots = new IntArrayList();
     private int slotCount;
+    private int writesUnderWay;
 
     /** Damage cannot be repaired in place, so it goes to {@code stopNode}; a restart rebuilds the file. */
     public ScratchFile(Disk disk, Consumer<RuntimeException> stopNode) throws IOException {
         disk.delete(NAME);
+        this.disk = disk;
         this.file = disk.open(NAME);
         this.stopNode = stopNode;
     }
 
-    /** Null if the disk will not take the bytes. */
-    @Nullable
-    Extent write(byte[] bytes, int length) {
+    /**
+     * Calls back, perhaps at once, unless the disk will not take the bytes. They must not change until then. The loop
+     * waits for the disk only when too much is waiting in memory.
+     */
+    void write(byte[] bytes, int length, Consumer<Extent> whenWritten) {
         int[] slots = new int[Math.ceilDiv(length, SLOT_BYTES)];
         for (int i = 0; i < slots.length; i++) {
             slots[i] = freeSlots.isEmpty() ? slotCount++ : freeSlots.popInt();
         }
+        Consumer<Optional<Extent>> finish = written ->
+                written.ifPresentOrElse(whenWritten, () -> freeSlots.addElements(freeSlots.size(), slots));
+        if (writesUnderWay >= WRITES_UNDER_WAY_MAX) {
+            finish.accept(tryWrite(slots, bytes, length));
+            return;
+        }
+        writesUnderWay++;
+        Futures.onSuccess(disk.offLoop(() -> tryWrite(slots, bytes, length)), written -> {
+            writesUnderWay--;
+            finish.accept(written);
+        });
+    }
+
+    private Optional<Extent> tryWrite(int[] slots, byte[] bytes, int length) {
         var extent = new Extent(slots, length, Checksum.of(bytes, 0, length));
         try {
             transfer(extent, bytes, file::write);
-            return extent;
+            return Optional.of(extent);
         } catch (IOException e) {
-            free(extent);
-            return null;
+            return Optional.empty();
         }
     }
 

@@ -194,6 +194,11 @@ public final class Shard implements StateMachine {
     }
 
     @Override
+    public boolean hasBacklog() {
+        return tenants.values().stream().anyMatch(TenantReplica::hasWork);
+    }
+
+    @Override
     public long replayBytes() {
         return (histories.work() - workAtSnapshot) * LOG_BYTES_PER_WORK_UNIT;
     }

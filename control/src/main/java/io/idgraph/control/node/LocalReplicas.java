@@ -71,9 +71,9 @@ public final class LocalReplicas {
         return replicas.isLoading();
     }
 
-    /** Whether each shard that is to stay here is at most this far behind its leader. */
+    /** Whether each shard that is to stay here is at most this far behind its leader, or loads while that serves. */
     boolean allWithin(long millis) {
-        return keptShards().allMatch(shard -> isWithin(shard, millis));
+        return keptShards().allMatch(shard -> isWithin(shard, millis) || replicas.isLoading(shard.id()));
     }
 
     /** Whether one is, or there is none. */

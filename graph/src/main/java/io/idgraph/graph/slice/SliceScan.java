@@ -17,11 +17,11 @@ import org.jspecify.annotations.Nullable;
  * kept in the pool, where it counts against the node's memory like any other data.
  */
 final class SliceScan implements Scan, WriteWatcher {
-    private static final int CHUNK_BYTES = 256 << 10;
+    private static final int CHUNK_BYTES = 64 << 10;
     private static final int PIECE_BYTES = 8 << 10;
-    private static final int INDEX_KEYS_PER_STEP = 1 << 14;
-    private static final int RECORDS_PER_STEP = 1 << 12;
-    private static final int WORTH_ANNOUNCING = 1 << 10;
+    private static final int INDEX_KEYS_PER_STEP = 1 << 12;
+    private static final int RECORDS_PER_STEP = 1 << 9;
+    private static final int WORTH_ANNOUNCING = 1 << 7;
     private static final Table[] TABLES = Table.values();
 
     private final Store store;

@@ -16,7 +16,7 @@ final class ChannelFile implements DiskFile {
     private final FileChannel channel;
     private final DiskThreads threads;
     private int syncsRunning;
-    private boolean closed;
+    private volatile boolean closed;
 
     ChannelFile(FileChannel channel, DiskThreads threads) {
         this.channel = channel;

@@ -1,5 +1,8 @@
 package io.idgraph.platform.system;
 
+import java.util.concurrent.atomic.AtomicReference;
+import io.idgraph.platform.Disk;
+import org.jspecify.annotations.Nullable;
 import io.idgraph.platform.Loop;
 import java.io.Closeable;
 import java.io.IOException;
@@ -23,19 +26,34 @@ final class DiskThreads implements AutoCloseable {
         this.loop = loop;
     }
 
-    /** The future completes on the loop. */
+    /** For work that ends in a sync. The future completes on the loop. */
     CompletableFuture<Void> run(Work work) {
         runs++;
         CompletableFuture<Void> done = new CompletableFuture<>();
+        start(work, done, () -> done.complete(null));
+        return done;
+    }
+
+    <T> CompletableFuture<T> call(Disk.Blocking<T> calls) {
+        CompletableFuture<T> done = new CompletableFuture<>();
+        AtomicReference<T> result = new AtomicReference<>();
+        start(() -> result.set(calls.call()), done, () -> done.complete(result.get()));
+        return done;
+    }
+
+    private void start(Work work, CompletableFuture<?> done, Runnable complete) {
         threads.execute(() -> {
             try {
                 work.run();
-                loop.execute(() -> done.complete(null));
+                loop.execute(complete);
             } catch (IOException failure) {
                 loop.execute(() -> done.completeExceptionally(failure));
+            } catch (RuntimeException bug) {
+                loop.execute(() -> {
+                    throw bug;
+                });
             }
         });
-        return done;
     }
 
     long runs() {

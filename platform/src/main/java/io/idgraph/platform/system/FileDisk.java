@@ -81,6 +81,11 @@ public final class FileDisk implements Disk, AutoCloseable {
     }
 
     @Override
+    public <T> CompletableFuture<T> offLoop(Blocking<T> calls) {
+        return threads.call(calls);
+    }
+
+    @Override
     public long freeBytes() {
         return directory.toFile().getUsableSpace();
     }

@@ -5,11 +5,11 @@ import io.idgraph.replication.log.GroupStore;
 import io.idgraph.replication.model.CommitPoint;
 import io.idgraph.replication.node.NodeContext;
 
-/** Writes one checkpoint in steps, resting between them so that it takes a fifth of the loop, or half if urgent. */
+/** Writes one checkpoint in steps, resting between them so that it takes a fifth of the loop, or a third if urgent. */
 final class CheckpointJob {
-    private static final int STEP_BYTES = 256 << 10;
+    private static final int FRAME_BYTES = 256 << 10;
     private static final int STEP_CHUNKS = 256;
-    private static final long STEP_NANOS = 1_000_000;
+    private static final long STEP_NANOS = 500_000;
     private static final long NANOS_PER_MILLI = 1_000_000;
 
     /** A node that is 70% busy must still keep up. */
@@ -59,10 +59,14 @@ final class CheckpointJob {
             }
         } while (snapshotOpen
                 && ++chunks < STEP_CHUNKS
-                && writer.frameBytes() < STEP_BYTES
+                && writer.frameBytes() < FRAME_BYTES
                 && context.loop().nanoTime() - started < STEP_NANOS);
-        writer.writeFrame(snapshotOpen ? this::rest : this::finish);
         owedNanos += restPerWork * (context.loop().nanoTime() - started);
+        if (snapshotOpen && chunks < STEP_CHUNKS && writer.frameBytes() < FRAME_BYTES) {
+            rest();
+        } else {
+            writer.writeFrame(snapshotOpen ? this::rest : this::finish);
+        }
     }
 
     private void rest() {

@@ -13,6 +13,10 @@ public interface CheckpointOwner {
     /** The last entry that the state machine has applied. */
     CommitPoint appliedPosition();
 
+    /** The node believed to lead. */
+    @Nullable
+    String leader();
+
     /** The least that any follower still in touch has of this leader's log. */
     long slowestMatchIndex();
 

@@ -52,20 +52,10 @@ final class CheckpointServer {
             }
             Download download = downloads.get(node);
             if (download != null && download.reader().fileId() == fetch.fileId()) {
-                byte[] frame = download.reader().readFrame(fetch.offset());
-                send(
-                        node,
-                        download.reader(),
-                        fetch.offset(),
-                        CheckpointReader.offsetAfter(fetch.offset(), frame),
-                        frame);
+                sendFrame(node, download.reader(), fetch.offset());
             }
         } catch (IOException e) {
-            LOG.warn("Cannot read the checkpoint of group {}: {}", store.id(), e.toString());
-            end(node);
-            if (e instanceof CorruptFileException) {
-                store.checkpointDamaged();
-            }
+            failed(node, e);
         }
     }
 
@@ -76,6 +66,36 @@ final class CheckpointServer {
                 .map(Map.Entry::getKey)
                 .toList()
                 .forEach(this::end);
+    }
+
+    private void sendFrame(String node, CheckpointReader reader, long offset) {
+        context.store()
+                .io()
+                .run(
+                        () -> reader.readFrame(offset),
+                        frame -> {
+                            if (isServing(node, reader)) {
+                                send(node, reader, offset, CheckpointReader.offsetAfter(offset, frame), frame);
+                            }
+                        },
+                        failure -> {
+                            if (isServing(node, reader)) {
+                                failed(node, failure);
+                            }
+                        });
+    }
+
+    private boolean isServing(String node, CheckpointReader reader) {
+        Download download = downloads.get(node);
+        return download != null && download.reader().equals(reader);
+    }
+
+    private void failed(String node, IOException cause) {
+        LOG.warn("Cannot read the checkpoint of group {}: {}", store.id(), cause.toString());
+        end(node);
+        if (cause instanceof CorruptFileException) {
+            store.checkpointDamaged();
+        }
     }
 
     private void open(String node, long minIndex) throws IOException {

@@ -59,23 +59,27 @@ public final class CheckpointWriter {
         return frame.size() - FrameFile.FRAME_HEADER_BYTES;
     }
 
-    /** Writes what was put in {@link #frame}, if anything. */
+    /** Writes what was put in {@link #frame}, if anything, off the loop. Nothing may be put there meanwhile. */
     public void writeFrame(Runnable next) {
         afterwards(next, IoSteps.start(() -> {
             FrameFile draft = draft();
-            if (frameBytes() > 0) {
-                size = draft.writeFrame(size, frame);
-                frame.resize(FrameFile.FRAME_HEADER_BYTES);
-            }
-            if (size - syncedSize < SYNC_BYTES) {
-                return CompletableFuture.allOf();
-            }
-            if (!store.hasSpaceForCheckpoints()) {
-                throw new IOException("the last free space is kept for the log");
-            }
-            syncedSize = size;
-            return draft.sync();
+            long offset = size;
+            return disk.offLoop(() -> frameBytes() > 0 ? draft.writeFrame(offset, frame) : offset)
+                    .thenCompose(end -> IoSteps.start(() -> written(draft, end)));
         }));
+    }
+
+    private CompletableFuture<Void> written(FrameFile draft, long end) throws IOException {
+        size = end;
+        frame.resize(FrameFile.FRAME_HEADER_BYTES);
+        if (size - syncedSize < SYNC_BYTES) {
+            return CompletableFuture.allOf();
+        }
+        if (!store.hasSpaceForCheckpoints()) {
+            throw new IOException("the last free space is kept for the log");
+        }
+        syncedSize = size;
+        return draft.sync();
     }
 
     /** Ends the file and makes it the group's checkpoint, durably. */

@@ -1,5 +1,6 @@
 package io.idgraph.replication.checkpoint;
 
+import io.idgraph.replication.model.Membership;
 import io.idgraph.replication.ReplicationSettings;
 import io.idgraph.replication.StateMachine;
 import io.idgraph.replication.log.GroupStore;
@@ -11,10 +12,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Decides when one replica writes or fetches a checkpoint. It never does both at once: they share a file. */
 public final class Checkpoints {
-    /** A checkpoint is due when the group's own log is this many times the size of the last one. */
-    private static final int OWN_LOG_FACTOR = 2;
+    /** A group that has been idle this long is checkpointed sooner, since the time is free and a restart gains. */
+    private static final int IDLE_SILENCES = 3;
 
-    /** The same for all the log that the group keeps from being deleted, so that idle groups let go too. */
+    private static final int IDLE_FRACTION = 8;
+
+    /** A checkpoint is due once the group keeps this many times its size of the log from being deleted. */
     private static final int PINNED_LOG_FACTOR = 16;
 
     private static final int RETRY_SILENCES = 3;
@@ -27,6 +30,8 @@ public final class Checkpoints {
     private @Nullable CheckpointJob job;
     private @Nullable CheckpointFetch fetch;
     private long weightAtLastJob;
+    private long seenWeight;
+    private long grewAtMillis;
     private long retryAtMillis = Long.MIN_VALUE;
 
     public Checkpoints(NodeContext context, GroupStore store, CheckpointOwner owner) {
@@ -57,9 +62,29 @@ public final class Checkpoints {
         // The state may have grown by as much as the group has logged, and a first checkpoint has no other guide.
         long likelyBytes = store.checkpointBytes() + store.log().appendedWeight() - weightAtLastJob;
         long pinnedMax = Math.max(settings.checkpointLogBytes(), PINNED_LOG_FACTOR * likelyBytes);
-        long ownMax = Math.max(settings.checkpointLogBytes(), OWN_LOG_FACTOR * store.checkpointBytes());
-        boolean isDue = pinned > Math.min(pinnedMax, context.store().logBytesMax()) || ownLogWeight() > ownMax;
-        return isDue ? pinned + 1 : 0;
+                boolean isDue = pinned > Math.min(pinnedMax, context.store().logBytesMax()) || ownLogWeight() > ownLogMax();
+        return isDue ? pinned / (1 + rank()) + 1 : 0;
+    }
+
+    /**
+     * It differs among the replicas, so that they do not all slow down at once. The leader's is least, since after a
+     * restart of all nodes the group waits only for that one.
+     */
+    private long ownLogMax() {
+        long usual = Math.max(context.settings().checkpointLogBytes(), store.checkpointBytes());
+        int rank = rank();
+        long idleMillis = (IDLE_SILENCES + rank) * context.settings().silenceMillis();
+        return context.now() - grewAtMillis > idleMillis ? usual / IDLE_FRACTION : usual * (1 + rank) / 2;
+    }
+
+    /** Zero for the leader, then one and two. */
+    private int rank() {
+        String leader = owner.leader();
+        if (context.self().equals(leader)) {
+            return 0;
+        }
+        Membership members = leader == null ? store.members() : store.members().without(leader);
+        return 1 + Math.floorMod(members.voters().indexOf(context.self()) + store.id(), 2);
     }
 
     private long ownLogWeight() {
@@ -123,6 +148,10 @@ public final class Checkpoints {
     }
 
     public void heartbeat() {
+        if (ownLogWeight() > seenWeight) {
+            grewAtMillis = context.now();
+        }
+        seenWeight = ownLogWeight();
         server.heartbeat();
         if (fetch != null) {
             fetch.heartbeat();

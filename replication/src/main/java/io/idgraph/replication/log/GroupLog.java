@@ -1,5 +1,7 @@
 package io.idgraph.replication.log;
 
+import java.util.function.Consumer;
+import io.idgraph.platform.Disk;
 import io.idgraph.replication.model.Entry;
 import io.idgraph.replication.model.EntryId;
 import java.io.IOException;
@@ -78,18 +80,39 @@ public final class GroupLog {
         return last;
     }
 
-    /** The entries after one index and up to another. Null if one cannot be read, whose index is then reported. */
-    public @Nullable List<Entry> readRun(long previous, long last, BiConsumer<Long, IOException> onUnreadable) {
-        List<Entry> run = new ArrayList<>();
-        for (long index = previous + 1; index <= last; index++) {
-            try {
-                run.add(get(index).read());
-            } catch (IOException e) {
-                onUnreadable.accept(index, e);
-                return null;
-            }
+    /**
+     * Hands over the entries after one index and up to another: at once if all are in memory, and otherwise later, when
+     * the log may have changed.
+     *
+     * @param onUnreadable told of the entry that is damaged, or was dropped meanwhile
+     */
+    public void readRun(
+            long previous,
+            long last,
+            BackgroundIo io,
+            Consumer<List<Entry>> then,
+            BiConsumer<EntryId, IOException> onUnreadable) {
+        List<StoredEntry> run = entries.subList((int) (previous - baseIndex), (int) (last - baseIndex));
+        List<Entry> read = new ArrayList<>(run.size());
+        while (read.size() < run.size() && run.get(read.size()).isCached()) {
+            read.add(run.get(read.size()).cached());
         }
-        return run;
+        if (read.size() == run.size()) {
+            then.accept(read);
+            return;
+        }
+        List<StoredEntry> kept = List.copyOf(run);
+        List<Disk.Blocking<Entry>> readers =
+                kept.stream().skip(read.size()).map(StoredEntry::reader).toList();
+        io.run(
+                () -> {
+                    for (Disk.Blocking<Entry> reader : readers) {
+                        read.add(reader.call());
+                    }
+                    return read;
+                },
+                then,
+                failure -> onUnreadable.accept(kept.get(read.size()).id(), failure));
     }
 
     /** Replaces any entries from this one's index on. In recovery, older segments may be gone, leaving a gap. */

@@ -95,6 +95,10 @@ public final class NodeStore {
         loop.execute(() -> replay(recovery, others, whenDone));
     }
 
+    public BackgroundIo io() {
+        return new BackgroundIo(loop, disk);
+    }
+
     public SharedLog log() {
         return log;
     }

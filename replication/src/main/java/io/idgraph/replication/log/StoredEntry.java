@@ -1,5 +1,6 @@
 package io.idgraph.replication.log;
 
+import io.idgraph.platform.Disk;
 import io.idgraph.replication.model.Entry;
 import io.idgraph.replication.model.EntryId;
 import io.idgraph.replication.model.Membership;
@@ -60,13 +61,18 @@ public final class StoredEntry {
         return members;
     }
 
-    public Entry read() throws IOException {
-        return payload != null
-                ? cached()
-                : new Entry(term, kind, Objects.requireNonNull(segment).file.readChecked(offset, length, checksum));
+    /** Gives the entry, on any thread. */
+    Disk.Blocking<Entry> reader() {
+        if (payload != null) {
+            Entry entry = cached();
+            return () -> entry;
+        }
+        FrameFile file = Objects.requireNonNull(segment).file;
+        long position = offset;
+        return () -> new Entry(term, kind, file.readChecked(position, length, checksum));
     }
 
-    Entry cached() {
+    public Entry cached() {
         return new Entry(term, kind, Objects.requireNonNull(payload));
     }
 

@@ -216,11 +216,8 @@ final class AppendSender {
             forward(empty, through, follower);
             return;
         }
-        List<Entry> entries = log.readRun(previous, last, owner::entryUnreadable);
-        if (entries != null) {
-            noteSent(follower, flow, last);
-            owner.send(follower.node, empty.with(entries));
-        }
+        noteSent(follower, flow, last);
+        owner.readRun(previous, last, entries -> owner.send(follower.node, empty.with(entries)));
     }
 
     private @Nullable Follower forwarderTo(Follower follower) {

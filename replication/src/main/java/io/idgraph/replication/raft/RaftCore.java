@@ -124,11 +124,10 @@ public final class RaftCore {
         if (store.log().holds(append.previous()) && store.log().holds(request.last())) {
             forwardedIndex = request.last().index();
             forwardingUntilMillis = loop.millis() + AppendSender.FORWARD_TIMEOUT_MILLIS;
-            List<Entry> entries = store.log()
-                    .readRun(append.previous().index(), request.last().index(), owner::entryUnreadable);
-            if (entries != null) {
-                owner.send(request.to(), new Message.Forwarded(leader, append.with(entries)));
-            }
+            owner.readRun(
+                    append.previous().index(),
+                    Math.max(append.previous().index(), request.last().index()),
+                    entries -> owner.send(request.to(), new Message.Forwarded(leader, append.with(entries))));
         }
     }
 

@@ -1,5 +1,8 @@
 package io.idgraph.replication.raft;
 
+import java.util.function.Consumer;
+import io.idgraph.replication.model.Entry;
+import java.util.List;
 import io.idgraph.replication.model.Message;
 import java.io.IOException;
 
@@ -22,5 +25,6 @@ public interface RaftOwner {
     /** The leader no longer has the entries that this replica lacks. */
     void needsCheckpoint(String leader, long minIndex);
 
-    void entryUnreadable(long index, IOException cause);
+    /** Hands over the entries after one index and up to another: at once, later, or never if they are damaged. */
+    void readRun(long previous, long last, Consumer<List<Entry>> then);
 }

@@ -76,6 +76,10 @@ public final class Admission {
         return contact.isLonely();
     }
 
+    public boolean hearsLeader() {
+        return contact.recentLeader() != null;
+    }
+
     public void heardFromLeader(String leader) {
         contact.heardFrom(leader);
         invitedBy(leader);

@@ -54,11 +54,12 @@ public final class LogCopy {
         long previous =
                 Math.clamp(pull.afterIndex(), Math.min(log.oldestKnownIndex(), log.lastIndex()), log.lastIndex());
         long last = log.endOfRun(previous, log.lastIndex(), PULL_BYTES);
-        List<Entry> entries = log.readRun(previous, last, owner::entryUnreadable);
-        if (entries != null) {
-            Pulled answer = new Pulled(pull, log.idAt(previous), store.commitIndex(), entries);
+        EntryId previousId = log.idAt(previous);
+        long commitIndex = store.commitIndex();
+        owner.readRun(previous, last, entries -> {
+            Pulled answer = new Pulled(pull, previousId, commitIndex, entries);
             context.store().log().afterSync(() -> context.send(node, store.id(), answer));
-        }
+        });
     }
 
     boolean isDone() {

@@ -1,5 +1,8 @@
 package io.idgraph.replication.recovery;
 
+import java.util.function.Consumer;
+import io.idgraph.replication.model.Entry;
+import java.util.List;
 import io.idgraph.replication.checkpoint.Checkpoints;
 import java.io.IOException;
 
@@ -16,5 +19,6 @@ public interface RecoveryOwner {
 
     void stopRaft();
 
-    void entryUnreadable(long index, IOException cause);
+    /** Hands over the entries after one index and up to another: at once, later, or never if they are damaged. */
+    void readRun(long previous, long last, Consumer<List<Entry>> then);
 }

@@ -1,5 +1,9 @@
 package io.idgraph.replication.replica;
 
+import java.util.ArrayDeque;
+import io.idgraph.replication.checkpoint.CheckpointLoad;
+import java.util.function.Consumer;
+import java.util.List;
 import io.idgraph.replication.StateMachine;
 import io.idgraph.replication.checkpoint.CheckpointReader;
 import io.idgraph.replication.log.CorruptFileException;
@@ -22,16 +26,21 @@ import org.slf4j.LoggerFactory;
 final class Applier implements AppliedState {
     private static final Logger LOG = LoggerFactory.getLogger(Applier.class);
     private static final int STEP_BYTES = 1 << 20;
-    private static final int STEP_ENTRIES = 512;
-    private static final long STEP_NANOS = 2_000_000;
+
+    private static final long STEP_NANOS = 1_000_000;
 
     private final NodeContext context;
     private final GroupStore store;
     private final Replica replica;
 
     private @Nullable StateMachine machine;
-    private @Nullable CheckpointReader loading;
-    private long loadingOffset;
+    private @Nullable CheckpointLoad loading;
+
+    /** The entries after {@link #index} that were read back from the disk, and whether more are being read. */
+    private final ArrayDeque<Entry> readBack = new ArrayDeque<>();
+
+    private boolean isReading;
+    private boolean isHeldBack;
     private long index;
     private int term;
     private Membership members = Membership.NONE;
@@ -97,6 +106,13 @@ final class Applier implements AppliedState {
             machine = null;
         }
         stopLoading();
+        readBack.clear();
+    }
+
+    /** A small group is never held back: that would gain the others nothing. */
+    void holdBack(boolean holds) {
+        isHeldBack = holds && store.checkpointBytes() + store.log().appendedWeight() > context.settings().segmentBytes() / 4;
+        wake();
     }
 
     void reloadSoon() {
@@ -110,7 +126,13 @@ final class Applier implements AppliedState {
     }
 
     private boolean hasWork() {
-        return !isStranded() && (machine() == null || index < targetIndex());
+        if (isStranded() || (isHeldBack && !appliesUncommitted)) {
+            return false;
+        }
+        if (loading != null) {
+            return loading.isReady();
+        }
+        return machine == null || (index < targetIndex() && !isReading);
     }
 
     private long targetIndex() {
@@ -126,7 +148,15 @@ final class Applier implements AppliedState {
             return;
         }
         StateMachine loaded = machine();
-        if (loaded == null ? loadSome() : applySome(loaded)) {
+        if (loaded == null) {
+            if (loadSome()) {
+                wake();
+            }
+        } else if (replica.isFarBehind() && loaded.hasBacklog()) {
+            stepScheduled = true;
+            context.loop().schedule(1, this::step);
+        } else {
+            applySome(loaded);
             wake();
         }
     }
@@ -153,8 +183,7 @@ final class Applier implements AppliedState {
     private void beginLoading() throws IOException {
         CommitPoint start = CommitPoint.NONE;
         if (store.checkpointIndex() > 0) {
-            loading = CheckpointReader.open(context.platform().disk(), store.id());
-            loadingOffset = loading.firstOffset();
+            loading = new CheckpointLoad(context.store().io(), store.id(), this::wake);
             start = loading.position();
         }
         index = start.index();
@@ -166,13 +195,8 @@ final class Applier implements AppliedState {
         }
     }
 
-    private void loadFrame(StateMachine target, CheckpointReader reader) throws IOException {
-        byte[] frame = reader.readFrame(loadingOffset);
-        loadingOffset = CheckpointReader.offsetAfter(loadingOffset, frame);
-        for (ByteReader in = new ByteReader(frame); in.hasMore(); ) {
-            target.restore(in.blob());
-        }
-        if (frame.length == 0) {
+    private void loadFrame(StateMachine target, CheckpointLoad load) throws IOException {
+        if (load.restoreFrame(target)) {
             stopLoading();
             target.start(replica.group());
             replica.afterApplying();
@@ -186,28 +210,44 @@ final class Applier implements AppliedState {
         }
     }
 
-    private boolean applySome(StateMachine target) {
+    private void applySome(StateMachine target) {
         long started = context.loop().nanoTime();
-        long last = Math.min(targetIndex(), index + STEP_ENTRIES);
-        long bytes = 0;
-        while (index < last && bytes < STEP_BYTES && context.loop().nanoTime() - started < STEP_NANOS) {
-            StoredEntry entry = store.log().get(index + 1);
-            byte[] payload;
-            try {
-                payload = entry.kind() == Entry.Kind.PROPOSAL ? entry.read().payload() : null;
-            } catch (IOException e) {
-                replica.entryUnreadable(entry.index(), e);
-                return false;
+        long last = store.log().endOfRun(index, targetIndex(), STEP_BYTES);
+        while (index < last && context.loop().nanoTime() - started < STEP_NANOS) {
+            StoredEntry stored = store.log().get(index + 1);
+            if (readBack.isEmpty() && !stored.isCached()) {
+                break;
             }
+            Entry entry = readBack.isEmpty() ? stored.cached() : readBack.removeFirst();
             index++;
             term = entry.term();
-            members = Objects.requireNonNullElse(entry.members(), members);
-            bytes += entry.length();
-            if (payload != null) {
-                replica.entryApplied(index, target.apply(payload));
+            members = Objects.requireNonNullElse(stored.members(), members);
+            if (entry.kind() == Entry.Kind.PROPOSAL) {
+                replica.entryApplied(index, target.apply(entry.payload()));
             }
         }
+        readAhead(target);
         replica.afterApplying();
-        return true;
+    }
+
+    /** The read overlaps with whatever work the state machine has put off. */
+    private void readAhead(StateMachine target) {
+        long previous = index;
+        if (!readBack.isEmpty() || previous >= targetIndex() || store.log().get(previous + 1).isCached()) {
+            return;
+        }
+        isReading = true;
+        Consumer<List<Entry>> take = entries -> {
+            isReading = false;
+            if (target.equals(machine) && index == previous) {
+                readBack.addAll(entries);
+            }
+            wake();
+        };
+        long last = store.log().endOfRun(previous, targetIndex(), STEP_BYTES);
+        store.log().readRun(previous, last, context.store().io(), take, (entry, cause) -> {
+            replica.loseEntry(entry, cause);
+            take.accept(List.of());
+        });
     }
 }

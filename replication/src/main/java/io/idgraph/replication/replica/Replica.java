@@ -1,5 +1,8 @@
 package io.idgraph.replication.replica;
 
+import java.util.function.Consumer;
+import io.idgraph.replication.model.Entry;
+import io.idgraph.replication.model.EntryId;
 import io.idgraph.replication.Group;
 import io.idgraph.replication.Stall;
 import io.idgraph.replication.StateMachine;
@@ -42,6 +45,7 @@ final class Replica implements RaftOwner, CheckpointOwner, RecoveryOwner {
     private final Freshness freshness;
     private final Rescue rescue;
     private final Group group;
+    private final boolean ledLast;
 
     private @Nullable RaftCore raft;
     private @Nullable Leadership leadership;
@@ -59,6 +63,7 @@ final class Replica implements RaftOwner, CheckpointOwner, RecoveryOwner {
         this.admission = new Admission(context, store, this);
         this.checkpoints = new Checkpoints(context, store, this);
         this.rescue = new Rescue(context, store, this, admission);
+        this.ledLast = context.self().equals(store.votedFor());
         this.group = new ReplicaGroup(this, store, freshness);
     }
 
@@ -67,7 +72,7 @@ final class Replica implements RaftOwner, CheckpointOwner, RecoveryOwner {
     }
 
     @Override
-    public AppliedState applied() {
+    public Applier applied() {
         return applier;
     }
 
@@ -104,6 +109,19 @@ final class Replica implements RaftOwner, CheckpointOwner, RecoveryOwner {
     /** Without a leader there is nobody to be behind. */
     boolean isCaughtUp() {
         return admission.isLonely() || group.stalenessMillis() < CAUGHT_UP_MILLIS;
+    }
+
+    /** How much its group needs this replica's state just now. */
+    LoadOrder.Need need() {
+        if (admission.hearsLeader()) {
+            return LoadOrder.Need.SPARE;
+        }
+        return ledLast || isRaftLeader() ? LoadOrder.Need.LIKELY_LEADER : LoadOrder.Need.POSSIBLE_LEADER;
+    }
+
+    /** Whether old entries, and not the newest, are what it has to apply. */
+    boolean isFarBehind() {
+        return freshness.stalenessMillis() > 2 * context.settings().silenceMillis();
     }
 
     void vouch() {
@@ -225,11 +243,8 @@ final class Replica implements RaftOwner, CheckpointOwner, RecoveryOwner {
     }
 
     @Override
-    public void entryUnreadable(long index, IOException cause) {
-        LOG.warn("Cannot read entry {} of group {}: {}", index, store.id(), cause.toString());
-        if (cause instanceof CorruptFileException) {
-            context.loop().execute(() -> loseEntry(index));
-        }
+    public void readRun(long previous, long last, Consumer<List<Entry>> then) {
+        store.log().readRun(previous, last, context.store().io(), then, this::loseEntry);
     }
 
     int id() {
@@ -247,8 +262,8 @@ final class Replica implements RaftOwner, CheckpointOwner, RecoveryOwner {
         return raft != null && raft.isLeader();
     }
 
-    @Nullable
-    String leader() {
+    @Override
+    public @Nullable String leader() {
         return raft == null ? null : raft.leader();
     }
 
@@ -359,15 +374,17 @@ final class Replica implements RaftOwner, CheckpointOwner, RecoveryOwner {
                         context.fitness()));
     }
 
-    private void loseEntry(long index) {
-        if (index > store.log().baseIndex() && index <= store.log().lastIndex()) {
-            if (index > store.commitIndex()) {
-                stopRaft();
-                store.lose(index);
-                start();
-            } else {
-                store.lose(index);
-            }
+    void loseEntry(EntryId entry, IOException cause) {
+        if (entry.index() <= store.log().baseIndex() || !store.log().holds(entry)) {
+            return;
+        }
+        LOG.warn("Cannot read entry {} of group {}: {}", entry.index(), store.id(), cause.toString());
+        if (entry.index() > store.commitIndex()) {
+            stopRaft();
+            store.lose(entry.index());
+            start();
+        } else {
+            store.lose(entry.index());
             applier.wake();
         }
     }

@@ -54,6 +54,7 @@ public final class ReplicaHost implements Replicas {
             self = new Member(context.self(), store.incarnation());
             store.groups().forEach(group -> replica(group.id()));
             all().forEach(Replica::start);
+            LoadOrder.arrange(replicas.values());
             Network network = context.platform().network();
             network.listen(Network.Lane.REPLICATION, (from, bytes) -> receive(from, Envelope.decode(bytes)));
             network.onUnreachable(node -> all().forEach(replica -> replica.suspect(node)));
@@ -114,6 +115,12 @@ public final class ReplicaHost implements Replicas {
     }
 
     @Override
+    public boolean isLoading(int id) {
+        Replica replica = replicas.get(id);
+        return replica != null && replica.isLoading();
+    }
+
+    @Override
     public void retire() {
         context.availability().retire();
         all().stream().map(Replica::openLeadership).filter(Objects::nonNull).forEach(Leadership::handOverIfUnfit);
@@ -139,7 +146,7 @@ public final class ReplicaHost implements Replicas {
     }
 
     private void heartbeat() {
-        if (isLoading() && replicas.values().stream().noneMatch(Replica::isLoading)) {
+        if (LoadOrder.arrange(replicas.values())) {
             context.availability().finishedLoading();
         }
         all().forEach(Replica::heartbeat);

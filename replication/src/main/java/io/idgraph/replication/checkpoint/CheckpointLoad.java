@@ -1,0 +1,70 @@
+package io.idgraph.replication.checkpoint;
+
+import io.idgraph.replication.log.BackgroundIo;
+import io.idgraph.wire.ByteReader;
+import io.idgraph.replication.model.CommitPoint;
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import io.idgraph.replication.StateMachine;
+/** Feeds a group's checkpoint to a new state machine. Each frame is read off the loop while the last is restored. */
+public final class CheckpointLoad {
+    private final BackgroundIo io;
+    private final CheckpointReader reader;
+    private final Runnable onReady;
+    private byte @Nullable [] frame;
+    private @Nullable IOException failure;
+    private long offset;
+
+    /** The callback says that {@link #isReady} has come true. */
+    public CheckpointLoad(BackgroundIo io, int group, Runnable onReady) throws IOException {
+        this.io = io;
+        this.reader = CheckpointReader.open(io.disk(), group);
+        this.onReady = onReady;
+        this.offset = reader.firstOffset();
+        readAhead();
+    }
+
+    public CommitPoint position() {
+        return reader.position();
+    }
+
+    public boolean isReady() {
+        return frame != null || failure != null;
+    }
+
+    /** Returns whether that was the end. */
+    public boolean restoreFrame(StateMachine machine) throws IOException {
+        if (failure != null) {
+            throw failure;
+        }
+        byte[] chunks = Objects.requireNonNull(frame);
+        frame = null;
+        if (chunks.length > 0) {
+            offset = CheckpointReader.offsetAfter(offset, chunks);
+            readAhead();
+        }
+        for (ByteReader in = new ByteReader(chunks); in.hasMore(); ) {
+            machine.restore(in.blob());
+        }
+        return chunks.length == 0;
+    }
+
+    public void close() {
+        reader.close();
+    }
+
+    private void readAhead() {
+        long at = offset;
+        io.run(
+                () -> reader.readFrame(at),
+                read -> {
+                    frame = read;
+                    onReady.run();
+                },
+                thrown -> {
+                    failure = thrown;
+                    onReady.run();
+                });
+    }
+}

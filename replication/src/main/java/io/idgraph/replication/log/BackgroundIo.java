@@ -1,0 +1,15 @@
+package io.idgraph.replication.log;
+
+import java.util.function.Consumer;
+import io.idgraph.platform.Disk;
+import java.io.IOException;
+import io.idgraph.platform.Loop;
+/** Keeps the loop from ever waiting for a disk to read or write. */
+public record BackgroundIo(Loop loop, Disk disk) {
+    /** Either callback runs as a task of its own, so that no future can swallow what it throws. */
+    public <T> void run(Disk.Blocking<T> calls, Consumer<T> then, Consumer<IOException> otherwise) {
+        disk.offLoop(calls)
+                .whenComplete((result, failure) -> loop.execute(
+                        failure instanceof IOException e ? () -> otherwise.accept(e) : () -> then.accept(result)));
+    }
+}
