@@ -8,8 +8,8 @@ import { idgraph, Nodes } from "./nodes/nodes.js";
 import { crowd, villages } from "./record/traffic.js";
 import { Trial } from "./trial.js";
 
-/** The nodes must refuse to answer, even with `at_least`, until the operator has accepted the loss. */
-async function acceptLoss(nodes: Nodes, running: number[], options: string[]): Promise<void> {
+/** The nodes must refuse to answer, even with `at_least`, until an operator acts. */
+async function assertRefusal(nodes: Nodes, running: number[]): Promise<void> {
   const lookups = running.map((node) =>
     eventually(`node ${node} to listen`, async () => {
       const path = "/v1/tenants/whole/resolve?identifier=login:x&at_least=1";
@@ -17,6 +17,10 @@ async function acceptLoss(nodes: Nodes, running: number[], options: string[]): P
     }),
   );
   assert.deepEqual(new Set(await Promise.all(lookups)), new Set([503]));
+}
+
+async function acceptLoss(nodes: Nodes, running: number[], options: string[]): Promise<void> {
+  await assertRefusal(nodes, running);
   const command = ["accept-loss", "--url", running.map((node) => nodes.url(node)).join(), ...options];
   const listing = await idgraph(command, { IDGRAPH_KEY: nodes.key });
   assert.equal(listing.code, 1, listing.stdout + listing.stderr);
@@ -36,6 +40,21 @@ test("three nodes through old copies, restores and accepted losses", async (cont
   await trial.step("reboot all", async () => {
     await nodes.crashMachines(...nodes.all());
     await nodes.up();
+  });
+  await trial.step("two rebooted nodes wait for the third until they are vouched for", async () => {
+    await upWithout(
+      nodes,
+      2,
+      () => nodes.crashMachines(0, 1),
+      async () => {
+        await assertRefusal(nodes, [0, 1]);
+        const command = ["vouch", "--url", nodes.url(0), "node-0", "node-1"];
+        await eventually("the word to be taken", async () => {
+          return (await idgraph(command, { IDGRAPH_KEY: nodes.key })).code === 0;
+        });
+        await nodes.ask("/v1/tenants/whole");
+      },
+    );
   });
   for (const isReboot of [false, true]) {
     await trial.step(`a fresh copy put back in place meets a laggard${isReboot ? " after a reboot" : ""}`, async () =>

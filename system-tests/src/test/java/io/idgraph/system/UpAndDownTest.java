@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -87,6 +88,47 @@ class UpAndDownTest {
         assertThat(tenant.resolve("cookie:a").orElseThrow().size()).isEqualTo(2);
         tenant.send(List.of(Event.link(2, "login:a", "cookie:b")));
         assertThat(tenant.resolve("cookie:b").orElseThrow().size()).isEqualTo(3);
+    }
+
+    @Test
+    @Timeout(180)
+    void rebootedNodesWaitForTheThirdOrForAWordAndOnlyMarkedOnesLeap() throws IOException, InterruptedException {
+        int port = LocalCluster.onFreePorts(directory, 3).url(0).getPort();
+        up("--port=" + port).succeeded();
+        LocalCluster cluster = new LocalCluster(directory, port);
+        Tenant tenant = cluster.client().tenant("kept");
+        tenant.put(Map.of());
+        tenant.send(List.of(Event.link(1, "login:a", "cookie:a")));
+        for (int node = 0; node < 3; node++) {
+            cluster.reboot(node);
+            try (Stream<Path> files = Files.list(cluster.nodeDir(node))) {
+                for (Path file : files.toList()) {
+                    Files.setOwner(file, Files.getOwner(file)); // As a new container does. It sets the change time.
+                }
+            }
+        }
+        cluster.start(0);
+        cluster.start(1);
+
+        while (!run("status")
+                .out()
+                .contains("Start node-2; or, if no disk was restored, run idgraph vouch node-0 node-1")) {
+            Thread.sleep(200);
+        }
+        assertThat(run("vouch", "node-7").err()).contains("no node named node-7");
+        run("vouch", "node-0", "node-1");
+
+        tenant.send(List.of(Event.link(2, "login:a", "cookie:b")));
+        assertThat(tenant.resolve("cookie:b").orElseThrow().size()).isEqualTo(3);
+        assertThat(tenant.info().position()).isLessThan(100);
+
+        cluster.down();
+        for (int node = 0; node < 3; node++) {
+            Run.of("mark-restored", "--data=" + cluster.nodeDir(node)).succeeded();
+        }
+        up().succeeded();
+        tenant.send(List.of(Event.link(3, "login:a", "cookie:c")));
+        assertThat(tenant.info().position()).isGreaterThan(1L << 40);
     }
 
     @Test

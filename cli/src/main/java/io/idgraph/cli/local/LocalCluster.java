@@ -4,7 +4,10 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.idgraph.client.IdgraphClient;
+import io.idgraph.platform.Disk;
 import io.idgraph.platform.system.ClusterCredentials;
+import io.idgraph.platform.system.FileDisk;
+import io.idgraph.platform.system.SystemLoop;
 import io.idgraph.server.NodeProcess;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -114,7 +117,8 @@ public final class LocalCluster implements AutoCloseable {
         long began = System.nanoTime();
         long deadline = began + START_TIMEOUT.toNanos();
         for (int node : nodes) {
-            Readiness readiness = new Readiness(url(node), ClusterDirectory.nodeId(node), node >= firstNew, adminKey(), began);
+            Readiness readiness =
+                    new Readiness(url(node), ClusterDirectory.nodeId(node), node >= firstNew, adminKey(), began);
             for (var obstacle = readiness.obstacle(); obstacle.isPresent(); obstacle = readiness.obstacle()) {
                 requireRunning(nodes);
                 if (System.nanoTime() - deadline > 0) {
@@ -134,6 +138,15 @@ public final class LocalCluster implements AutoCloseable {
     /** Kills a node without warning, and waits until it is gone. */
     public void kill(int node) throws IOException {
         stopAll(List.of(node), Duration.ZERO);
+    }
+
+    /** Kills a node, and wipes the note that its machine keeps of the disk, as a power loss would. */
+    public void reboot(int node) throws IOException {
+        kill(node);
+        try (SystemLoop loop = new SystemLoop();
+                FileDisk disk = new FileDisk(nodeDir(node), loop)) {
+            disk.note(new byte[Disk.NOTE_BYTES]);
+        }
     }
 
     /** Stops every node and keeps the data. Returns how many were running. */

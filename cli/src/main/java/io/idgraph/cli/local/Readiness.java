@@ -1,9 +1,9 @@
 package io.idgraph.cli.local;
 
-import io.idgraph.client.Request;
 import io.idgraph.client.ClusterInfo;
 import io.idgraph.client.IdgraphClient;
 import io.idgraph.client.IdgraphException;
+import io.idgraph.client.Request;
 import java.net.URI;
 import java.time.Duration;
 import java.util.List;

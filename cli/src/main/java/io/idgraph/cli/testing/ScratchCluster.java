@@ -97,6 +97,11 @@ public final class ScratchCluster implements Nodes, AutoCloseable {
     }
 
     @Override
+    public void reboot(int node) throws IOException {
+        cluster.reboot(node);
+    }
+
+    @Override
     public int size() {
         return cluster.size();
     }

@@ -13,7 +13,7 @@ final class Block {
 
     private final ScratchFile scratch;
     private final Int2LongOpenHashMap lastPositions = new Int2LongOpenHashMap(2);
-    private @Nullable ByteWriter inMemory ;
+    private @Nullable ByteWriter inMemory;
     private ScratchFile.@Nullable Extent onDisk;
     private long weight;
     private boolean isFreed;

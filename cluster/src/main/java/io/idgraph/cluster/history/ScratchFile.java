@@ -1,15 +1,14 @@
 package io.idgraph.cluster.history;
 
-import io.idgraph.rpc.Futures;
-import java.util.Optional;
 import io.idgraph.platform.Disk;
 import io.idgraph.platform.DiskFile;
+import io.idgraph.rpc.Futures;
 import io.idgraph.wire.Checksum;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.Optional;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Swap space for bytes that a checkpoint and the log can rebuild, so it is never synced and never outlives the process.
@@ -45,8 +44,8 @@ public final class ScratchFile {
         for (int i = 0; i < slots.length; i++) {
             slots[i] = freeSlots.isEmpty() ? slotCount++ : freeSlots.popInt();
         }
-        Consumer<Optional<Extent>> finish = written ->
-                written.ifPresentOrElse(whenWritten, () -> freeSlots.addElements(freeSlots.size(), slots));
+        Consumer<Optional<Extent>> finish =
+                written -> written.ifPresentOrElse(whenWritten, () -> freeSlots.addElements(freeSlots.size(), slots));
         if (writesUnderWay >= WRITES_UNDER_WAY_MAX) {
             finish.accept(tryWrite(slots, bytes, length));
             return;

@@ -2,13 +2,13 @@ package io.idgraph.platform.system;
 
 import java.util.concurrent.atomic.AtomicReference;
 import io.idgraph.platform.Disk;
-import org.jspecify.annotations.Nullable;
 import io.idgraph.platform.Loop;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

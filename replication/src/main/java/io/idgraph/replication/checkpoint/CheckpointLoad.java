@@ -1,12 +1,13 @@
 package io.idgraph.replication.checkpoint;
 
-import io.idgraph.replication.log.BackgroundIo;
-import io.idgraph.wire.ByteReader;
-import io.idgraph.replication.model.CommitPoint;
-import java.io.IOException;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
 import io.idgraph.replication.StateMachine;
+import io.idgraph.replication.log.BackgroundIo;
+import io.idgraph.replication.model.CommitPoint;
+import io.idgraph.wire.ByteReader;
+import java.io.IOException;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
 /** Feeds a group's checkpoint to a new state machine. Each frame is read off the loop while the last is restored. */
 public final class CheckpointLoad {
     private final BackgroundIo io;

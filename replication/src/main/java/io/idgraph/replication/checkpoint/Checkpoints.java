@@ -1,10 +1,10 @@
 package io.idgraph.replication.checkpoint;
 
-import io.idgraph.replication.model.Membership;
 import io.idgraph.replication.ReplicationSettings;
 import io.idgraph.replication.StateMachine;
 import io.idgraph.replication.log.GroupStore;
 import io.idgraph.replication.model.CommitPoint;
+import io.idgraph.replication.model.Membership;
 import io.idgraph.replication.model.Message.CheckpointChunk;
 import io.idgraph.replication.model.Message.FetchCheckpoint;
 import io.idgraph.replication.node.NodeContext;
@@ -62,7 +62,7 @@ public final class Checkpoints {
         // The state may have grown by as much as the group has logged, and a first checkpoint has no other guide.
         long likelyBytes = store.checkpointBytes() + store.log().appendedWeight() - weightAtLastJob;
         long pinnedMax = Math.max(settings.checkpointLogBytes(), PINNED_LOG_FACTOR * likelyBytes);
-                boolean isDue = pinned > Math.min(pinnedMax, context.store().logBytesMax()) || ownLogWeight() > ownLogMax();
+        boolean isDue = pinned > Math.min(pinnedMax, context.store().logBytesMax()) || ownLogWeight() > ownLogMax();
         return isDue ? pinned / (1 + rank()) + 1 : 0;
     }
 

@@ -1,9 +1,10 @@
 package io.idgraph.replication.log;
 
-import java.util.function.Consumer;
 import io.idgraph.platform.Disk;
-import java.io.IOException;
 import io.idgraph.platform.Loop;
+import java.io.IOException;
+import java.util.function.Consumer;
+
 /** Keeps the loop from ever waiting for a disk to read or write. */
 public record BackgroundIo(Loop loop, Disk disk) {
     /** Either callback runs as a task of its own, so that no future can swallow what it throws. */

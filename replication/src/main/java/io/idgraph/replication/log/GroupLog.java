@@ -1,6 +1,5 @@
 package io.idgraph.replication.log;
 
-import java.util.function.Consumer;
 import io.idgraph.platform.Disk;
 import io.idgraph.replication.model.Entry;
 import io.idgraph.replication.model.EntryId;
@@ -8,6 +7,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The index of one group's entries in the shared log: those after {@link #baseIndex}, without gaps. */

@@ -3,7 +3,6 @@ package io.idgraph.replication.raft;
 import io.idgraph.platform.Loop;
 import io.idgraph.replication.log.GroupLog;
 import io.idgraph.replication.log.GroupStore;
-import io.idgraph.replication.model.Entry;
 import io.idgraph.replication.model.Message;
 import io.microraft.impl.RaftNodeImpl;
 import io.microraft.impl.state.FollowerState;

@@ -1,10 +1,9 @@
 package io.idgraph.replication.raft;
 
-import java.util.function.Consumer;
 import io.idgraph.replication.model.Entry;
-import java.util.List;
 import io.idgraph.replication.model.Message;
-import java.io.IOException;
+import java.util.List;
+import java.util.function.Consumer;
 
 /** What a {@link RaftCore} needs from its replica. */
 public interface RaftOwner {

@@ -8,7 +8,6 @@ import io.idgraph.replication.model.EntryId;
 import io.idgraph.replication.model.Message.Pull;
 import io.idgraph.replication.model.Message.Pulled;
 import io.idgraph.replication.node.NodeContext;
-import java.util.List;
 import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;

@@ -1,10 +1,9 @@
 package io.idgraph.replication.recovery;
 
-import java.util.function.Consumer;
+import io.idgraph.replication.checkpoint.Checkpoints;
 import io.idgraph.replication.model.Entry;
 import java.util.List;
-import io.idgraph.replication.checkpoint.Checkpoints;
-import java.io.IOException;
+import java.util.function.Consumer;
 
 /** What recovery needs from its replica. */
 public interface RecoveryOwner {

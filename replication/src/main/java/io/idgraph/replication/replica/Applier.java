@@ -1,11 +1,7 @@
 package io.idgraph.replication.replica;
 
-import java.util.ArrayDeque;
-import io.idgraph.replication.checkpoint.CheckpointLoad;
-import java.util.function.Consumer;
-import java.util.List;
 import io.idgraph.replication.StateMachine;
-import io.idgraph.replication.checkpoint.CheckpointReader;
+import io.idgraph.replication.checkpoint.CheckpointLoad;
 import io.idgraph.replication.log.CorruptFileException;
 import io.idgraph.replication.log.GroupStore;
 import io.idgraph.replication.log.StoredEntry;
@@ -15,9 +11,11 @@ import io.idgraph.replication.model.EntryId;
 import io.idgraph.replication.model.Membership;
 import io.idgraph.replication.node.NodeContext;
 import io.idgraph.replication.recovery.AppliedState;
-import io.idgraph.wire.ByteReader;
 import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -111,7 +109,9 @@ final class Applier implements AppliedState {
 
     /** A small group is never held back: that would gain the others nothing. */
     void holdBack(boolean holds) {
-        isHeldBack = holds && store.checkpointBytes() + store.log().appendedWeight() > context.settings().segmentBytes() / 4;
+        isHeldBack = holds
+                && store.checkpointBytes() + store.log().appendedWeight()
+                        > context.settings().segmentBytes() / 4;
         wake();
     }
 
@@ -233,7 +233,9 @@ final class Applier implements AppliedState {
     /** The read overlaps with whatever work the state machine has put off. */
     private void readAhead(StateMachine target) {
         long previous = index;
-        if (!readBack.isEmpty() || previous >= targetIndex() || store.log().get(previous + 1).isCached()) {
+        if (!readBack.isEmpty()
+                || previous >= targetIndex()
+                || store.log().get(previous + 1).isCached()) {
             return;
         }
         isReading = true;

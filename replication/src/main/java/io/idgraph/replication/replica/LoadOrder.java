@@ -3,6 +3,7 @@ package io.idgraph.replication.replica;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+
 /**
  * Decides which replicas of a starting node load first. A group serves as soon as one replica has its state, since the
  * others can vote and store entries without theirs. So when all nodes start at once, each begins with the groups that
@@ -21,8 +22,12 @@ final class LoadOrder {
     /** Holds back all but the most needed. Returns whether the node has loaded what the cluster waits for. */
     static boolean arrange(Collection<Replica> replicas) {
         List<Replica> loading = replicas.stream().filter(Replica::isLoading).toList();
-        Need most = loading.stream().map(Replica::need).min(Comparator.naturalOrder()).orElse(Need.SPARE);
-        replicas.forEach(replica -> replica.applied().holdBack(replica.isLoading() && replica.need().compareTo(most) > 0));
+        Need most = loading.stream()
+                .map(Replica::need)
+                .min(Comparator.naturalOrder())
+                .orElse(Need.SPARE);
+        replicas.forEach(replica ->
+                replica.applied().holdBack(replica.isLoading() && replica.need().compareTo(most) > 0));
         return loading.isEmpty() || (most == Need.SPARE && replicas.stream().anyMatch(Replica::isRaftLeader));
     }
 }

@@ -17,6 +17,7 @@ public enum Fault {
     OLD_DISK,
     EMPTY_DISK_MEETS_LAGGARD,
     OLD_DISK_MEETS_LAGGARD,
+    SNAPSHOT_MEETS_LAGGARD,
     SPREAD_TENANTS,
     GROW,
     CONTROL_DOWN,
@@ -37,6 +38,7 @@ public enum Fault {
             case OLD_DISK -> Outages.oldDisk(stage);
             case EMPTY_DISK_MEETS_LAGGARD -> Outages.emptyDiskMeetsLaggard(stage);
             case OLD_DISK_MEETS_LAGGARD -> Outages.oldDiskMeetsLaggard(stage);
+            case SNAPSHOT_MEETS_LAGGARD -> Outages.snapshotMeetsLaggard(stage);
             case SPREAD_TENANTS -> Reshapes.spreadTenants(stage);
             case GROW -> Reshapes.grow(stage);
             case CONTROL_DOWN -> Reshapes.controlDown(stage);

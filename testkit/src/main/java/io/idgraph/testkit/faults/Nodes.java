@@ -22,6 +22,9 @@ public interface Nodes {
     /** Sends SIGKILL, and waits until the process is gone. */
     void kill(int node) throws IOException;
 
+    /** Makes a stopped node's machine forget what it noted of the disk, as a reboot would. */
+    void reboot(int node) throws IOException;
+
     /** Starts a stopped node with whatever disk it has, and does not wait. */
     void start(int node) throws IOException;
 

@@ -88,6 +88,17 @@ final class Outages {
         forgetWhatOnlyTwoHeld(stage, () -> stage.putBack(copy, stage.follower));
     }
 
+    /** Nothing on any disk, or in the machine's memory, tells this snapshot from a power loss. */
+    static void snapshotMeetsLaggard(Stage stage) throws IOException {
+        stage.nodes.kill(stage.otherFollower);
+        Path copy = stage.copyStoppedDisk(stage.follower);
+        stage.nodes.start(stage.follower);
+        forgetWhatOnlyTwoHeld(stage, () -> {
+            stage.putBack(copy, stage.follower);
+            stage.nodes.reboot(stage.follower);
+        });
+    }
+
     private static void restartLeaderAfter(Stage stage, Workers.Task whileStopped) throws IOException {
         stage.nodes.kill(stage.leader);
         whileStopped.run();

@@ -121,13 +121,19 @@ final class Stage {
 
     /** Restarts a node to take a true copy of its disk, and lets the cluster move on from that copy. */
     Path copyDisk(int node) throws IOException {
+        Path copy = copyStoppedDisk(node);
+        nodes.start(node);
+        cluster.awaitHealthy();
+        expectService();
+        return copy;
+    }
+
+    /** Kills the node, and leaves it stopped. */
+    Path copyStoppedDisk(int node) throws IOException {
         nodes.kill(node);
         Path disk = nodes.dataDirectory(node);
         Path copy = Files.createTempDirectory(disk.toAbsolutePath().getParent(), "old-disk");
         Disks.mirror(disk, copy);
-        nodes.start(node);
-        cluster.awaitHealthy();
-        expectService();
         return copy;
     }
 
