@@ -3,7 +3,6 @@ package io.idgraph.platform;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A node's data directory, flat. Used from the {@link Loop} only; futures complete on it. Nothing survives a power

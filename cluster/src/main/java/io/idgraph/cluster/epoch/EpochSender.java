@@ -54,6 +54,11 @@ public final class EpochSender {
         return deliveredEpoch;
     }
 
+    /** A delivery that has completed may not be enough: another leader's epochs can have run while it waited. */
+    public boolean owesNothing(HomeReplica home) {
+        return home.recent().outboxes().stream().allMatch(outbox -> outbox.epoch() <= deliveredEpoch);
+    }
+
     public boolean hasFailed() {
         return all.isCompletedExceptionally();
     }

@@ -310,7 +310,11 @@ public final class Sequencer {
                         : CompletableFuture.completedFuture(null));
     }
 
+    /** Each of these steps makes the home forget every write set so far. */
     private CompletableFuture<?> relocate(HomeReplica home) {
+        if (closed || !sender.owesNothing(home)) {
+            return CompletableFuture.completedFuture(null);
+        }
         TenantEntry wish = wish();
         RangeMove move = wish == null ? null : nextMove(home, wish);
         if (move != null) {

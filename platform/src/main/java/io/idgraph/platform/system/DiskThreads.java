@@ -1,6 +1,5 @@
 package io.idgraph.platform.system;
 
-import java.util.concurrent.atomic.AtomicReference;
 import io.idgraph.platform.Disk;
 import io.idgraph.platform.Loop;
 import java.io.Closeable;
@@ -8,7 +7,7 @@ import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import org.jspecify.annotations.Nullable;
+import java.util.concurrent.atomic.AtomicReference;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
