@@ -5,8 +5,6 @@ import io.idgraph.client.Event;
 import io.idgraph.client.Request;
 import io.idgraph.client.Result;
 import io.idgraph.client.Tenant;
-import io.idgraph.graph.identifier.Identifier;
-import io.idgraph.graph.identifier.Kind;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -22,12 +20,13 @@ final class Rejoin {
 
     private record Pair(List<String> ends, long ts, boolean wasLinked) {
         static final Comparator<Pair> ORDER = Comparator.comparing((Pair pair) -> !pair.wasLinked)
-                .thenComparing(pair -> pair.kind(0))
-                .thenComparing(pair -> pair.kind(1))
+                .thenComparingInt(pair -> pair.weakness(0))
+                .thenComparingInt(pair -> pair.weakness(1))
                 .thenComparingLong(Pair::ts);
 
-        Kind kind(int end) {
-            return Identifier.of(ends.get(end)).countsAs();
+        /** Logins and emails go first, since a weak end could not join them. */
+        int weakness(int end) {
+            return ends.get(end).startsWith("login:") ? 0 : ends.get(end).matches("(?s)email(_sha256)?:.*") ? 1 : 2;
         }
 
         /** A retry could not bring back a second email, and a link counts only above the mark. */
