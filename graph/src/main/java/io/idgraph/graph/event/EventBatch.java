@@ -99,12 +99,17 @@ public final class EventBatch {
     }
 
     public EventCursor cursor() {
-        return new EventCursor(new ByteReader(bytes, offset + HEADER_BYTES, length - HEADER_BYTES));
+        return cursor(0);
     }
 
     /** A cursor whose first {@code next()} gives this event. It has to walk past the earlier ones. */
     public EventCursor cursor(int firstEvent) {
-        EventCursor cursor = cursor();
+        return start(new EventCursor(), firstEvent);
+    }
+
+    /** The same with a cursor that exists. */
+    public EventCursor start(EventCursor cursor, int firstEvent) {
+        cursor.start(bytes, offset + HEADER_BYTES, offset + length);
         for (int i = 0; i < firstEvent; i++) {
             cursor.next();
         }

@@ -3,7 +3,7 @@ package io.idgraph.graph.event;
 import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.identifier.PackedIdentifier;
 import io.idgraph.graph.identifier.PackedText;
-import io.idgraph.wire.ByteReader;
+import io.idgraph.wire.MalformedException;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -12,9 +12,12 @@ import org.jspecify.annotations.Nullable;
 public final class EventCursor {
     private static final Op[] OPS = Op.values();
 
-    private final Walk walk;
-    private final ByteReader in;
+    private static final byte[] NOTHING = {};
+
     private final int[] offsets = new int[Event.IDENTIFIERS_MAX + 1];
+    private byte[] bytes = NOTHING;
+    private int nextOffset;
+    private int end;
     private int index = -1;
     private boolean hasId;
     private int op;
@@ -23,32 +26,34 @@ public final class EventCursor {
     private long ts;
     private int idOffset;
 
-    private static final class Walk {
-        final ByteReader in;
-        int taken;
-
-        Walk(ByteReader in) {
-            this.in = in;
-        }
+    /** Leaves it without events, and lets go of the last batch. */
+    public void clear() {
+        start(NOTHING, 0, 0);
     }
 
-    EventCursor(ByteReader in) {
-        this(new Walk(in));
+    void start(byte[] batch, int from, int to) {
+        bytes = batch;
+        nextOffset = from;
+        end = to;
+        index = -1;
     }
 
-    private EventCursor(Walk walk) {
-        this.walk = walk;
-        this.in = walk.in;
+    /** Moves to the event after the other cursor's, which stays where it is. */
+    public boolean nextAfter(EventCursor other) {
+        bytes = other.bytes;
+        nextOffset = other.nextOffset;
+        end = other.end;
+        index = other.index;
+        return next();
     }
 
     public boolean next() {
-        if (!in.hasMore()) {
+        if (nextOffset == end) {
             return false;
         }
-        byte[] bytes = in.array();
-        index = walk.taken++;
-        // The batch has been checked, so its bytes are read without the reader's own checks.
-        int at = in.position();
+        index++;
+        // The batch has been checked, so its bytes are read without a reader's checks.
+        int at = nextOffset;
         int header = bytes[at++];
         hasId = (header & EventBatch.HAS_ID) != 0;
         if ((header & EventBatch.LONG_HEADER) == EventBatch.LONG_HEADER) {
@@ -75,13 +80,11 @@ public final class EventCursor {
             at += PackedIdentifier.length(bytes, at);
         }
         offsets[count] = at;
-        in.skip(at - in.position());
+        if (at > end) {
+            throw new MalformedException("a batch is cut short");
+        }
+        nextOffset = at;
         return true;
-    }
-
-    /** Another cursor on the same walk: each {@link #next} takes the event after the last that either has taken. */
-    public EventCursor sibling() {
-        return new EventCursor(walk);
     }
 
     /** The event's place in its batch, from 0. */
@@ -113,7 +116,7 @@ public final class EventCursor {
 
     /** The array in which {@link #identifierOffset} points. */
     public byte[] array() {
-        return in.array();
+        return bytes;
     }
 
     /** The identifiers lie end to end; {@code identifierOffset(identifierCount())} is where the last one ends. */
@@ -139,6 +142,6 @@ public final class EventCursor {
 
     /** Where in {@link #array} the next event starts. */
     int nextOffset() {
-        return in.position();
+        return nextOffset;
     }
 }

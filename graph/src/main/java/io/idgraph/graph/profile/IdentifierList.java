@@ -23,7 +23,7 @@ public final class IdentifierList {
 
     private static final int FREE = 0;
 
-    private final Keys keys;
+    private Keys keys;
     private byte[] bytes;
     private int[] offsets;
     private int slots;
@@ -35,6 +35,15 @@ public final class IdentifierList {
         this.keys = keys;
         bytes = new byte[byteCapacity];
         offsets = new int[capacity + 1];
+    }
+
+    /** Lets another tenant use the list, once it has been cleared or restored. */
+    public void useKeys(Keys others) {
+        keys = others;
+    }
+
+    Keys keys() {
+        return keys;
     }
 
     public int size() {

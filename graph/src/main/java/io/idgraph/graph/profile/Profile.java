@@ -30,7 +30,6 @@ public final class Profile implements LargeRecord, Tally {
     private static final int HOLES_PER_MEMBER_OF_A_GIANT = 3;
     private static final int NO_OWNER = -1;
 
-    private final Keys keys;
     private final IdentifierList members;
     private final TypeCounts types;
     private final Edges edges;
@@ -49,15 +48,13 @@ public final class Profile implements LargeRecord, Tally {
 
     private Profile(Keys keys, int memberCapacity, int byteCapacity, int edgeCapacity) {
         this(
-                keys,
                 new IdentifierList(keys, memberCapacity, byteCapacity),
                 new Edges(edgeCapacity),
                 new Holds(),
                 new MemberTimes(memberCapacity));
     }
 
-    private Profile(Keys keys, IdentifierList members, Edges edges, Holds holds, MemberTimes times) {
-        this.keys = keys;
+    private Profile(IdentifierList members, Edges edges, Holds holds, MemberTimes times) {
         this.members = members;
         this.edges = edges;
         this.holds = holds;
@@ -259,7 +256,7 @@ public final class Profile implements LargeRecord, Tally {
 
     /** Makes these members, which no edge joins to the rest, this profile's twin. */
     public Profile splitOffTwin(BitSet leaving) {
-        Profile twin = new Profile(keys, members, edges, holds, times);
+        Profile twin = new Profile(members, edges, holds, times);
         twins = new Twins(this, twin, leaving);
         twin.twins = twins;
         for (int member = leaving.nextSetBit(0); member >= 0; member = leaving.nextSetBit(member + 1)) {
@@ -298,7 +295,7 @@ public final class Profile implements LargeRecord, Tally {
 
     /** A copy without holes or slack, to be used in place of this one. */
     public Profile copy() {
-        Profile copy = new Profile(keys, size(), hasHoles() ? members.byteSize() / 2 : 0, edges.size());
+        Profile copy = new Profile(members.keys(), size(), hasHoles() ? members.byteSize() / 2 : 0, edges.size());
         copy.absorb(this);
         copy.id = id;
         copy.version = version;

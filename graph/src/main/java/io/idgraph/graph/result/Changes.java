@@ -102,8 +102,7 @@ public final class Changes {
         /** Without room for what follows a long list, a buffer that had just grown to fit the list would double. */
         private static final int TAIL_BYTES = 64;
 
-        /** Most batches are a repeat or two, and change nothing. */
-        private final ByteWriter out = new ByteWriter(0);
+        private final ByteWriter out = new ByteWriter();
 
         public void created(long position, Profile profile) {
             begin(position).varint(0);
@@ -148,6 +147,14 @@ public final class Changes {
         private ByteWriter begin(long position) {
             out.reserve(2 * TAIL_BYTES);
             return out.varint(position);
+        }
+
+        public int byteSize() {
+            return out.size();
+        }
+
+        public void clear() {
+            out.resize(0);
         }
 
         public byte[] toBytes() {

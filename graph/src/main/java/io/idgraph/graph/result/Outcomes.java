@@ -184,6 +184,10 @@ public final class Outcomes {
             count++;
         }
 
+        public int byteSize() {
+            return out.size();
+        }
+
         public Outcomes build() {
             return new Outcomes(count, out.u8(END_OF_RUN).toBytes());
         }

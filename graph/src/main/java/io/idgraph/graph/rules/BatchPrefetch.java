@@ -13,10 +13,11 @@ public final class BatchPrefetch {
     private static final int EVENTS_MAX = 8;
 
     private final SlicePrefetch slices = new SlicePrefetch();
+    private final Scouted next = new Scouted();
 
     public void add(Slice slice, EventBatch batch) {
         if (batch.count() <= EVENTS_MAX) {
-            for (var next = new Scouted(batch.cursor()); next.event.next(); ) {
+            for (batch.start(next.event, 0); next.event.next(); ) {
                 slices.add(slice, next.hashLead(slice.keys()));
             }
         }

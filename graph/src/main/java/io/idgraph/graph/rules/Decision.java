@@ -15,9 +15,10 @@ record Decision(
         Changes.Writer changes,
         Work work) {
 
-    static Decision over(Home home, Slice slice, Outcomes.Builder outcomes, Changes.Writer changes, Work work) {
-        ProfileStore profiles = new ProfileStore(home, slice, work);
+    static Decision over(Home home, Slice slice, Work work, Buffers buffers) {
+        ProfileStore profiles = new ProfileStore(home, slice, work, buffers);
         PairStore pairs = new PairStore(home, slice, profiles, work);
-        return new Decision(home, new Workspace(home, slice, profiles), profiles, pairs, outcomes, changes, work);
+        Workspace workspace = new Workspace(home, slice, profiles, buffers);
+        return new Decision(home, workspace, profiles, pairs, buffers.outcomes, buffers.changes, work);
     }
 }

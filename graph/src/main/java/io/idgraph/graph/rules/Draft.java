@@ -1,9 +1,10 @@
 package io.idgraph.graph.rules;
 
+import io.idgraph.graph.policy.Edition;
 import io.idgraph.graph.profile.Profile;
 import io.idgraph.graph.state.Home;
 
-/** A profile that the current event is working on. Reused from one event to the next. */
+/** A profile that the current event is working on. Reused from one event, and tenant, to the next. */
 final class Draft {
     /** The handle of a profile that is not stored yet. */
     static final long UNBORN = 0;
@@ -18,11 +19,22 @@ final class Draft {
     long handle;
     boolean changed;
 
-    private final Home home;
+    private Edition edition;
 
     Draft(Home home) {
-        this.home = home;
+        edition = home.edition();
         spare = new Profile(home.keys());
+        profile = spare;
+    }
+
+    /** Must come before it is opened, unless it was last used for this tenant. */
+    Draft in(Home home) {
+        edition = home.edition();
+        spare.members().useKeys(home.keys());
+        return this;
+    }
+
+    void close() {
         profile = spare;
     }
 
@@ -30,7 +42,7 @@ final class Draft {
         handle = storedHandle;
         profile = stored;
         changed = false;
-        lineage.startFrom(stored, home.edition());
+        lineage.startFrom(stored, edition);
     }
 
     void openEmpty() {

@@ -37,6 +37,11 @@ final class End {
         draft = null;
     }
 
+    void clear() {
+        array = NOWHERE;
+        length = 0;
+    }
+
     void placeIn(Draft newDraft, int newMember) {
         draft = newDraft;
         member = newMember;

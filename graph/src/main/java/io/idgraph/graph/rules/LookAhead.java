@@ -1,6 +1,5 @@
 package io.idgraph.graph.rules;
 
-import io.idgraph.graph.event.Event;
 import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.event.EventCursor;
 import io.idgraph.graph.slice.Slice;
@@ -8,7 +7,6 @@ import io.idgraph.graph.slice.Table;
 import io.idgraph.graph.state.Counters;
 import io.idgraph.graph.state.Home;
 import io.idgraph.graph.table.Keys;
-import java.util.Arrays;
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +32,7 @@ final class LookAhead {
     private final long[] wanted;
     private final byte[] wantedBy;
     private final long[] handles;
+    private EventCursor last;
     private int wantedCount;
 
     private int scouted;
@@ -41,19 +40,17 @@ final class LookAhead {
     private int unsettled;
     private int fullEvents;
 
-    LookAhead(Home home, Slice slice, EventBatch batch, int firstEvent, @Nullable BitSet settled) {
+    LookAhead(Home home, Slice slice, EventBatch batch, int firstEvent, @Nullable BitSet settled, Buffers buffers) {
         this.home = home;
         counters = home.counters();
         this.slice = slice;
         this.keys = slice.keys();
         this.settled = settled;
-        EventCursor first = batch.cursor(firstEvent);
-        window = new Scouted[Math.clamp(batch.count() - firstEvent, 1, EVENTS_MAX)];
-        int keysMax = Math.clamp(4L * window.length, Event.IDENTIFIERS_MAX, Slice.TOUCH_KEYS);
-        wanted = new long[keysMax];
-        wantedBy = new byte[keysMax];
-        handles = new long[keysMax];
-        Arrays.setAll(window, i -> new Scouted(i == 0 ? first : first.sibling()));
+        window = buffers.window;
+        wanted = buffers.wanted;
+        wantedBy = buffers.wantedBy;
+        handles = buffers.handles;
+        last = batch.start(window[0].event, firstEvent);
     }
 
     /** Null after the last event. */
@@ -76,8 +73,9 @@ final class LookAhead {
         boolean everything = holding || fullEvents * 2 > unsettled;
         next = 0;
         fullEvents = 0;
-        for (scouted = 0; scouted < window.length && window[scouted].event.next(); scouted++) {
+        for (scouted = 0; scouted < window.length && window[scouted].event.nextAfter(last); scouted++) {
             Scouted one = window[scouted];
+            last = one.event;
             one.settled = settled != null && settled.get(one.event.index());
             if (!one.settled) {
                 want(one.hashLead(keys), scouted);

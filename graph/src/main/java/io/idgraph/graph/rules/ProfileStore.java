@@ -18,12 +18,14 @@ final class ProfileStore {
     private final Home home;
     private final Slice slice;
     private final Work work;
-    private final ByteWriter record = new ByteWriter(256);
-    private final long[] indexKeys = new long[Slice.TOUCH_KEYS];
+    private final ByteWriter record;
+    private final long[] indexKeys;
     /** Identifiers of this age and above are born in the current event, and are not in the index yet. */
     private long firstNewAge;
 
-    ProfileStore(Home home, Slice slice, Work work) {
+    ProfileStore(Home home, Slice slice, Work work, Buffers buffers) {
+        record = buffers.record;
+        indexKeys = buffers.indexKeys;
         this.home = home;
         this.slice = slice;
         this.work = work;

@@ -7,7 +7,6 @@ import io.idgraph.graph.event.EventCursor;
 import io.idgraph.graph.event.Op;
 import io.idgraph.graph.identifier.HashedEmails;
 import io.idgraph.graph.identifier.Identifier;
-import io.idgraph.graph.result.Changes;
 import io.idgraph.graph.result.Decided;
 import io.idgraph.graph.result.Outcomes;
 import io.idgraph.graph.result.Status;
@@ -34,9 +33,8 @@ public final class Rules {
     private final Home home;
     private final Slice slice;
     private final Work work = new Work();
-    private final Outcomes.Builder outcomes = new Outcomes.Builder();
-    private final Changes.Writer changes = new Changes.Writer();
-    private final Repeats repeats = new Repeats();
+    private final Buffers buffers = Buffers.take();
+    private final Outcomes.Builder outcomes = buffers.outcomes;
     private final long firstPosition;
     // Made when first needed, because many small batches hold nothing but repeats.
     private @Nullable Decision decision;
@@ -87,7 +85,7 @@ public final class Rules {
 
     private Decided run(EventBatch batch, int firstEvent, @Nullable BitSet settledRepeats, long workBudget) {
         outcomes.start(firstPosition);
-        LookAhead lookAhead = new LookAhead(home, slice, batch, firstEvent, settledRepeats);
+        LookAhead lookAhead = new LookAhead(home, slice, batch, firstEvent, settledRepeats, buffers);
         for (Scouted next = lookAhead.nextEvent(); next != null; next = lookAhead.nextEvent()) {
             home.counters().position++;
             if (next.settled || applyRepeat(next.event, next.likelyProfile)) {
@@ -108,7 +106,9 @@ public final class Rules {
         if (home.position() < firstPosition && batch.count() > 0) {
             throw new MalformedException("a batch does not hold as many events as it says");
         }
-        return result();
+        Decided decided = result();
+        buffers.giveBack(batch.count() - firstEvent, decision != null);
+        return decided;
     }
 
     private Decided resume(long workBudget) {
@@ -132,13 +132,13 @@ public final class Rules {
 
     private Decided result() {
         Outcomes built = outcomes.build();
-        return new Decided(firstPosition, built.count(), work.units(), built, changes.toBytes());
+        return new Decided(firstPosition, built.count(), work.units(), built, buffers.changes.toBytes());
     }
 
     private boolean applyRepeat(EventCursor event, long handle) {
         return event.op() == Op.LINK
                 && handle != Slice.NO_HANDLE
-                && repeats.apply(home.giantsOr(slice, handle), handle, event, home.edition());
+                && buffers.repeats.apply(home.giantsOr(slice, handle), handle, event, home.edition());
     }
 
     private void applyInFull(EventCursor event, long[] identifierKeys) {
@@ -147,7 +147,7 @@ public final class Rules {
             return;
         }
         if (decision == null) {
-            decision = Decision.over(home, slice, outcomes, changes, work);
+            decision = Decision.over(home, slice, work, buffers);
         }
         decision.profiles().beginEvent();
         loadAndApply(decision, event, identifierKeys);

@@ -1,5 +1,6 @@
 package io.idgraph.graph.rules;
 
+import io.idgraph.graph.event.Event;
 import io.idgraph.graph.event.EventCursor;
 import io.idgraph.graph.identifier.HashedEmails;
 import io.idgraph.graph.slice.Slice;
@@ -7,7 +8,7 @@ import io.idgraph.graph.table.Keys;
 
 /** An event that the {@link LookAhead} has parsed, and what it has found out about it. Reused. */
 final class Scouted {
-    final EventCursor event;
+    final EventCursor event = new EventCursor();
 
     /** Whether the event is known to be a repeat whose marks are raised by other means. */
     boolean settled;
@@ -15,10 +16,8 @@ final class Scouted {
     /** The profile in which the event was a likely repeat a moment ago, or {@link Slice#NO_HANDLE}. */
     long likelyProfile;
 
-    private static final long[] NO_KEYS = {};
-
     /** The key of each identifier. A repeat never needs them. */
-    private long[] keys = NO_KEYS;
+    private final long[] keys = new long[Event.IDENTIFIERS_MAX];
 
     private long leadKey;
 
@@ -26,10 +25,6 @@ final class Scouted {
 
     /** The identifier that is looked up first: the weakest whose key costs no SHA-256, if there is one. */
     int lead;
-
-    Scouted(EventCursor event) {
-        this.event = event;
-    }
 
     /** Must come first for each event. */
     long hashLead(Keys hashes) {
@@ -43,9 +38,7 @@ final class Scouted {
     }
 
     long[] keys(Keys hashes) {
-        if (keys.length < event.identifierCount()) {
-            keys = new long[event.identifierCount()];
-        }
+
         for (int i = 0; !hashed && i < event.identifierCount(); i++) {
             keys[i] = i == lead ? leadKey : hash(hashes, i);
         }

@@ -1,6 +1,5 @@
 package io.idgraph.graph.rules;
 
-import io.idgraph.graph.event.Event;
 import io.idgraph.graph.event.EventCursor;
 import io.idgraph.graph.profile.IdentifierList;
 import io.idgraph.graph.profile.Profile;
@@ -8,7 +7,6 @@ import io.idgraph.graph.slice.ProfileReader;
 import io.idgraph.graph.slice.Slice;
 import io.idgraph.graph.state.Home;
 import it.unimi.dsi.fastutil.objects.ObjectArrays;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -18,15 +16,18 @@ final class Workspace {
     private final Home home;
     private final Slice slice;
     private final ProfileStore store;
-    private final ProfileReader reader = new ProfileReader();
-    private final End[] ends = new End[Event.IDENTIFIERS_MAX];
+    private final ProfileReader reader;
+    private final End[] ends;
     /** The first {@link #draftCount} are in use. */
-    private final List<Draft> drafts = new ArrayList<>();
+    private final List<Draft> drafts;
 
     private int endCount;
     private int draftCount;
 
-    Workspace(Home home, Slice slice, ProfileStore store) {
+    Workspace(Home home, Slice slice, ProfileStore store, Buffers buffers) {
+        reader = buffers.reader;
+        ends = buffers.ends;
+        drafts = buffers.drafts;
         this.home = home;
         this.slice = slice;
         this.store = store;
@@ -37,9 +38,7 @@ final class Workspace {
         draftCount = 0;
         endCount = event.identifierCount();
         for (int i = 0; i < endCount; i++) {
-            if (ends[i] == null) {
-                ends[i] = new End();
-            }
+
             ends[i].pointAt(
                     event.array(), event.identifierOffset(i), event.identifierLength(i), keys[i], home.edition());
             locate(ends[i]);
@@ -171,6 +170,6 @@ final class Workspace {
         if (draftCount == drafts.size()) {
             drafts.add(new Draft(home));
         }
-        return drafts.get(draftCount++);
+        return drafts.get(draftCount++).in(home);
     }
 }
