@@ -64,7 +64,7 @@ final class Timetable {
 
     private void advance(double periodNanos, double phase, LongConsumer send) {
         for (int inARow = 0; ; inARow++, turn++) {
-            double offset = (turn + phase) * periodNanos;
+            double offset = window.nanosUntilDue((turn + phase) * periodNanos);
             if (!(offset < window.endNanos() - window.startNanos())) {
                 over = true;
                 ended(0);

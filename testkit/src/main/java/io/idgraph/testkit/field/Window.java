@@ -25,6 +25,15 @@ record Window(long startNanos, long timedFromNanos, long endNanos) {
         }
     }
 
+    /**
+     * When a turn is due that would come this long after the start at the full rate. The rate climbs through the first
+     * half of the warm-up, since a driver whose code is not yet compiled would fall behind, and then send a burst.
+     */
+    double nanosUntilDue(double atFullRate) {
+        double climb = (timedFromNanos - startNanos) / 2.0;
+        return atFullRate < climb / 2 ? Math.sqrt(2 * climb * atFullRate) : atFullRate + climb / 2;
+    }
+
     boolean times(long nanos) {
         return nanos - timedFromNanos >= 0 && nanos - endNanos < 0;
     }
