@@ -113,12 +113,19 @@ public final class GroupCalls {
             this.deadline = deadline;
         }
 
-        /** Each replica in turn, passing over the given one. This node stands in while none is known. */
+        /**
+         * Each replica in turn, passing over the given one. This node stands in while none is known. The turn goes round
+         * the whole list: among only the others, two replicas that refuse could pass the call back and forth.
+         */
         String nextNode(@Nullable String except) {
-            List<String> nodes = nodesOfGroup.apply(group).stream()
-                    .filter(node -> !node.equals(except))
-                    .toList();
-            return nodes.isEmpty() ? calls.localNode() : nodes.get(turn++ % nodes.size());
+            List<String> nodes = nodesOfGroup.apply(group);
+            for (int left = nodes.size(); left > 0; left--) {
+                String node = nodes.get(turn++ % nodes.size());
+                if (!node.equals(except)) {
+                    return node;
+                }
+            }
+            return calls.localNode();
         }
 
         long millisLeft() {
