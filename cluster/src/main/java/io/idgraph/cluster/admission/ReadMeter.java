@@ -30,8 +30,15 @@ public final class ReadMeter {
     /** A pause of the whole process is not the tenant's doing. */
     private static final long REST_NANOS_MAX = 500 * NANOS_PER_MILLI;
 
+    /** Many tenants can each begin within their credit, so the node as a whole rests too. */
+    private static final int NODE_REST_PER_WORK = 2;
+
+    private static final long NODE_CREDIT_NANOS = 200 * NANOS_PER_MILLI;
+
     private final Loop loop;
     private final Int2LongOpenHashMap restsUntil = new Int2LongOpenHashMap();
+
+    private long nodeRestsUntil;
 
     public ReadMeter(Loop loop) {
         this.loop = loop;
@@ -63,12 +70,13 @@ public final class ReadMeter {
     }
 
     private long restLeftNanos(int tenant) {
-        return restsUntil.containsKey(tenant) ? restsUntil.get(tenant) - CREDIT_NANOS - loop.nanoTime() : 0;
+        return Math.max(restsUntil.get(tenant) - CREDIT_NANOS, nodeRestsUntil - NODE_CREDIT_NANOS) - loop.nanoTime();
     }
 
     private void charge(int tenant, long nanos) {
         if (nanos > 0) {
             long now = loop.nanoTime();
+            nodeRestsUntil = Math.max(nodeRestsUntil, now) + Math.min(REST_NANOS_MAX, nanos * NODE_REST_PER_WORK);
             restsUntil.values().removeIf((long until) -> until <= now);
             long from = restsUntil.containsKey(tenant) ? restsUntil.remove(tenant) : now;
             restsUntil.put(tenant, from + Math.min(REST_NANOS_MAX, nanos * REST_PER_WORK * (1 + restsUntil.size())));

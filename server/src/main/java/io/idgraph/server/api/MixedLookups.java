@@ -1,5 +1,6 @@
 package io.idgraph.server.api;
 
+import io.idgraph.server.http.RequestBody;
 import io.idgraph.cluster.api.IdentityService;
 import io.idgraph.graph.answer.Resolution;
 import io.idgraph.graph.identifier.Identifier;
@@ -32,6 +33,7 @@ final class MixedLookups {
 
     private final Tenants tenants;
     private final Call call;
+    private final RequestBody body;
     private final List<Lookup> lookups;
     private final boolean members;
     private final long timeoutMillis;
@@ -41,9 +43,12 @@ final class MixedLookups {
     private final LookupResults.Result[] results;
     private final Map<String, Long> positions = new LinkedHashMap<>();
 
+    private long heldBytes;
+
     MixedLookups(Tenants tenants, Call call, MixedLookupRequest request) {
         this.tenants = tenants;
         this.call = call;
+        body = call.request().body();
         lookups = request.lookups();
         members = call.members(request.members());
         timeoutMillis = call.timeoutMillis();
@@ -106,6 +111,11 @@ final class MixedLookups {
 
     /** A default read is at the end of the log, so it shows which of the least positions lie beyond that. */
     private void take(String tenant, IntArrayList places, List<@Nullable Identifier> asked, Resolution found) {
+        if (members) {
+            long bytes = heldBytes + JsonParts.heldBytes(found.profiles());
+            body.reserve(bytes);
+            heldBytes = bytes;
+        }
         positions.put(tenant, found.asOf());
         Iterator<@Nullable ProfileView> profiles = found.profiles().iterator();
         for (int i = 0; i < places.size(); i++) {

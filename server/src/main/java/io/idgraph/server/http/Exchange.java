@@ -11,9 +11,8 @@ final class Exchange {
     boolean keepAlive;
     boolean awaitsContinue;
 
-    // When the client was given leave to send its body: exactly, and by its thread's coarse clock.
+    /** When the client was given leave to send its body. */
     long openedNanos;
-    long openedMillis;
 
     private @Nullable Admission admission;
     private MemoryBudget.@Nullable Lease lease;

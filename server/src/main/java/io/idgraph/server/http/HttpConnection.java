@@ -29,9 +29,7 @@ import org.slf4j.LoggerFactory;
  */
 final class HttpConnection extends ChannelInboundHandlerAdapter implements ResponseWriter.Progress {
     private static final Logger LOG = LoggerFactory.getLogger(HttpConnection.class);
-    private static final long NEVER = Long.MAX_VALUE;
     private static final long QUEUED_NANOS_MAX = 2_000_000_000;
-    private static final RequestHead UNREADABLE = new RequestHead("GET / HTTP/1.1\r\n\r\n".getBytes(US_ASCII), null);
 
     private enum State {
         IDLE,
@@ -49,7 +47,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Respo
     private final HttpThreads threads;
     private final MemoryBudget budget;
     private final Connections.Seat seat;
-    private final HttpLimits limits;
+    private final Deadline deadline;
     private final ResponseWriter writer;
     private final ConnectionInput input;
     private final HeadReader heads = new HeadReader();
@@ -57,7 +55,6 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Respo
     private HttpWorker worker;
     private boolean isFirstRequest = true;
     private State state = State.IDLE;
-    private long deadline;
     private boolean advancing;
     private boolean isUnreadable;
     private @Nullable Exchange exchange;
@@ -74,7 +71,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Respo
         this.threads = threads;
         this.budget = budget;
         this.seat = seat;
-        this.limits = limits;
+        deadline = new Deadline(limits);
         worker = threads.workerOf(channel.eventLoop());
         writer = new ResponseWriter(channel, application, this);
         input = new ConnectionInput(channel);
@@ -83,7 +80,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Respo
     @Override
     public void channelActive(ChannelHandlerContext context) {
         worker.add(this);
-        allow(limits.idleMillis());
+        deadline.awaitRequest(worker.millis());
     }
 
     /** Netty skips {@code channelInactive} if the channel closes just as it leaves a thread, but never this. */
@@ -128,7 +125,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Respo
     }
 
     boolean isLate(long nowMillis) {
-        return nowMillis > deadline;
+        return deadline.hasPassed(nowMillis);
     }
 
     void expire() {
@@ -142,7 +139,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Respo
 
     @Override
     public void sending(int bytes, long heldBytes) {
-        allow(limits.unreadMillis() + limits.transferMillis(bytes));
+        deadline.awaitReading(worker.millis(), bytes);
         current().hold(bytes + heldBytes);
         if (current().isProbeBeyondShare()) {
             channel.close();
@@ -170,7 +167,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Respo
 
     @Override
     public void producing() {
-        deadline = NEVER;
+        deadline.suspend();
     }
 
     @Override
@@ -183,7 +180,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Respo
             awaitNextRequest();
         } else {
             state = ended.keepAlive ? State.DISCARDING : State.CLOSING;
-            allow(limits.stallMillis());
+            deadline.awaitBody(worker.millis());
             if (!ended.keepAlive) {
                 ((DuplexChannel) channel).shutdownOutput();
             }
@@ -222,7 +219,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Respo
             if (state == State.DISCARDING) {
                 close();
             } else {
-                (state == State.IDLE ? open(UNREADABLE, System.nanoTime()) : current()).keepAlive = false;
+                (state == State.IDLE ? open(RequestHead.STAND_IN, System.nanoTime()) : current()).keepAlive = false;
                 answer(unreadable.toResponse());
             }
             return true;
@@ -233,7 +230,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Respo
         if (!bytes.isReadable()) {
             return false;
         }
-        deadline = Math.min(deadline, worker.millis() + limits.stallMillis());
+        deadline.awaitRestOfHead(worker.millis());
         RequestHead head = heads.read(bytes);
         if (head == null) {
             return false;
@@ -295,10 +292,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Respo
             open.awaitsContinue = false;
             writer.sendContinue();
         }
-        open.openedMillis = worker.millis();
         open.openedNanos = advancing ? open.startNanos : System.nanoTime();
         state = State.RECEIVING;
-        allow(limits.stallMillis());
+        deadline.awaitBody(worker.millis());
         advance();
     }
 
@@ -323,8 +319,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Respo
         if (bodies.isDone()) {
             serveInTurn(open);
         } else if (count > 0) {
-            long earned = open.openedMillis + limits.transferMillis(body.length());
-            deadline = Math.min(earned, worker.millis()) + limits.stallMillis();
+            deadline.awaitRestOfBody(worker.millis(), body.length());
         }
         return count > 0 || bodies.isDone();
     }
@@ -365,7 +360,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Respo
         Exchange open = current();
         becomeBusy();
         application.answered(open.request, response.status().code(), System.nanoTime() - open.startNanos);
-        long delay = response.status().code() == 429 ? worker.refusalDelayNanos(open.request.declaredLength()) : 0;
+        int status = response.status().code();
+long delay = status == 429 || status == 413 ? worker.refusalDelayNanos(open.request.declaredLength()) : 0;
         if (delay > 0) {
             open.release(seat);
             channel.eventLoop().schedule(() -> send(open, response), delay, NANOSECONDS);
@@ -377,18 +373,14 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Respo
     private void send(Exchange open, Response response) {
         // A client that waits for leave to send may now either send its body or drop it.
         open.keepAlive &= !open.awaitsContinue && seat.mayKeepAlive();
-        if (input.isHalfClosed()) {
-            whenWritable(() -> writer.send(open.request.head(), response, open.keepAlive, worker.scratch()));
-        } else {
-            writer.send(open.request.head(), response, open.keepAlive, worker.scratch());
-        }
+        whenWritable(() -> writer.send(open.request.head(), response, open.keepAlive, worker.scratch()));
     }
 
     private void awaitNextRequest() {
         if (current().keepAlive) {
             state = State.IDLE;
             exchange = null;
-            allow(limits.idleMillis());
+            deadline.awaitRequest(worker.millis());
         } else {
             close();
         }
@@ -401,11 +393,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Respo
 
     private void becomeBusy() {
         state = State.BUSY;
-        deadline = NEVER;
-    }
-
-    private void allow(long millis) {
-        deadline = worker.millis() + millis;
+        deadline.suspend();
     }
 
     private Exchange current() {

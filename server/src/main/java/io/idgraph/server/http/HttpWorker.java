@@ -20,6 +20,11 @@ final class HttpWorker {
     private static final int SWEEPS_PER_STALL = 10;
     private static final long NANOS_PER_REFUSAL = 300_000;
     private static final long NANOS_PER_REFUSED_BYTE = 2;
+
+    /** One that was refused only after parsing has also left the collector much to do. */
+    private static final long LARGE_BODY_BYTES = 1 << 20;
+
+    private static final long NANOS_PER_REFUSED_BYTE_OF_LARGE = 30;
     private static final long REFUSAL_CREDIT_NANOS = 20_000_000;
     private static final long REFUSAL_DELAY_NANOS_MAX = 1_000_000_000;
 
@@ -57,14 +62,14 @@ final class HttpWorker {
     }
 
     /**
-     * How long a 429 is held back. A few go at once, but clients that ignore {@code Retry-After} must not fill the
+     * How long a 413 or 429 is held back. A few go at once, but clients that ignore {@code Retry-After} must not fill the
      * thread with their refusals, or with the bodies that it has to pass over.
      */
     long refusalDelayNanos(long bodyBytes) {
         long now = System.nanoTime();
         long delay = Math.clamp(refusalsDueAt - now, -REFUSAL_CREDIT_NANOS, REFUSAL_DELAY_NANOS_MAX);
-        refusalsDueAt =
-                now + delay + NANOS_PER_REFUSAL + NANOS_PER_REFUSED_BYTE * Math.min(bodyBytes, Integer.MAX_VALUE);
+        long perByte = bodyBytes < LARGE_BODY_BYTES ? NANOS_PER_REFUSED_BYTE : NANOS_PER_REFUSED_BYTE_OF_LARGE;
+        refusalsDueAt = now + delay + NANOS_PER_REFUSAL + perByte * Math.min(bodyBytes, 8 * LARGE_BODY_BYTES);
         return delay;
     }
 

@@ -46,6 +46,11 @@ public final class RequestBody {
         lease.set(OVERHEAD_BYTES + parsedBytes);
     }
 
+    /** Makes room for this much in all, or throws a 429. */
+    public void reserve(long heldBytes) {
+        lease.growTo(heldBytes);
+    }
+
     /** Makes room for an answer that may still be withheld. Throws a 429 if there is none. */
     public void reserveFor(Response answer) {
         try {

@@ -23,6 +23,9 @@ final class RequestHead {
         }
     }
 
+    /** In place of a head that could not be read. */
+    static final RequestHead STAND_IN = new RequestHead("GET / HTTP/1.1\r\n\r\n".getBytes(ISO_8859_1), null);
+
     private final byte[] bytes;
     private final HttpMethod method;
     private final int pathStart;
