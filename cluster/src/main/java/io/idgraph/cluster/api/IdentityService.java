@@ -80,7 +80,10 @@ public interface IdentityService {
     interface Export {
         long asOf();
 
-        /** The next profiles, perhaps none, or null after the last. One call at a time. */
+        /**
+         * The next profiles, perhaps none, or null after the last. One call at a time. A giant comes again and again, with
+         * more of its members, until there are as many as its size.
+         */
         CompletableFuture<@Nullable List<ProfileView>> next();
 
         void close();

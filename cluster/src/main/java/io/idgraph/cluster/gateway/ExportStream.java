@@ -11,6 +11,7 @@ import io.idgraph.wire.ByteWriter;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +22,9 @@ final class ExportStream implements IdentityService.Export {
     private final Calls calls;
     private final long asOf;
     private final Deque<Source> sources = new ArrayDeque<>();
+
+    /** Of a giant that comes in pieces, which must follow one another. */
+    private int membersToCome;
 
     ExportStream(Calls calls, ByteReader opened) {
         this.calls = calls;
@@ -46,8 +50,17 @@ final class ExportStream implements IdentityService.Export {
                 release(source);
                 return List.of();
             }
-            sources.add(new Source(source.pin(), source.nextPage() + 1));
-            return ProfileExport.decode(page);
+            List<ProfileView> profiles = ProfileExport.decode(page);
+            ProfileView last = profiles.getLast();
+            membersToCome = (membersToCome > 0 ? membersToCome : last.size())
+                    - Objects.requireNonNull(last.members()).size();
+            var following = new Source(source.pin(), source.nextPage() + 1);
+            if (membersToCome > 0) {
+                sources.addFirst(following);
+            } else {
+                sources.addLast(following);
+            }
+            return profiles;
         });
     }
 

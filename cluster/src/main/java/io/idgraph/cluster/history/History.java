@@ -45,6 +45,11 @@ public final class History {
         weight += record.weight();
     }
 
+    /** Stops serving what the tenant has up to this position. */
+    public void dropThrough(int tenant, long position) {
+        droppedThrough.put(tenant, Math.max(position, droppedThrough.get(tenant)));
+    }
+
     /** Where the tenant's newest record ends, or 0. */
     public long lastPosition(int tenant) {
         return Math.max(lastPositions.get(tenant), droppedThrough.get(tenant));
@@ -139,7 +144,9 @@ public final class History {
                 && weight - blocks.getFirst().weight() >= weightKept) {
             Block oldest = blocks.removeFirst();
             weight -= oldest.weight();
-            droppedThrough.putAll(oldest.lastPositions());
+            oldest.lastPositions()
+                    .int2LongEntrySet()
+                    .forEach(last -> dropThrough(last.getIntKey(), last.getLongValue()));
             oldest.free();
         }
     }

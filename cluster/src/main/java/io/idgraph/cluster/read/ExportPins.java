@@ -6,6 +6,7 @@ import io.idgraph.cluster.slice.SliceQuestions;
 import io.idgraph.cluster.state.Address;
 import io.idgraph.cluster.state.HomeReplica;
 import io.idgraph.graph.query.ProfileExport;
+import io.idgraph.graph.slice.Slice;
 import io.idgraph.platform.Loop;
 import io.idgraph.rpc.Calls;
 import io.idgraph.rpc.Failure;
@@ -22,11 +23,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 
 /** Holds slices' profiles as they were at one instant, for an export to pull page by page. */
 public final class ExportPins {
     private static final int PINS_PER_TENANT_MAX = 16;
+    private static final long NODE_ASIDE_BYTES_MAX = 128 << 20;
+    private static final long ALWAYS_ASIDE_BYTES = 256 << 10;
     private static final long IDLE_MILLIS_MAX = 120_000;
     private static final long ABANDONED_MILLIS = 10_000;
 
@@ -58,7 +60,7 @@ public final class ExportPins {
     /** Pins all of a tenant. The caller must keep it from changing until this completes. */
     public CompletableFuture<List<Pin>> pinAll(int homeShard, TenantReplica tenant, HomeReplica home, long deadline) {
         List<CompletableFuture<Pin>> pins = new ArrayList<>();
-        pins.add(CompletableFuture.completedFuture(pin(tenant, () -> new ProfileExport(home.rules()))));
+        pins.add(CompletableFuture.completedFuture(pin(tenant, home.rules().giants())));
         for (int shard : home.view().placement().shards()) {
             var request = new Address(shard, tenant.ref().id())
                     .request()
@@ -80,17 +82,30 @@ public final class ExportPins {
     }
 
     private Pin pinSlice(TenantReplica tenant) {
-        return pin(tenant, () -> new ProfileExport(tenant.slice().records()));
+        return pin(tenant, tenant.slice().records());
     }
 
-    private Pin pin(TenantReplica tenant, Supplier<ProfileExport> profiles) {
+    private Pin pin(TenantReplica tenant, Slice slice) {
         int tenantId = tenant.ref().id();
         makeRoom(tenantId);
         long id = loop.random().nextLong();
-        var added = new Pinned(tenantId, profiles.get());
+        var added = new Pinned(tenantId, new ProfileExport(slice, bytes -> mayPutAside(id, tenantId, bytes)));
         pinned.put(id, added);
         keepAlive(id, added);
         return new Pin(calls.localNode(), id);
+    }
+
+    /** A tenant's exports may hold no more than they leave free. */
+    private boolean mayPutAside(long id, int tenantId, long bytes) {
+        if (bytes <= ALWAYS_ASIDE_BYTES) {
+            return true;
+        }
+        long claimed = 2 * bytes;
+        for (var other : pinned.entrySet()) {
+            int times = other.getKey() == id ? 0 : other.getValue().tenant == tenantId ? 2 : 1;
+            claimed += times * other.getValue().profiles.bytesAside();
+        }
+        return claimed <= NODE_ASIDE_BYTES_MAX;
     }
 
     /** A lost reply or a dead gateway leaves pins that nobody will close. They must not lock the tenant out. */

@@ -14,6 +14,9 @@ public final class Histories {
     /** Changes are weighed in bytes, and one takes about this many. */
     public static final int BYTES_PER_CHANGE = 64;
 
+    /** A larger record would be read whole by every node on its way, and push the neighbours' changes out. */
+    private static final int CHANGES_AT_ONCE_BYTES_MAX = 16 << 20;
+
     private final History log;
     private final History changes;
     private long work;
@@ -42,7 +45,9 @@ public final class Histories {
         long lastPosition = piece.firstPosition() + piece.eventCount() - 1;
         work += piece.work();
         byte[] changed = piece.changes();
-        if (changed.length > 0) {
+        if (changed.length > CHANGES_AT_ONCE_BYTES_MAX) {
+            changes.dropThrough(tenant, lastPosition);
+        } else if (changed.length > 0) {
             changes.append(new HistoryRecord(tenant, lastPosition, changed.length, new ByteReader(changed)));
         }
         if (firstEvent + piece.eventCount() == batch.count()) {

@@ -4,6 +4,7 @@ import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.identifier.PackedIdentifier;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
+import io.idgraph.wire.LittleEndian;
 import java.util.AbstractList;
 import java.util.Iterator;
 import java.util.Objects;
@@ -19,11 +20,21 @@ final class PackedMembers extends AbstractList<Identifier> {
     private final int count;
 
     /** Shares the reader's array. */
-    PackedMembers(ByteReader in, int count) {
-        this.count = count;
+    PackedMembers(ByteReader in) {
+        count = in.i32();
         length = in.i32();
         bytes = in.array();
         start = in.skip(length);
+    }
+
+    /** Leaves room for what {@link #end} fills in, and returns where the members start. */
+    static int begin(ByteWriter out) {
+        return out.i32(0).i32(0).size();
+    }
+
+    static void end(ByteWriter out, int start, int count) {
+        LittleEndian.putInt(out.array(), start - 2 * Integer.BYTES, count);
+        LittleEndian.putInt(out.array(), start - Integer.BYTES, out.size() - start);
     }
 
     int byteSize() {
@@ -31,7 +42,7 @@ final class PackedMembers extends AbstractList<Identifier> {
     }
 
     void writeTo(ByteWriter out) {
-        out.i32(length).raw(bytes, start, length);
+        out.i32(count).i32(length).raw(bytes, start, length);
     }
 
     @Override

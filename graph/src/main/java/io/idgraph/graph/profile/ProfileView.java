@@ -3,14 +3,13 @@ package io.idgraph.graph.profile;
 import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
-import io.idgraph.wire.LittleEndian;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A profile as users see it.
  *
- * @param members null unless they were asked for
+ * @param members null unless they were asked for. In an export, the members of a giant may be spread over several views
  */
 public record ProfileView(
         String id, long version, int size, @Nullable List<Identifier> members) {
@@ -18,15 +17,16 @@ public record ProfileView(
 
     /** Writes a profile for {@link #read}, without making an object of each member. */
     public static void write(ProfileIds ids, Profile profile, boolean withMembers, ByteWriter out) {
-        out.string(ids.text(profile.id()))
-                .varint(profile.version())
-                .varint(profile.size())
-                .bool(withMembers);
+        writeHead(ids, profile, out).bool(withMembers);
         if (withMembers) {
-            int lengthAt = out.size();
-            profile.writeMembers(out.i32(0));
-            LittleEndian.putInt(out.array(), lengthAt, out.size() - lengthAt - Integer.BYTES);
+            int start = PackedMembers.begin(out);
+            profile.writeMembers(out);
+            PackedMembers.end(out, start, profile.size());
         }
+    }
+
+    static ByteWriter writeHead(ProfileIds ids, Profile profile, ByteWriter out) {
+        return out.string(ids.text(profile.id())).varint(profile.version()).varint(profile.size());
     }
 
     /** The members share the reader's array. */
@@ -34,7 +34,7 @@ public record ProfileView(
         String id = in.string();
         long version = in.varint();
         int size = in.smallVarint();
-        return new ProfileView(id, version, size, in.bool() ? new PackedMembers(in, size) : null);
+        return new ProfileView(id, version, size, in.bool() ? new PackedMembers(in) : null);
     }
 
     /** For a view that was {@link #read}, or has no members. */

@@ -1,5 +1,6 @@
 package io.idgraph.graph.query;
 
+import io.idgraph.graph.profile.MemberListing;
 import io.idgraph.graph.profile.Profile;
 import io.idgraph.graph.profile.ProfileIds;
 import io.idgraph.graph.profile.ProfileView;
@@ -16,7 +17,9 @@ import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,13 +27,15 @@ import org.jspecify.annotations.Nullable;
  * cursor first puts the old profile aside; a repeated link does not, since it changes no members.
  */
 public final class ProfileExport implements Scan, WriteWatcher {
-    private static final long BYTES_ASIDE_MAX = 64 << 20;
+    /** Only a giant can be larger, and a giant stays in place while it is listed. */
+    private static final int WHOLE_PROFILE_BYTES_MAX = 1 << 20;
+
     private static final int BYTES_PER_DONE_KEY = 16;
     private static final int PAGE_BYTES = 128 << 10;
     private static final int KEYS_PER_STEP = 1024;
 
     private final Slice slice;
-    private final long bytesAsideMax;
+    private final LongPredicate mayPutAside;
     private final ProfileIds ids;
     private final ProfileReader reader = new ProfileReader();
     private final Profile spare;
@@ -38,6 +43,11 @@ public final class ProfileExport implements Scan, WriteWatcher {
     private final LongOpenHashSet doneAhead = new LongOpenHashSet();
     private final ArrayDeque<byte[]> pages = new ArrayDeque<>();
     private final ByteWriter page = new ByteWriter();
+
+    /** The giant at the cursor, and its twin. Their pieces come before any page. */
+    private final ArrayDeque<MemberListing> listings = new ArrayDeque<>(2);
+
+    private long listingKey;
     private long bytesInPages;
     /** All keys below this are done. */
     private long cursor;
@@ -46,7 +56,7 @@ public final class ProfileExport implements Scan, WriteWatcher {
     private @Nullable String failure;
 
     public ProfileExport(Slice slice) {
-        this(slice, BYTES_ASIDE_MAX);
+        this(slice, _ -> true);
     }
 
     /** Exports the giants, which no slice has. */
@@ -54,9 +64,10 @@ public final class ProfileExport implements Scan, WriteWatcher {
         this(home.giants());
     }
 
-    ProfileExport(Slice slice, long bytesAsideMax) {
+    /** The export fails as soon as it may not hold as many bytes as it needs. */
+    public ProfileExport(Slice slice, LongPredicate mayPutAside) {
         this.slice = slice;
-        this.bytesAsideMax = bytesAsideMax;
+        this.mayPutAside = mayPutAside;
         ids = new ProfileIds(slice.keys());
         spare = new Profile(slice.keys());
         slice.watch(this);
@@ -81,8 +92,13 @@ public final class ProfileExport implements Scan, WriteWatcher {
         if (failure != null) {
             throw new IllegalStateException(failure);
         }
-        while (pages.isEmpty() && cursor < Keys.END) {
+        while (pages.isEmpty() && listings.isEmpty() && cursor < Keys.END) {
             step();
+        }
+        if (!listings.isEmpty()) {
+            byte[] piece = listings.getFirst().nextPiece(PAGE_BYTES);
+            listings.removeIf(listing -> !listing.hasMore());
+            return piece;
         }
         if (pages.isEmpty() && page.size() > 0) {
             finishPage();
@@ -94,12 +110,22 @@ public final class ProfileExport implements Scan, WriteWatcher {
 
     @Override
     public void beforeWrite(Table table, long key) {
-        if (table == Table.PROFILES && key >= cursor && doneAhead.add(key)) {
-            add(key);
-            if (bytesInPages + (long) BYTES_PER_DONE_KEY * doneAhead.size() > bytesAsideMax) {
-                fail("the export was read too slowly for the rate at which profiles change");
-            }
+        if (table != Table.PROFILES) {
+            return;
         }
+        if (key == listingKey && !listings.isEmpty()) {
+            cutUp(listings).reversed().forEach(pages::addFirst);
+            listings.clear();
+        } else if (key >= cursor && doneAhead.add(key)) {
+            List<MemberListing> ahead = new ArrayList<>(0);
+            add(key, ahead);
+            pages.addAll(cutUp(ahead));
+        }
+    }
+
+    /** The memory that writes have made it hold. */
+    public long bytesAside() {
+        return bytesInPages + (long) BYTES_PER_DONE_KEY * doneAhead.size();
     }
 
     @Override
@@ -107,7 +133,7 @@ public final class ProfileExport implements Scan, WriteWatcher {
 
     @Override
     public void sliceClosed() {
-        if (cursor < Keys.END) {
+        if (cursor < Keys.END || !listings.isEmpty()) {
             fail("the profiles moved to another node during the export");
         }
     }
@@ -128,22 +154,47 @@ public final class ProfileExport implements Scan, WriteWatcher {
         long key = listedKeys.dequeueLong();
         cursor = key + 1;
         if (!doneAhead.remove(key)) {
-            add(key);
+            listingKey = key;
+            add(key, listings);
         }
     }
 
-    private void add(long key) {
-        if (reader.peek(slice, key)) {
-            Profile profile = reader.unpack(spare);
-            ProfileView.write(ids, profile, true, page);
-            Profile twin = profile.twin();
-            if (twin != null) {
-                ProfileView.write(ids, twin, true, page);
-            }
-            if (page.size() >= PAGE_BYTES) {
-                finishPage();
+    private void add(long key, Collection<MemberListing> giants) {
+        if (!reader.peek(slice, key)) {
+            return;
+        }
+        Profile profile = reader.unpack(spare);
+        Profile twin = profile.twin();
+        for (Profile each : twin == null ? List.of(profile) : List.of(profile, twin)) {
+            if (each.members().byteSize() > WHOLE_PROFILE_BYTES_MAX) {
+                giants.add(new MemberListing(ids, each));
+            } else {
+                ProfileView.write(ids, each, true, page);
             }
         }
+        if (page.size() >= PAGE_BYTES) {
+            finishPage();
+        }
+    }
+
+    /** Fails the export, and gives nothing, unless there is room for the pieces beside all that is held already. */
+    private List<byte[]> cutUp(Collection<MemberListing> giants) {
+        long bytes = bytesAside();
+        for (MemberListing giant : giants) {
+            bytes += giant.bytesLeft();
+        }
+        if (!mayPutAside.test(bytes)) {
+            fail("the export was read too slowly for the rate at which profiles change");
+            return List.of();
+        }
+        List<byte[]> pieces = new ArrayList<>();
+        for (MemberListing giant : giants) {
+            while (giant.hasMore()) {
+                pieces.add(giant.nextPiece(PAGE_BYTES));
+                bytesInPages += pieces.getLast().length;
+            }
+        }
+        return pieces;
     }
 
     private void finishPage() {
@@ -156,6 +207,8 @@ public final class ProfileExport implements Scan, WriteWatcher {
         failure = why;
         slice.unwatch(this);
         pages.clear();
+        listings.clear();
+        bytesInPages = 0;
         doneAhead.clear();
         doneAhead.trim();
     }

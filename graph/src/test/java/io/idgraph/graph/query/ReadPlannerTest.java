@@ -25,6 +25,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -84,6 +85,33 @@ class ReadPlannerTest {
     }
 
     @Test
+    void aGiantThatChangesWhileItIsExportedInPiecesIsShownAsItWas() {
+        int size = 150_000;
+        tenant.home.changePolicy(LocalTenant.maxProfileSize(size + 1));
+        buildChain("a", size);
+        var begun = new ProfileExport(tenant.home);
+        var notBegun = new ProfileExport(tenant.home);
+        var cramped = new ProfileExport(tenant.home.giants(), bytes -> bytes < 1 << 19);
+        List<Identifier> members =
+                new ArrayList<>(ProfileExport.decode(begun.next()).getFirst().members());
+        assertThat(members).hasSizeLessThan(size / 2);
+        cramped.next();
+
+        tenant.apply(EventBatch.of(List.of(link(1, "cookie:a-0", "cookie:new"))));
+
+        LocalTenant.drain(
+                begun,
+                page -> members.addAll(ProfileExport.decode(page).getFirst().members()));
+        assertThat(Set.copyOf(members)).hasSize(size).hasSameSizeAs(members);
+        List<Identifier> again = new ArrayList<>();
+        LocalTenant.drain(
+                notBegun,
+                page -> again.addAll(ProfileExport.decode(page).getFirst().members()));
+        assertThat(again).isEqualTo(members);
+        assertThatThrownBy(cramped::next).hasMessageContaining("too slowly");
+    }
+
+    @Test
     void answersAboutGiantsAreBounded() {
         int size = ProfileResponder.MEMBERS_LISTED_MAX / 2 + 1;
         tenant.home.changePolicy(LocalTenant.maxProfileSize(size));
@@ -134,11 +162,11 @@ class ReadPlannerTest {
     @Test
     void anExportThatFallsTooFarBehindFailsButRepeatsCostItNothing() {
         IntStream.range(0, 100).forEach(i -> buildChain("c" + i, 2));
-        ProfileExport underRepeats = new ProfileExport(tenant.slice, 1000);
+        ProfileExport underRepeats = new ProfileExport(tenant.slice, bytes -> bytes <= 1000);
         IntStream.range(0, 100).forEach(i -> tenant.apply(link(2, "cookie:c" + i + "-0", "cookie:c" + i + "-1")));
         assertThat(ProfileExport.decode(underRepeats.next())).hasSize(100);
 
-        ProfileExport underGrowth = new ProfileExport(tenant.slice, 1000);
+        ProfileExport underGrowth = new ProfileExport(tenant.slice, bytes -> bytes <= 1000);
         IntStream.range(0, 100).forEach(i -> buildChain("c" + i, 3));
 
         assertThatIllegalStateException().isThrownBy(underGrowth::next).withMessageContaining("too slowly");

@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import io.idgraph.cluster.api.IdentityService;
+import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.profile.ProfileView;
 import io.idgraph.server.http.BodySink;
 import io.idgraph.server.http.BodyStream;
@@ -12,6 +13,7 @@ import io.idgraph.server.http.LongBody;
 import io.idgraph.wire.ByteWriter;
 import java.io.IOException;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +23,9 @@ final class ExportLines implements BodyStream {
     private final Call call;
     private final IdentityService.Export export;
     private @Nullable LongBody page;
+
+    /** Used by one page's writer after another. */
+    private int membersToCome;
 
     ExportLines(Call call, IdentityService.Export export) {
         this.call = call;
@@ -61,13 +66,19 @@ final class ExportLines implements BodyStream {
         });
     }
 
-    private static void write(List<ProfileView> profiles, BodySink sink) throws IOException {
+    /** A line may be begun by one page and ended by a later one, so its brackets are written by hand. */
+    private void write(List<ProfileView> profiles, BodySink sink) throws IOException {
         try (JsonGenerator json = JsonFields.FACTORY.createGenerator(sink).setRootValueSeparator(null)) {
             for (ProfileView profile : profiles) {
-                json.writeStartObject();
-                JsonParts.profile(json, profile);
-                json.writeEndObject();
-                json.writeRaw('\n');
+                if (membersToCome == 0) {
+                    json.writeRaw("{\"profile_id\":\"" + profile.id() + "\",\"version\":" + profile.version()
+                            + ",\"size\":" + profile.size() + ",\"identifiers\":[");
+                    membersToCome = profile.size();
+                }
+                for (Identifier member : Objects.requireNonNull(profile.members())) {
+                    json.writeString(member.toString());
+                    json.writeRaw(--membersToCome > 0 ? "," : "]}\n");
+                }
             }
         }
     }

@@ -82,17 +82,13 @@ final class JsonParts {
     }
 
     static void profile(JsonGenerator json, ProfileView profile, long asOf) throws IOException {
-        profile(json, profile);
-        json.writeNumberField("as_of", asOf);
-    }
-
-    static void profile(JsonGenerator json, ProfileView profile) throws IOException {
         json.writeStringField("profile_id", profile.id());
         json.writeNumberField("version", profile.version());
         json.writeNumberField("size", profile.size());
         if (profile.members() != null) {
             texts(json, "identifiers", profile.members());
         }
+        json.writeNumberField("as_of", asOf);
     }
 
     static void held(JsonGenerator json, List<HeldPair> pairs) throws IOException {

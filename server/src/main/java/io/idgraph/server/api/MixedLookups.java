@@ -1,6 +1,5 @@
 package io.idgraph.server.api;
 
-import io.idgraph.server.http.RequestBody;
 import io.idgraph.cluster.api.IdentityService;
 import io.idgraph.graph.answer.Resolution;
 import io.idgraph.graph.identifier.Identifier;
@@ -11,6 +10,7 @@ import io.idgraph.rpc.Futures;
 import io.idgraph.rpc.ServiceException;
 import io.idgraph.server.api.Tenants.Tenant;
 import io.idgraph.server.http.HttpError;
+import io.idgraph.server.http.RequestBody;
 import io.idgraph.server.http.Response;
 import io.idgraph.server.intake.LookupRequest;
 import io.idgraph.server.intake.MixedLookupRequest;

@@ -1,6 +1,5 @@
 package io.idgraph.server.http;
 
-import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.idgraph.platform.InternalErrors;
@@ -361,7 +360,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Respo
         becomeBusy();
         application.answered(open.request, response.status().code(), System.nanoTime() - open.startNanos);
         int status = response.status().code();
-long delay = status == 429 || status == 413 ? worker.refusalDelayNanos(open.request.declaredLength()) : 0;
+        long delay = status == 429 || status == 413 ? worker.refusalDelayNanos(open.request.declaredLength()) : 0;
         if (delay > 0) {
             open.release(seat);
             channel.eventLoop().schedule(() -> send(open, response), delay, NANOSECONDS);

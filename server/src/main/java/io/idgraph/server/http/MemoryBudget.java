@@ -111,6 +111,11 @@ final class MemoryBudget {
             }
         }
 
+        /** The same for an answer, which must be possible on an idle node however small that is. */
+        void growTowards(long newBytes) {
+            growTo(Math.min(newBytes, bytesMax / 3));
+        }
+
         /** Throws a 429 if the other account has no room. */
         void moveTo(String other) {
             if (!other.equals(account.name) && !ended) {

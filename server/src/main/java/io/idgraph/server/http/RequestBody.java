@@ -54,7 +54,7 @@ public final class RequestBody {
     /** Makes room for an answer that may still be withheld. Throws a 429 if there is none. */
     public void reserveFor(Response answer) {
         try {
-            lease.growTo(answer.heldBytes());
+            lease.growTowards(answer.heldBytes());
         } catch (HttpError refusal) {
             if (answer.rest() != null) {
                 answer.rest().close();

@@ -4,8 +4,10 @@ import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import io.idgraph.server.TestClient;
 import io.idgraph.server.TestCluster;
+import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
@@ -58,7 +60,7 @@ class LongAnswersTest {
     }
 
     @Test
-    void tooManyBytesOfMembersOrTooLongAChainAreRefused() {
+    void aProfileTooLargeToListOrExplainCanBeExported() throws IOException {
         String tenant = cluster.newTenant("{max_profile_size: 250000}");
         for (int from = 0; from < 35_000; from += 5_000) {
             chain(tenant, from, 5_000, 500);
@@ -74,6 +76,21 @@ class LongAnswersTest {
                         .get("size")
                         .intValue())
                 .isEqualTo(35_001);
+
+        List<String> lines = admin.get(tenant + "/export").body().lines().toList();
+        assertThat(lines).hasSize(2);
+        assertThat(new ObjectMapper()
+                        .readTree(lines.getLast())
+                        .get("identifiers")
+                        .valueStream()
+                        .distinct())
+                .hasSize(35_001);
+
+        admin.post(tenant + "/events", "{op:'block', id:'b', identifiers:[" + cookie(1, 500) + "]}")
+                .ok();
+        admin.get(tenant + "/changes?after=35001").fails(410, "gone");
+        assertThat(admin.get(tenant + "/changes?after=35002").ok().get("changes"))
+                .isEmpty();
     }
 
     @Test
