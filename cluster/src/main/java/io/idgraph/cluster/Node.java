@@ -101,7 +101,7 @@ public final class Node {
         gateway = new Gateway(loop, platform.beat(), calls, groups, control.directory(), questions, shards);
 
         shards.start(replicas, sequencers::leadershipChanged);
-        control.start(replicas, groups, shards::loads);
+        control.start(replicas, groups, shards::ledLoads);
         replicas.start();
     }
 
@@ -157,6 +157,10 @@ public final class Node {
     /** What the tables have taken from the system, outside the heap. */
     public long tableBytes() {
         return memory.pooledBytes();
+    }
+
+    public long graphBytes() {
+        return shards.bytes();
     }
 
     public List<ShardLoad> loads() {

@@ -18,7 +18,10 @@ final class Drain {
     private static final Duration POLL = Duration.ofMillis(10);
     private static final Duration QUIET = Duration.ofMillis(250);
 
-    /** For clients that watch {@code /readyz} or the routes to go elsewhere, and for the handovers. */
+    /** They take milliseconds, unless no peer can take over. */
+    private static final Duration HANDOVERS = Duration.ofSeconds(1);
+
+    /** For clients that watch {@code /readyz} or the routes to go elsewhere. */
     private static final Duration NOTICE = Duration.ofSeconds(2);
 
     /** Every call but an export is answered within this. */
@@ -41,7 +44,8 @@ final class Drain {
         LOG.info("Stopping: handing over leaderships and finishing requests");
         loop.execute(node::leave);
         await(delay, () -> false);
-        await(NOTICE.minus(delay), () -> isQuiet() && !leadsAny());
+        await(HANDOVERS, () -> !leadsAny());
+        await(NOTICE.minus(delay), this::isQuiet);
         listener.stopAccepting();
         loop.execute(node::endWaits);
         await(LAST_ANSWERS, () -> isQuiet() && listener.requestsInFlight() == 0);

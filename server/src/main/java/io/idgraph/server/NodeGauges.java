@@ -1,7 +1,6 @@
 package io.idgraph.server;
 
 import io.idgraph.cluster.Node;
-import io.idgraph.control.api.ShardLoad;
 import io.idgraph.platform.InternalErrors;
 import io.idgraph.platform.Problem;
 import io.idgraph.platform.system.CertificateCheck;
@@ -34,7 +33,7 @@ final class NodeGauges {
                 "idgraph.internal.errors",
                 "Unexpected exceptions since the start; the log has each",
                 InternalErrors::count);
-        metrics.gauge("idgraph.graph.bytes", "Memory held by tenants' graphs", () -> graphBytes(node));
+        metrics.gauge("idgraph.graph.bytes", "Memory held by tenants' graphs", node::graphBytes);
         metrics.gauge("idgraph.http.connections", "Open client connections", listener::connectionCount);
         metrics.gauge("idgraph.http.in.flight.bytes", "Memory held by requests and answers", listener::inFlightBytes);
     }
@@ -44,10 +43,6 @@ final class NodeGauges {
                 "idgraph.certificate.expiry.timestamp.seconds",
                 "When this node's certificate ends, or its authority's if that is sooner",
                 () -> certificate.expiry().getEpochSecond());
-    }
-
-    private static long graphBytes(Node node) {
-        return node.loads().stream().mapToLong(ShardLoad::bytes).sum();
     }
 
     private static long count(Replicas replicas, Predicate<Group> test) {

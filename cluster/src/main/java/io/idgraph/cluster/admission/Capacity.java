@@ -19,6 +19,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Knows how much room each tenant has on the shards that this node leads. Every replica has to hold whatever is
@@ -46,6 +47,7 @@ public final class Capacity {
     private final Int2ObjectMap<Map<String, Report>> reports = new Int2ObjectOpenHashMap<>();
 
     private MemorySurvey survey = MemorySurvey.AMPLE;
+    private MemorySurvey.@Nullable Use surveyed;
     private long usedAtSurvey;
     private double heapShare;
 
@@ -143,7 +145,10 @@ public final class Capacity {
 
         long heapBytesMax = context.settings().heapBytesMax();
         MemorySurvey.Use used = MemorySurvey.measure(shards, context.memory());
-        survey = MemorySurvey.take(shards, used, tableBytesMax, heapBytesMax);
+        if (!used.equals(surveyed)) {
+            surveyed = used;
+            survey = MemorySurvey.take(shards, used, tableBytesMax, heapBytesMax);
+        }
         usedAtSurvey = context.memory().usedBytes();
         heapShare = (double) used.heapBytes() / heapBytesMax;
 

@@ -52,13 +52,7 @@ record MemorySurvey(Room ofSmall, Int2ObjectMap<Room> ofLarge) {
 
     /** The tables count their own large records. What else tenants hold is on the heap too. */
     static Use measure(Shards shards, Memory memory) {
-        long graphBytes = 0;
-        for (Shard shard : shards.all()) {
-            for (TenantReplica tenant : shard.tenants()) {
-                graphBytes += tenant.bytes();
-            }
-        }
-        long outsideTables = Math.max(0, graphBytes - memory.usedBytes());
+        long outsideTables = Math.max(0, shards.bytes() - memory.usedBytes());
         return new Use(memory.usedBytes() + outsideTables, memory.heapBytes() + outsideTables);
     }
 

@@ -10,6 +10,8 @@ import io.idgraph.rpc.Futures;
 import io.idgraph.rpc.ServiceException;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.List;
 import java.util.Optional;
 import java.util.SortedMap;
@@ -23,6 +25,9 @@ public final class Sequencers {
 
     /** A calm tenant gets one tick in this many, since looking at it costs more than its writes do. */
     private static final int TICKS_PER_CALM_TICK = 8;
+
+    /** While neither a shard nor the directory changes, calm tenants get one of those ticks in this many. */
+    private static final int TICKS_PER_IDLE_TICK = TICKS_PER_CALM_TICK + 1;
 
     private final LeaderContext context;
     private final WriteQueue.NodeBudget budget = new WriteQueue.NodeBudget();
@@ -38,11 +43,9 @@ public final class Sequencers {
     }
 
     public void leadershipChanged(Shard shard, boolean leading) {
-        Term ended = leading
-                ? terms.put(shard.id(), new Term(shard, new Int2ObjectLinkedOpenHashMap<>()))
-                : terms.remove(shard.id());
+        Term ended = leading ? terms.put(shard.id(), new Term(shard)) : terms.remove(shard.id());
         if (ended != null) {
-            ended.sequencers().values().forEach(Sequencer::close);
+            ended.sequencers.values().forEach(Sequencer::close);
         }
         if (leading) {
             // Slices may be owed an epoch, and reads are waiting for it.
@@ -57,13 +60,13 @@ public final class Sequencers {
 
     public Sequencer of(Shard shard, TenantReplica tenant) {
         return termOf(shard)
-                .sequencers()
+                .sequencers
                 .computeIfAbsent(tenant.ref().id(), _ -> new Sequencer(context, shard, tenant, budget));
     }
 
     /** By tenant. One that is new here may have none yet. */
     IntFunction<@Nullable Sequencer> of(Shard shard) {
-        return termOf(shard).sequencers()::get;
+        return termOf(shard).sequencers::get;
     }
 
     WriteQueue.NodeBudget budget() {
@@ -72,26 +75,35 @@ public final class Sequencers {
 
     private Term termOf(Shard shard) {
         Term term = terms.get(shard.id());
-        if (term == null || !term.shard().equals(shard)) {
+        if (term == null || !term.shard.equals(shard)) {
             throw ServiceException.tryOtherNode();
         }
         return term;
     }
 
     private void tick(Term term) {
-        for (int id : term.shard().tenantIds()) {
-            Sequencer known = term.sequencers().get(id);
+        long news = term.shard.activity() + context.directory().version();
+        term.ticksWithoutNews = news == term.news ? term.ticksWithoutNews + 1 : 0;
+        term.news = news;
+        boolean isIdle = term.ticksWithoutNews > 2 * TICKS_PER_CALM_TICK && ticks % TICKS_PER_IDLE_TICK != 0;
+        int[] ids = isIdle ? term.restless.toIntArray() : term.shard.tenantIds();
+        term.restless.clear();
+        for (int id : ids) {
+            Sequencer known = term.sequencers.get(id);
+            if (known != null && !known.isCalm()) {
+                term.restless.add(id);
+            }
             if (known != null && known.hasFailed()) {
-                term.sequencers().remove(id);
+                term.sequencers.remove(id);
             } else if (known != null && known.isCalm() && (id + ticks) % TICKS_PER_CALM_TICK != 0) {
                 continue;
             }
-            TenantReplica tenant = term.shard().tenant(id);
+            TenantReplica tenant = term.shard.tenant(id);
             if (tenant == null) {
                 // It has been set aside.
-                Optional.ofNullable(term.sequencers().remove(id)).ifPresent(Sequencer::close);
+                Optional.ofNullable(term.sequencers.remove(id)).ifPresent(Sequencer::close);
             } else if (needsSequencer(term, tenant)) {
-                of(term.shard(), tenant).tick();
+                of(term.shard, tenant).tick();
                 askForPartitions(tenant);
             }
         }
@@ -102,7 +114,7 @@ public final class Sequencers {
         if (tenant.ownership().active() == null && tenant.ownership().leaving() == null) {
             return false;
         }
-        if (term.sequencers().containsKey(tenant.ref().id())) {
+        if (term.sequencers.containsKey(tenant.ref().id())) {
             return true;
         }
         TenantEntry entry = context.directory().cachedTenant(tenant.ref().id());
@@ -120,5 +132,18 @@ public final class Sequencers {
         }
     }
 
-    private record Term(Shard shard, Int2ObjectMap<Sequencer> sequencers) {}
+    private static final class Term {
+        final Shard shard;
+        final Int2ObjectMap<Sequencer> sequencers = new Int2ObjectLinkedOpenHashMap<>();
+
+        /** The tenants that were not calm at the last tick. */
+        final IntList restless = new IntArrayList();
+
+        long news;
+        int ticksWithoutNews;
+
+        Term(Shard shard) {
+            this.shard = shard;
+        }
+    }
 }

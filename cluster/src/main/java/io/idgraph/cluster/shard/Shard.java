@@ -49,6 +49,9 @@ public final class Shard implements StateMachine {
     private @Nullable Proposer proposer;
     private @Nullable Leap leap;
     private long workAtSnapshot;
+    private long activity = 1;
+    private long bytes;
+    private long bytesAtActivity;
     private int openSnapshots;
 
     Shard(int id, ShardContext context, Map<Integer, FailedCommand> failedByTenant, Listener listener) {
@@ -66,6 +69,24 @@ public final class Shard implements StateMachine {
 
     public Group group() {
         return Objects.requireNonNull(group);
+    }
+
+    /** Rises whenever a tenant here may have changed, so that nobody has to look at thousands of idle ones. */
+    public long activity() {
+        return activity;
+    }
+
+    void noteActivity() {
+        activity++;
+    }
+
+    /** What all its tenants hold. */
+    public long bytes() {
+        if (bytesAtActivity != activity) {
+            bytesAtActivity = activity;
+            bytes = tenants.values().stream().mapToLong(TenantReplica::bytes).sum();
+        }
+        return bytes;
     }
 
     public Histories histories() {
@@ -172,6 +193,7 @@ public final class Shard implements StateMachine {
 
     @Override
     public Object apply(byte[] entry) {
+        noteActivity();
         long freshAt = logFreshAt();
         List<CompletableFuture<?>> results = new ArrayList<>();
         var in = new ByteReader(entry);

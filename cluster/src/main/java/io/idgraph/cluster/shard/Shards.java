@@ -78,14 +78,25 @@ public final class Shards {
         return shard;
     }
 
+    public long bytes() {
+        return running.values().stream().mapToLong(Shard::bytes).sum();
+    }
+
+    /** Those of the shards that this node leads. */
+    public List<ShardLoad> ledLoads() {
+        return running.values().stream()
+                .filter(shard -> shard.group().isLeader())
+                .map(Shards::load)
+                .toList();
+    }
+
     public List<ShardLoad> loads() {
         return running.values().stream().map(Shards::load).toList();
     }
 
     private static ShardLoad load(Shard shard) {
         List<TenantLoad> tenants = shard.tenants().stream().map(Shards::load).toList();
-        return new ShardLoad(
-                shard.id(), tenants.stream().mapToLong(TenantLoad::bytes).sum(), tenants);
+        return new ShardLoad(shard.id(), shard.bytes(), tenants);
     }
 
     private static TenantLoad load(TenantReplica tenant) {

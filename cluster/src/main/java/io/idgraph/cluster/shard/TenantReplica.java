@@ -289,6 +289,7 @@ public final class TenantReplica implements WorkScheduler.Worker {
 
     void restore(ByteReader in) {
         bytes = UNCOUNTED;
+        shard.noteActivity();
         switch (in.constant(PARTS)) {
             case PROGRESS -> {
                 slice.readProgress(in);
@@ -328,6 +329,7 @@ public final class TenantReplica implements WorkScheduler.Worker {
                 || uncountedWork > UNCOUNTED_WORK_MAX
                 || job.command().kind() != Command.Kind.EVENTS) {
             bytes = UNCOUNTED;
+            shard.noteActivity();
             uncountedWork = 0;
         }
         return work;

@@ -6,6 +6,9 @@ import org.jspecify.annotations.Nullable;
 
 /** What the data path needs from the control group, served from this node's copy so that it outlasts an outage. */
 public interface Directory {
+    /** Rises with every change. */
+    long version();
+
     /** The nodes believed to hold a group's replicas. Empty if unknown. */
     List<String> nodesOf(int group);
 

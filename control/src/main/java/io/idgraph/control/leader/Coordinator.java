@@ -43,6 +43,8 @@ public final class Coordinator {
     private final Group group;
     private final Catalog catalog;
     private final Reports reports;
+    private final PlanningGate repairs = new PlanningGate();
+    private final PlanningGate balances = new PlanningGate();
     private final Map<Integer, LeaderTransfer> handovers = new HashMap<>();
     private Loop.Timer timer = () -> {};
     private @Nullable HomeChooser homes;
@@ -54,11 +56,6 @@ public final class Coordinator {
     private int requests;
     private Roster roster = Roster.NONE;
     private long nextRoster = Long.MIN_VALUE;
-
-    /** What the last plan that found nothing to repair was made from. */
-    private Observations calmNodes = Observations.NONE;
-
-    private long calmVersion = -1;
 
     Coordinator(Loop loop, ControlSettings settings, Group group, Catalog catalog) {
         this.loop = loop;
@@ -174,28 +171,37 @@ public final class Coordinator {
     }
 
     private List<Change> plan() {
-        Observations nodes = reports.observeNodes(loop.millis());
-        if (loop.millis() < nextBalance && catalog.version() == calmVersion && nodes.equals(calmNodes)) {
-            return List.of();
-        }
-        Observations seen = reports.observe(loop.millis());
-        homes = null;
         if (catalog.group(ShardEntry.CONTROL_GROUP) == null) {
             return List.of(new Change.ShardCreated(ShardEntry.founding(group.voters())));
         }
-        List<Change> urgent = Planner.repair(catalog, seen, settings);
-        if (urgent.isEmpty()) {
-            calmNodes = nodes;
-            calmVersion = catalog.version();
+        long now = loop.millis();
+        Observations outline = reports.observeShards(now);
+        if (!repairs.standsFor(catalog.version(), outline, now)) {
+            homes = null;
+            List<Change> urgent = Planner.repair(catalog, reports.observe(now), settings);
+            if (!urgent.isEmpty()) {
+                return urgent;
+            }
+            repairs.foundNothing(catalog.version(), outline, now);
         }
-        if (!urgent.isEmpty() || loop.millis() < nextBalance) {
-            return urgent;
-        }
-        nextBalance = loop.millis() + settings.balanceMillis();
-        Plan plan = Planner.balance(catalog, seen, settings);
-        reports.balanced(loop.millis());
+        return now < nextBalance ? List.of() : balance(outline, now);
+    }
+
+    private List<Change> balance(Observations outline, long now) {
+        nextBalance = now + settings.balanceMillis();
         handovers.clear();
+        boolean measuresEffort = loop.cpuNanos() > 0;
+        if (measuresEffort && balances.standsFor(catalog.version(), outline, now) && balances.standsForLoads(outline)) {
+            return List.of();
+        }
+        homes = null;
+        Plan plan = Planner.repairOrBalance(catalog, reports.observe(now), settings);
+        reports.balanced(now);
         plan.handovers().forEach(handover -> handovers.put(handover.shard(), handover));
+        if (plan.isAtRest()) {
+            repairs.foundNothing(catalog.version(), outline, now);
+            balances.foundNothing(catalog.version(), outline, now);
+        }
         return plan.changes();
     }
 

@@ -91,7 +91,7 @@ final class Reports {
     /** Costs nothing for each tenant. */
     Observations observeShards(long now) {
         Observations nodes = observeNodes(now);
-        return new Observations(nodes.health(), nodes.leaders(), loads.shardBytes(), Map.of(), Map.of());
+        return new Observations(nodes.health(), nodes.leaders(), loads.shardBytes(), Map.of(), efforts.all(now));
     }
 
     Observations observeNodes(long now) {

@@ -32,6 +32,11 @@ public final class LocalDirectory implements Directory {
     }
 
     @Override
+    public long version() {
+        return copy.catalog().version();
+    }
+
+    @Override
     public List<String> nodesOf(int group) {
         ShardEntry shard = copy.catalog().group(group);
         if (shard != null) {

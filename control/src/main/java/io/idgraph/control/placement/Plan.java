@@ -5,4 +5,9 @@ import io.idgraph.control.message.LeaderTransfer;
 import java.util.List;
 
 /** The next steps towards a balanced cluster. Handovers are not recorded: one that is lost is planned again. */
-public record Plan(List<Change> changes, List<LeaderTransfer> handovers) {}
+public record Plan(List<Change> changes, List<LeaderTransfer> handovers, boolean tenantsMoving) {
+    /** Whether a later plan would find nothing either, until something changes. */
+    public boolean isAtRest() {
+        return changes.isEmpty() && handovers.isEmpty() && !tenantsMoving;
+    }
+}

@@ -14,7 +14,10 @@ public final class Planner {
 
     /** What should not wait: cells of the wrong size, missing shards, lost or misplaced replicas, drains, and {@code partitions}. */
     public static List<Change> repair(Catalog catalog, Observations seen, ControlSettings settings) {
-        var layout = new Layout(catalog, seen, settings);
+        return repair(catalog, new Layout(catalog, seen, settings));
+    }
+
+    private static List<Change> repair(Catalog catalog, Layout layout) {
         new CellShaper(layout).run();
         if (layout.changes.isEmpty()) {
             new ReplicaRepair(layout).run();
@@ -24,14 +27,20 @@ public final class Planner {
         return layout.changes;
     }
 
-    /** What follows from sizes and loads. */
-    public static Plan balance(Catalog catalog, Observations seen, ControlSettings settings) {
+    /** If nothing needs repair, what follows from sizes and loads. */
+    public static Plan repairOrBalance(Catalog catalog, Observations seen, ControlSettings settings) {
         var layout = new Layout(catalog, seen, settings);
+        if (!repair(catalog, layout).isEmpty()) {
+            return new Plan(layout.changes, List.of(), false);
+        }
         if (layout.sizing.hasSpareNodes()) {
             new CellBalancer(layout).run();
             layout.cells.values().forEach(cell -> new TenantPlacement(layout, cell).balance());
         }
         new NodeBalancer(layout).moveReplicas();
-        return new Plan(layout.changes, new LeaderBalancer(layout).run());
+        return new Plan(
+                layout.changes,
+                new LeaderBalancer(layout).run(),
+                layout.tenants.stream().anyMatch(tenant -> tenant.moving));
     }
 }

@@ -117,7 +117,7 @@ final class PaperCluster {
     boolean round() {
         List<Change> repairs = repair();
         carryOut(repairs);
-        Plan plan = Planner.balance(catalog, observe(), settings);
+        Plan plan = Planner.repairOrBalance(catalog, observe(), settings);
         plan.handovers().forEach(handover -> leaders.put(handover.shard(), handover.to()));
         handovers += plan.handovers().size();
         carryOut(plan.changes());
