@@ -31,13 +31,17 @@ public record Drafting(LeaderContext context) {
         });
     }
 
-    /** Each slice answers once it has what the view says it must. The turn picks the helper. */
+    /**
+     * Each slice answers once it has what the view says it must. A helper adds two hops, which pays only if the home is
+     * so busy that the epoch overlaps another, or there are many slices to ask. The turn picks the helper.
+     */
     CompletableFuture<Optional<EpochDraft>> draft(
-            int home, TenantRef tenant, View view, List<EventBatch> batches, long turn) {
+            int home, TenantRef tenant, View view, List<EventBatch> batches, boolean overlaps, long turn) {
         int bytes = batches.stream().mapToInt(EventBatch::byteSize).sum();
         int events = batches.stream().mapToInt(EventBatch::count).sum();
         List<Integer> slices = view.placement().shards();
-        List<String> helpers = context.helpers().choose(home, slices, bytes, Math.min(events, slices.size()));
+        List<String> helpers =
+                context.helpers().choose(home, slices, overlaps ? bytes : 0, Math.min(events, slices.size()));
         if (helpers.isEmpty()) {
             return Futures.attempt(() -> draftHere(tenant, view, batches));
         }

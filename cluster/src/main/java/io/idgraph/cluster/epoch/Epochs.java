@@ -42,7 +42,7 @@ public final class Epochs {
     private static final int EVENTS_PER_SLICE = 1_500;
 
     private static final int DRAFTS_MAX = 3;
-    private static final int BEATS_PER_EPOCH = 6;
+    private static final int BEATS_PER_EPOCH = 5;
     /** One is committed while another runs. */
     private static final int PROPOSED_MAX = 2;
 
@@ -101,7 +101,7 @@ public final class Epochs {
             }
             View view = home.view();
             List<EventBatch> batches = parts.stream().map(Write.Part::events).toList();
-            var result = new Drafting(context).draft(shard.id(), tenant.ref(), view, batches, begun++);
+            var result = new Drafting(context).draft(shard.id(), tenant.ref(), view, batches, isBusy(), begun++);
             drafts.add(new Draft(parts, view.epoch(), result));
             Futures.whenDone(result, turns, (_, _) -> advance(home));
         }
