@@ -49,6 +49,18 @@ export interface Profile {
   redirected_from?: string;
 }
 
+export interface Lookup {
+  identifier: string;
+  at_least?: number;
+}
+
+export interface Routes {
+  endpoints: { url: string; cell: number }[];
+  shards: number[][];
+  homes: Record<string, number>;
+  slots: Record<string, [firstSlot: number, shard: number][]>;
+}
+
 export interface Change<Id = string> {
   position: number;
   kind: string;

@@ -3,7 +3,7 @@ import { rm } from "node:fs/promises";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { eventually } from "./http.js";
-import { forceCheckpoints, loseDisk, pause, restart, tenantOn } from "./nodes/faults.js";
+import { forceCheckpoints, loseDisk, makeSpareTenants, pause, restart, tenantOn } from "./nodes/faults.js";
 import { idgraph, Nodes } from "./nodes/nodes.js";
 import { below } from "./random.js";
 import type { Clients } from "./record/clients.js";
@@ -13,7 +13,8 @@ import { Trial } from "./trial.js";
 test("five nodes through faults in the middle of floods", async (context) => {
   // Each cut of a giant is a large change, and all must be kept to be read back.
   const nodes = await Nodes.start(3, 5, ["--events-kept=20000000"]);
-  const trial = new Trial(context, nodes, 100);
+  await makeSpareTenants(nodes);
+  const trial = await Trial.begin(context, nodes, 100);
   const unread = await trial.addTenant("unread", {}, { ...crowd(), hasLulls: true });
   const hot = await trial.addTenant("hot", { partitions: 4 }, crowd());
   const giants = [
@@ -23,7 +24,8 @@ test("five nodes through faults in the middle of floods", async (context) => {
   /** Harms the tenant's leader in the middle of a flood. */
   const strike = async (clients: Clients, harm: (leader: number) => Promise<unknown>) => {
     const leader = await nodes.leaderOf(clients.tenant);
-    await clients.flood(60, giants.includes(clients) ? 1 : clients === hot ? 50 : 15, () => harm(leader));
+    const beside = [unread, hot].filter((other) => other !== clients);
+    await clients.flood(60, giants.includes(clients) ? 1 : clients === hot ? 50 : 15, beside, () => harm(leader));
   };
   const kill = (node: number) => restart(nodes, [node]);
 
@@ -31,6 +33,9 @@ test("five nodes through faults in the middle of floods", async (context) => {
   for (const clients of [unread, hot, ...giants]) {
     await trial.step(`kill the leader of ${clients.tenant}`, () => strike(clients, kill));
   }
+  await trial.step("stop the leader of hot in good order", () =>
+    strike(hot, (leader) => nodes.end("SIGTERM", [leader]).then(() => nodes.up())),
+  );
   await trial.step("pause the leader of hot", () => strike(hot, (leader) => pause(nodes, leader)));
   await trial.step("kill the leader of hot while it spreads", async () => {
     await hot.insist({ kind: "policy", change: { partitions: 8 } });
@@ -39,7 +44,7 @@ test("five nodes through faults in the middle of floods", async (context) => {
   for (const clients of [unread, ...giants]) {
     await trial.step(`checkpoint ${clients.tenant} and wipe its leader`, async () => {
       const { home } = await nodes.tenant(clients.tenant);
-      await forceCheckpoints(nodes, await tenantOn(nodes, home, `beside-${clients.tenant}`));
+      await forceCheckpoints(nodes, await tenantOn(nodes, home, "spare"));
       await strike(clients, (leader) => loseDisk(nodes, leader, "empty"));
     });
   }

@@ -2,22 +2,11 @@ import assert from "node:assert/strict";
 import { cp, rm } from "node:fs/promises";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
-import { eventually, send } from "./http.js";
-import { overwriteDiskBesideLaggard, upWithout } from "./nodes/faults.js";
+import { eventually } from "./http.js";
+import { assertRefusal, overwriteDiskBesideLaggard, upWithout } from "./nodes/faults.js";
 import { idgraph, Nodes } from "./nodes/nodes.js";
 import { crowd, villages } from "./record/traffic.js";
 import { Trial } from "./trial.js";
-
-/** The nodes must refuse to answer, even with `at_least`, until an operator acts. */
-async function assertRefusal(nodes: Nodes, running: number[]): Promise<void> {
-  const lookups = running.map((node) =>
-    eventually(`node ${node} to listen`, async () => {
-      const path = "/v1/tenants/whole/resolve?identifier=login:x&at_least=1";
-      return (await send(nodes.url(node) + path, nodes.key)).status || undefined;
-    }),
-  );
-  assert.deepEqual(new Set(await Promise.all(lookups)), new Set([503]));
-}
 
 async function acceptLoss(nodes: Nodes, running: number[], options: string[]): Promise<void> {
   await assertRefusal(nodes, running);
@@ -30,7 +19,7 @@ async function acceptLoss(nodes: Nodes, running: number[], options: string[]): P
 
 test("three nodes through old copies, restores and accepted losses", async (context) => {
   const nodes = await Nodes.start(4, 3);
-  const trial = new Trial(context, nodes, 40);
+  const trial = await Trial.begin(context, nodes, 40);
   await trial.addTenant("whole", {}, villages(true));
   await trial.addTenant("spread", { partitions: 4 }, villages(true));
   await trial.addTenant("unread", {}, { ...crowd(), hasLulls: true });
@@ -69,6 +58,7 @@ test("three nodes through old copies, restores and accepted losses", async (cont
     await Promise.all([0, 1].map(wipe));
     trial.resume();
     await Promise.all([nodes.up(), acceptLoss(nodes, nodes.all(), [])]);
+    await trial.readLostPositions();
   });
   await trial.step("give up on a node, which then returns with the lost writes", async () => {
     const kept = await trial.settle();
@@ -85,6 +75,7 @@ test("three nodes through old copies, restores and accepted losses", async (cont
         await sleep(3000);
       },
     );
+    await trial.readLostPositions();
   });
   await trial.step("restore one backup twice", async () => {
     const kept = await trial.settle();
@@ -92,6 +83,7 @@ test("three nodes through old copies, restores and accepted losses", async (cont
     await Promise.all(nodes.all().map((node) => cp(nodes.data(node), backup(node), { recursive: true })));
     for (let restores = 0; restores < 2; restores++) {
       await nodes.up();
+      await trial.readLostPositions();
       await trial.writeInVain(kept);
       await nodes.down();
       await Promise.all(nodes.all().map(wipe));
@@ -99,6 +91,7 @@ test("three nodes through old copies, restores and accepted losses", async (cont
     }
     trial.resume();
     await nodes.up();
+    await trial.readLostPositions();
   });
-  await trial.conclude(["lost IDs"]);
+  await trial.conclude(["lost IDs", "reads after a lost position"]);
 });

@@ -10,7 +10,7 @@ import { EVERY_HOLD_AND_REPAIR, Trial } from "./trial.js";
 
 test("three nodes through outages and lost disks", async (context) => {
   const nodes = await Nodes.start(0, 3);
-  const trial = new Trial(context, nodes, 40);
+  const trial = await Trial.begin(context, nodes, 40);
   // A short history, for the forgeries below.
   const brief = await trial.addTenant("brief", {}, villages(false));
   await trial.addTenant("whole", {}, villages(false));
@@ -40,11 +40,13 @@ test("three nodes through outages and lost disks", async (context) => {
     await widen(8);
     await pause(nodes, await nodes.leaderOf("widening"));
   });
+  await trial.step("restart all in turn", () => trial.restartInTurn(nodes.all()));
+  await trial.step("stop all at once in good order", () => nodes.end("SIGTERM", nodes.all()).then(() => nodes.up()));
   await trial.step("cut a leader off", () => cutOffLeader(nodes, "whole"));
   await trial.step("kill all", () => restart(nodes, nodes.all()));
   await trial.step("the tenant has spread", async () => assert.ok((await nodes.tenant("widening")).shards.length >= 8));
 
-  const [history] = await trial.conclude(EVERY_HOLD_AND_REPAIR);
+  const [history] = await trial.conclude([...EVERY_HOLD_AND_REPAIR, "calls that had to be served"]);
   await context.test("the judge notices forged records", () => {
     assert.ok(history);
     for (const [topic, forge] of FORGERIES) {

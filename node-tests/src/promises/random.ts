@@ -7,11 +7,10 @@ export function chance(probability: number): boolean {
 }
 
 export function pick<Item>(items: readonly Item[]): Item {
-  const item = items[below(items.length)];
-  if (item === undefined) {
+  if (items.length === 0) {
     throw new Error("nothing to pick from");
   }
-  return item;
+  return items[below(items.length)] as Item;
 }
 
 export function times<Item>(count: number, make: (index: number) => Item): Item[] {

@@ -23,7 +23,7 @@ async function nextMove(nodes: Nodes): Promise<void> {
 
 test("five to seven small nodes through faults while they rebalance", async (context) => {
   const nodes = await Nodes.start(1, 5, ["--memory=128m", "--rebuild-after=15"]);
-  const trial = new Trial(context, nodes, 100);
+  const trial = await Trial.begin(context, nodes, 100);
   const { home: crowded } = await nodes.ask<TenantInfo>("/v1/tenants/ballast", { method: "PUT", body: {} });
   const whole = await tenantOn(nodes, crowded, "whole");
   const spread = await tenantOn(nodes, crowded, "spread");

@@ -3,19 +3,31 @@ import { writeFile } from "node:fs/promises";
 import { join } from "node:path";
 import type { TestContext } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
-import type { PolicyChange } from "./api.js";
+import type { LogEntry, PolicyChange } from "./api.js";
 import { judge } from "./judge/judge.js";
 import { judgeLoss, type Loss } from "./judge/loss.js";
+import { judgeService, type Service } from "./judge/manners.js";
 import { TOPICS, Verdict } from "./judge/verdict.js";
 import type { Nodes } from "./nodes/nodes.js";
+import { chance } from "./random.js";
+import { Access } from "./record/access.js";
 import { Clients } from "./record/clients.js";
 import type { History } from "./record/history.js";
+import { Loops } from "./record/loops.js";
+import { readMixed, type Sender, writeMixed } from "./record/mixed.js";
+import { Tally } from "./record/tally.js";
 import type { Traffic } from "./record/traffic.js";
 
 /** A run in which any of these never happened has not tested it. */
 const MUST_OCCUR = [
   ...["applied", "held", "stale", "duplicate", "redeliveries", "redirects", "created", "grown", "merged", "split"],
-  ...["export reads", "empty pages", "answers with status 0"],
+  ...["export reads", "empty pages", "answers with status 0", "mixed writes", "retry as unavailable"],
+  ...["invalid events", "saved for a write key", "held for a write key", "resolve-across reads", "positions ahead"],
+  ...[
+    "tenants that failed in a lookup of many",
+    "at_least answers with status 200",
+    "at_least answers with status 404",
+  ],
 ];
 export const EVERY_HOLD_AND_REPAIR = [
   ...[
@@ -34,25 +46,73 @@ export const EVERY_HOLD_AND_REPAIR = [
 export class Trial {
   private readonly tenants: Clients[] = [];
   private readonly losses: Loss[] = [];
+  private readonly tallies: Tally[] = [];
+  private readonly services: Service[] = [];
+  private readonly mixedCalls = new Loops();
+  private readonly nodes: Nodes;
+  private internalErrors = 0;
   private hasFailed = false;
 
-  constructor(
+  private constructor(
     private readonly test: TestContext,
-    private readonly nodes: Nodes,
+    readonly access: Access,
     private readonly gapMs: number,
   ) {
+    this.nodes = access.nodes;
     test.after(async () => {
-      await Promise.all(this.tenants.map((clients) => clients.stop()));
-      await (this.hasFailed ? nodes.down() : nodes.remove());
+      await this.stop();
+      await (this.hasFailed ? this.nodes.down() : this.nodes.remove());
     });
   }
 
+  static async begin(test: TestContext, nodes: Nodes, gapMs: number): Promise<Trial> {
+    return new Trial(test, await Access.create(nodes), gapMs);
+  }
+
   async addTenant(name: string, change: PolicyChange, traffic: Traffic, gapMs = this.gapMs): Promise<Clients> {
-    const clients = new Clients(this.nodes, name, traffic, gapMs);
+    const clients = new Clients(this.access, name, traffic, gapMs);
     await clients.insist({ kind: "policy", change });
     this.tenants.push(clients);
     clients.start();
+    this.startMixedCalls();
     return clients;
+  }
+
+  async addTally(name: string, change: PolicyChange): Promise<Sender> {
+    await this.nodes.ask(`/v1/tenants/${name}`, { method: "PUT", body: change });
+    const tally = new Tally(name);
+    this.tallies.push(tally);
+    return tally;
+  }
+
+  /** No call that begins meanwhile may fail, if it is for one of these tenants and goes through a node that is spared. */
+  async whileServing(harmed: number[], action: () => Promise<unknown>, served = this.tenants): Promise<void> {
+    const began = performance.now();
+    await action();
+    const nodes = this.nodes.all().filter((node) => !harmed.includes(node));
+    this.services.push({ began, ended: performance.now(), nodes, tenants: served.map(({ tenant }) => tenant) });
+  }
+
+  /** A rolling restart, as the manual has it. */
+  async restartInTurn(victims: number[]): Promise<void> {
+    for (const node of victims) {
+      await this.whileServing([node], async () => {
+        await this.nodes.end("SIGTERM", [node]);
+        await this.nodes.up();
+        await this.nodes.awaitHealth();
+      });
+    }
+  }
+
+  /** Asks as a mirror would that had read to the end of what was lost last, and as one that had read its first event. */
+  async readLostPositions(): Promise<void> {
+    for (const clients of this.tenants) {
+      const { kept, lost } = this.losses.findLast((loss) => loss.lost.tenant === clients.tenant) as Loss;
+      for (const entry of [lost.log[kept.log.length], lost.log.at(-1)]) {
+        await clients.insist({ kind: "log", after: entry?.position ?? 0, limit: 1 });
+        await clients.insist({ kind: "changes", after: entry?.position ?? 0, limit: 1 });
+      }
+    }
   }
 
   /** Afterwards every node must be up, and every tenant must take writes. A step that fails ends the faults. */
@@ -64,13 +124,17 @@ export class Trial {
       for (const clients of this.tenants.filter(({ isStopped }) => !isStopped)) {
         clients.start();
       }
+      this.startMixedCalls();
       await Promise.all([sleep(1000), ...this.tenants.map((clients) => clients.awaitWrite())]);
+      for (const node of this.nodes.all()) {
+        this.internalErrors += await this.nodes.metric(node, "idgraph_internal_errors");
+      }
     });
   }
 
   /** Stops the clients, and reads everything back. */
   async settle(): Promise<History[]> {
-    await Promise.all(this.tenants.map((clients) => clients.stop()));
+    await this.stop();
     return Promise.all(this.tenants.map((clients) => clients.history()));
   }
 
@@ -90,17 +154,22 @@ export class Trial {
     for (const clients of this.tenants) {
       clients.start();
     }
+    this.startMixedCalls();
   }
 
   async conclude(alsoMustOccur: string[]): Promise<History[]> {
     const hadFailed = this.hasFailed;
     this.hasFailed = true;
     const histories = await this.settle();
-    await this.nodes.down();
     const verdict = new Verdict();
+    for (const tally of this.tallies) {
+      tally.judge(await this.nodes.readAll<LogEntry>(tally.tenant, "log"), verdict);
+    }
+    await this.nodes.down();
     const branches = [...this.losses.map(({ lost }) => lost), ...histories];
     for (const history of branches) {
       judge(history, this.nodes.pauses, verdict);
+      judgeService(history, this.services, verdict);
     }
     this.losses.forEach((loss, index) => {
       judgeLoss(loss, branches.slice(index + 1), verdict);
@@ -111,12 +180,33 @@ export class Trial {
       const found = verdict.findings.filter((finding) => finding.topic === topic).map(({ text }) => text);
       await this.check(topic, {}, () => assert.ok(!found.length, `${found.length}:\n${found.slice(0, 8).join("\n")}`));
     }
+    await this.check("no node counted an internal error", {}, () => assert.equal(this.internalErrors, 0));
     const missing = [...MUST_OCCUR, ...alsoMustOccur].filter((what) => !verdict.counts.has(what));
     await this.check("everything occurred", {}, () => assert.deepEqual(missing, []));
     if (this.hasFailed) {
       await this.keep(histories, verdict);
     }
     return histories;
+  }
+
+  private async stop(): Promise<void> {
+    await this.mixedCalls.stop();
+    await Promise.all(this.tenants.map((clients) => clients.stop()));
+  }
+
+  /** On every node, a writer and a reader whose calls are for several tenants at once. */
+  private startMixedCalls(): void {
+    const some = () => this.tenants.filter(({ isStopped, gapMs }) => !isStopped && chance((0.7 * this.gapMs) / gapMs));
+    for (const node of this.nodes.all()) {
+      this.mixedCalls.start(`writer ${node}`, 6 * this.gapMs, () => writeMixed(this.access, node, some()));
+      this.mixedCalls.start(`reader ${node}`, 2 * this.gapMs, () =>
+        readMixed(
+          this.access,
+          node,
+          some().filter(({ isRead }) => isRead),
+        ),
+      );
+    }
   }
 
   private async keep(histories: History[], verdict: Verdict): Promise<void> {

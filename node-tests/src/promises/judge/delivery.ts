@@ -1,9 +1,10 @@
 import { isDeepStrictEqual } from "node:util";
-import type { Event, LogEntry, Result } from "../api.js";
+import type { Event, LogEntry } from "../api.js";
 import { normalise, strongestFirst } from "../model/identifiers.js";
 import { changed, DEFAULT_POLICY, policyOf } from "../model/policy.js";
-import { type History, positionOf } from "../record/history.js";
+import { type Exchange, type History, isValid, positionOf, resultsOf, type Write } from "../record/history.js";
 import { PLACEHOLDER, SERIAL } from "../record/traffic.js";
+import { describeCall, isPassingTrouble } from "./manners.js";
 import { isAutomatic } from "./repair.js";
 import type { Verdict } from "./verdict.js";
 
@@ -11,13 +12,21 @@ import type { Verdict } from "./verdict.js";
 export function judgeDelivery(history: History, verdict: Verdict): void {
   const entries = new Map(history.log.map((entry) => [entry.position, entry]));
   const deliveriesLeft = new Map<string, number>();
-  for (const { question, reply } of history.exchanges) {
+  const firstSaved = new Map(history.log.toReversed().map((entry) => ["id" in entry && entry.id, entry.position]));
+  for (const exchange of history.exchanges) {
+    const { question, reply } = exchange;
     if (question.kind === "events" && reply.status !== 429) {
-      for (const key of question.events.map(keyOf)) {
+      const results = resultsOf(exchange);
+      const maybeSaved = question.events.filter((event, at) => isValid(event) && results[at]?.reason !== "overloaded");
+      for (const key of maybeSaved.map(keyOf)) {
         deliveriesLeft.set(key, (deliveriesLeft.get(key) ?? 0) + 1);
       }
+      // Whatever the answer was. A batch is always sent again in its order, whole or from its first unsaved event.
+      const places = question.events.filter(isValid).map(({ id }) => firstSaved.get(id) ?? Infinity);
+      const isPrefix = places.every((place, index) => place >= (places[index - 1] ?? 0));
+      verdict.require("prefix", isPrefix, () => `${describeCall(exchange)} was first saved at ${places}`);
       if (reply.status === 200) {
-        judgeResults(question.events, JSON.parse(reply.text).results, entries, verdict);
+        judgeResults(exchange, question, entries, verdict);
       }
     }
   }
@@ -26,7 +35,11 @@ export function judgeDelivery(history: History, verdict: Verdict): void {
     verdict.require("prefix", isInOrder, () => `the log goes back at ${entry.position}`);
     if (entry.op !== "policy" && !isAutomatic(entry)) {
       const left = deliveriesLeft.get(keyOf(entry));
-      verdict.require("explicit", left !== undefined, () => `nobody sent ${JSON.stringify(entry)}, or got only 429`);
+      verdict.require(
+        "explicit",
+        left !== undefined,
+        () => `nobody sent ${JSON.stringify(entry)}, or it was only turned away`,
+      );
       verdict.require("once", left !== 0, () => `${JSON.stringify(entry)} is in the log more often than it was sent`);
       verdict.count("log entries");
       deliveriesLeft.set(keyOf(entry), Math.max(0, (left ?? 0) - 1));
@@ -48,17 +61,33 @@ function keyOf({ op, id, ts, identifiers, confirmed = false }: Event): string {
   ]);
 }
 
-function judgeResults(events: Event[], results: Result[], entries: Map<number, LogEntry>, verdict: Verdict): void {
-  verdict.same("explicit", "the number of results", results.length, events.length);
-  events.forEach((event, index) => {
-    const { position = 0, ignored = [] } = results[index] ?? {};
-    const entry = entries.get(position);
-    verdict.same("saved", `the entry at ${position}`, entry && entry.op !== "policy" && keyOf(entry), keyOf(event));
-    const isInOrder = position > (results[index - 1]?.position ?? 0);
-    verdict.require("prefix", isInOrder, () => `${event.id} was not saved in order: ${JSON.stringify(results[index])}`);
-    const left = event.identifiers.includes(PLACEHOLDER) ? [{ identifier: PLACEHOLDER, reason: "placeholder" }] : [];
-    verdict.same("explicit", `ignored in ${event.id}`, ignored, left);
+function judgeResults(exchange: Exchange, write: Write, entries: Map<number, LogEntry>, verdict: Verdict): void {
+  const results = resultsOf(exchange);
+  verdict.same("explicit", "the number of results", results.length, write.events.length);
+  let [previous, retries] = [0, 0];
+  write.events.forEach((event, index) => {
+    const { status, reason, position, ignored = [] } = results[index] ?? {};
+    const what = `${event.id} in ${describeCall(exchange)} got ${JSON.stringify(results[index])}`;
+    if (!isValid(event)) {
+      verdict.require("explicit", status === "refused" && position === undefined, () => `the invalid ${what}`);
+      verdict.count("invalid events");
+    } else if (write.isMixed && status === "retry") {
+      verdict.require("explicit", isPassingTrouble(reason) && position === undefined, () => what);
+      verdict.count(`retry as ${reason}`);
+      retries++;
+    } else {
+      const entry = entries.get(position ?? 0);
+      verdict.same("saved", `the entry at ${position}`, entry && entry.op !== "policy" && keyOf(entry), keyOf(event));
+      verdict.require("prefix", retries === 0 && (position ?? 0) > previous, () => `${what}, out of order`);
+      const left = event.identifiers.includes(PLACEHOLDER) ? [{ identifier: PLACEHOLDER, reason: "placeholder" }] : [];
+      verdict.same("explicit", `ignored in ${event.id}`, ignored, left);
+      previous = position ?? 0;
+    }
   });
+  if (write.isMixed) {
+    verdict.same("explicit", `retry in ${describeCall(exchange)}`, JSON.parse(exchange.reply.text).retry, retries);
+    verdict.count("mixed writes");
+  }
 }
 
 function judgePolicies({ log, exchanges }: History, verdict: Verdict): void {

@@ -16,6 +16,16 @@ export const FORGERIES: [Topic, (history: History) => History][] = [
   ["once", (history) => editReplies(history, "events", /"duplicate"/, '"applied"')],
   ["prefix", (history) => editReplies(history, "resolve", /"version":\d+/, '"version":1')],
   ["fresh", (history) => editReplies(history, "explain", /"as_of":\d+/, '"as_of":1')],
+  ["prefix", (history) => editReplies(history, "resolve-across", /"size":\d+/, '"size":0')],
+  ["fresh", (history) => editReplies(history, "resolve-across", /"as_of":\d+/, '"as_of":1')],
+  ["fresh", (history) => editReplies(history, "resolve-across", /null/, '{"error":"position_ahead"}')],
+  [
+    "once",
+    (history) =>
+      editReplies(history, "events", /"status":"applied","position":\d+}/, '"status":"retry","reason":"overloaded"}'),
+  ],
+  ["explicit", (history) => editReplies(history, "events", /"retry":0/, '"retry":1')],
+  ["explicit", (history) => editReplies(history, "events", /"saved"/, '"held"')],
   ["stable", (history) => editReplies(history, "profile", /"redirected_from"/, '"other"')],
   ["explicit", (history) => ({ ...history, held: history.held.slice(1) })],
   [

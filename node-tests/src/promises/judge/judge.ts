@@ -1,8 +1,9 @@
 import type { HeldPair, Result } from "../api.js";
 import { Model, type Outcome } from "../model/model.js";
-import { type History, positionOf } from "../record/history.js";
+import { type History, positionOf, resultsOf } from "../record/history.js";
 import { judgeDelivery } from "./delivery.js";
-import { judgeManners, judgeOrder, type Pauses } from "./order.js";
+import { judgeManners, type Pauses } from "./manners.js";
+import { judgeOrder } from "./order.js";
 import { ReadJudge } from "./reads.js";
 import { isAutomatic, RepairJudge } from "./repair.js";
 import type { Verdict } from "./verdict.js";
@@ -22,8 +23,11 @@ function replay({ exchanges, log, changes, held }: History, verdict: Verdict): v
   const model = new Model();
   const reads = new ReadJudge(model, verdict);
   const repair = new RepairJudge(model, verdict);
-  const writes = exchanges.filter(({ question, reply }) => question.kind === "events" && reply.status === 200);
-  const resultsAt = byPosition(writes.flatMap(({ reply }): Result[] => JSON.parse(reply.text).results));
+  const resultsAt = byPosition(
+    exchanges.flatMap((exchange) =>
+      resultsOf(exchange).map((result) => ({ ...result, scope: exchange.question.scope })),
+    ),
+  );
   const changesAt = byPosition(changes);
   const readsAt = byPosition(
     exchanges
@@ -66,15 +70,24 @@ function replay({ exchanges, log, changes, held }: History, verdict: Verdict): v
   repair.finish();
 }
 
-function judgeResults(position: number, results: Result[], outcome: Outcome, verdict: Verdict): void {
+function judgeResults(
+  position: number,
+  results: (Result & { scope?: string })[],
+  outcome: Outcome,
+  verdict: Verdict,
+): void {
   verdict.require("saved", results.length <= 1, () => `two events were acknowledged at ${position}`);
-  for (const { status, held = [], still_connected = false } of results) {
+  for (const { status, held = [], still_connected = false, scope } of results) {
+    const forWriteKey = [outcome.status === "held" ? "held" : "saved", [], false];
     verdict.same(
       status === "duplicate" || outcome.status === "duplicate" ? "once" : "explicit",
       `the result at ${position}`,
       [status, describe(held), still_connected],
-      [outcome.status, describe(outcome.held), outcome.stillConnected],
+      scope === "write" ? forWriteKey : [outcome.status, describe(outcome.held), outcome.stillConnected],
     );
+    if (scope === "write") {
+      verdict.count(`${status} for a write key`);
+    }
     for (const seen of [status, ...held.map(({ reason }) => reason), ...outcome.changes.map(({ kind }) => kind)]) {
       verdict.count(seen);
     }

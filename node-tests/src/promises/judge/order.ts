@@ -1,10 +1,8 @@
-import { type Exchange, type History, positionOf } from "../record/history.js";
+import { type Exchange, errorsOf, type History, positionOf, type Question, resultsOf } from "../record/history.js";
+import { describeCall } from "./manners.js";
 import type { Verdict } from "./verdict.js";
 
 const MOST_LAG_MS = 10_000;
-const MOST_ANSWER_MS = 8_000;
-
-export type Pauses = readonly { node: number; began: number; ended: number }[];
 
 /** Holds each answer's position against those of the calls that had ended before it began. */
 export function judgeOrder({ exchanges, log, changes }: History, verdict: Verdict): void {
@@ -14,18 +12,31 @@ export function judgeOrder({ exchanges, log, changes }: History, verdict: Verdic
   });
   const seenBefore = highestBefore(answered);
   const acknowledgedBefore = highestBefore(answered.filter(({ question }) => question.kind === "events"));
-  for (const { node, question, reply, position } of answered) {
-    const call = `${question.kind} on node ${node} at ${Math.round(reply.began)} ms shows ${position}`;
+  for (const exchange of answered) {
+    const { question, reply, position } = exchange;
+    const call = `${describeCall(exchange)} shows ${position}`;
     verdict.require("saved", position <= (log.at(-1)?.position ?? 0), () => `${call}, which the log lacks`);
-    const atLeast = "atLeast" in question ? question.atLeast : undefined;
-    const floor =
-      atLeast === undefined
-        ? seenBefore(reply.began)
-        : Math.max(atLeast, acknowledgedBefore(reply.began - MOST_LAG_MS));
-    const first = question.kind === "events" ? JSON.parse(reply.text).results[0].position - 1 : position;
-    verdict.require("fresh", first >= floor, () => `${call}, behind ${floor} (at_least ${atLeast})`);
+    const errors = errorsOf(exchange);
+    const asked = positionsAsked(question);
+    const atLeast = Math.max(0, ...asked.map((each = 0, index) => (errors[index] ? 0 : each)));
+    const isDefault = asked.includes(undefined);
+    const floor = Math.max(
+      atLeast,
+      isDefault ? seenBefore(reply.began) : acknowledgedBefore(reply.began - MOST_LAG_MS),
+    );
+    const firstTaken = resultsOf(exchange).find((result) => result.position)?.position;
+    const first = firstTaken === undefined ? position : firstTaken - 1;
+    verdict.require("fresh", first >= floor, () => `${call}, behind ${floor} (at_least ${asked})`);
+    if (!isDefault) {
+      verdict.count(`at_least answers with status ${reply.status}`);
+    }
   }
-  for (const { question, reply } of exchanges) {
+  const positions = new Set([0, ...log.map(({ position }) => position)]);
+  for (const exchange of exchanges) {
+    const { question, reply } = exchange;
+    judgePositionsAhead(exchange, seenBefore(reply.began), verdict);
+    const mayBeGone = "after" in question && !positions.has(question.after);
+    verdict.require("saved", reply.status !== 410 || mayBeGone, () => `${describeCall(exchange)} gave ${reply.text}`);
     if ((question.kind === "log" || question.kind === "changes") && reply.text.endsWith(":[]}\n")) {
       const next = (question.kind === "log" ? log : changes).find(({ position }) => position > question.after);
       const isEnd = !next || next.position > seenBefore(reply.began);
@@ -35,23 +46,30 @@ export function judgeOrder({ exchanges, log, changes }: History, verdict: Verdic
   }
 }
 
-/** Faults may cost a 429 or 503, or a connection, and nothing else. */
-export function judgeManners({ exchanges }: History, pauses: Pauses, verdict: Verdict): void {
-  for (const { node, question, reply } of exchanges) {
-    const call = `${question.kind} on node ${node} at ${Math.round(reply.began)} ms gave ${reply.status}`;
-    const isRefusal = reply.status === 429 || reply.status === 503;
-    const isUnknown = reply.status === 404 && reply.text.includes('"as_of"');
-    const isAllowed = reply.status === 200 || reply.status === 0 || isRefusal || isUnknown;
-    verdict.require("explicit", isAllowed, () => `${call}: ${reply.text}`);
-    verdict.require("explicit", !isRefusal || "retry-after" in reply.headers, () => `${call} without Retry-After`);
-    const wasPaused = pauses.some(
-      (pause) => pause.node === node && pause.began < reply.ended && pause.ended > reply.began,
-    );
-    const millis = Math.round(reply.ended - reply.began);
-    const isTimely = millis <= MOST_ANSWER_MS || wasPaused || question.kind === "export";
-    verdict.require("timing", isTimely, () => `${call} after ${millis} ms`);
-    verdict.count(`answers with status ${reply.status}`);
+/** A position that anybody had been told of is never beyond the end of the log. */
+function judgePositionsAhead(exchange: Exchange, known: number, verdict: Verdict): void {
+  const { question, reply } = exchange;
+  const errors = reply.status === 409 ? [JSON.parse(reply.text).error] : errorsOf(exchange);
+  const asked = "after" in question ? [question.after] : positionsAsked(question);
+  errors.forEach((error, index) => {
+    if (reply.status === 409 || error === "position_ahead") {
+      const isAhead = error === "position_ahead" && (asked[index] ?? 0) > known;
+      verdict.require(
+        "fresh",
+        isAhead,
+        () => `${describeCall(exchange)} gave ${error} for ${asked[index]} of ${known}`,
+      );
+      verdict.count("positions ahead");
+    }
+  });
+}
+
+/** The `at_least` of each part of the question. */
+function positionsAsked(question: Question): (number | undefined)[] {
+  if (question.kind === "resolve-across") {
+    return question.lookups.map(({ at_least }) => at_least);
   }
+  return ["atLeast" in question ? question.atLeast : undefined];
 }
 
 function highestBefore(answered: (Exchange & { position: number })[]): (time: number) => number {

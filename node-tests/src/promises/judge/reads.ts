@@ -4,7 +4,7 @@ import type { Component } from "../model/graph.js";
 import { normalise } from "../model/identifiers.js";
 import type { Model } from "../model/model.js";
 import { policyOf } from "../model/policy.js";
-import type { Exchange } from "../record/history.js";
+import { type Exchange, errorsOf } from "../record/history.js";
 import type { Verdict } from "./verdict.js";
 
 /** Holds what was read against the model, which the caller has brought to the same position. */
@@ -40,24 +40,38 @@ export class ReadJudge {
     this.verdict.same("stable", `changes at ${position}`, describe(actual, String), wanted);
   }
 
-  read({ question, reply }: Exchange, position: number): void {
+  read(exchange: Exchange, position: number): void {
+    const { question, reply } = exchange;
+    const members = !("members" in question) || question.members;
     const { graph } = this.model;
     const shown = (identifier: string) => this.model.shown(normalise(identifier));
-    const what = `${JSON.stringify(question).slice(0, 150)} at ${position}`;
+    const what = `${JSON.stringify(question).slice(0, 150)} at ${position} on node ${exchange.node}`;
     const [answer, ...rest] = jsonLines<Profile & { profiles?: (Profile | null)[]; path?: string[] }>(reply.text);
     const found = reply.status === 200 ? answer : undefined;
     this.verdict.count(`${question.kind} reads`);
+    for (const profile of Array.isArray(answer?.profiles) ? answer.profiles : []) {
+      this.verdict.same("prefix", `as_of in ${what}`, profile?.as_of ?? position, position);
+    }
     switch (question.kind) {
       case "resolve":
-        this.profile(what, found, graph.find(shown(question.identifier)));
+        this.profile(what, found, graph.find(shown(question.identifier)), members);
         break;
       case "resolve-many":
         question.identifiers.forEach((identifier, index) => {
-          this.profile(what, answer?.profiles?.[index], graph.find(shown(identifier)));
+          this.profile(what, answer?.profiles?.[index], graph.find(shown(identifier)), members);
         });
         break;
+      case "resolve-across": {
+        const errors = errorsOf(exchange);
+        question.lookups.forEach(({ identifier }, index) => {
+          if (!errors[index]) {
+            this.profile(what, answer?.profiles?.[index], graph.find(shown(identifier)), members);
+          }
+        });
+        break;
+      }
       case "profile":
-        this.redirect(what, found, question.id);
+        this.redirect(what, found, question.id, members);
         break;
       case "explain":
         this.path(what, found?.path ?? null, shown(question.from), shown(question.to));
@@ -70,23 +84,28 @@ export class ReadJudge {
     }
   }
 
-  private profile(what: string, actual: Profile | null | undefined, expected: Component | undefined): void {
+  private profile(
+    what: string,
+    actual: Profile | null | undefined,
+    expected: Component | undefined,
+    members = true,
+  ): void {
     this.verdict.same(
       "prefix",
       what,
       actual ? [actual.version, actual.size, actual.identifiers?.toSorted()] : null,
-      expected ? [expected.version, expected.members.length, expected.members.toSorted()] : null,
+      expected ? [expected.version, expected.members.length, members ? expected.members.toSorted() : undefined] : null,
     );
     if (actual && expected) {
       this.verdict.same("stable", `the ID in ${what}`, actual.profile_id, this.publicIds.get(expected.id));
     }
   }
 
-  private redirect(what: string, actual: Profile | undefined, id: string): void {
+  private redirect(what: string, actual: Profile | undefined, id: string, members: boolean): void {
     const modelId = this.modelIds.get(id);
     const expected = modelId === undefined ? undefined : this.model.graph.follow(modelId);
     const isMergedAway = expected !== undefined && expected.id !== modelId;
-    this.profile(what, actual, expected);
+    this.profile(what, actual, expected, members);
     this.verdict.same("stable", `redirected_from in ${what}`, actual?.redirected_from, isMergedAway ? id : undefined);
     if (isMergedAway) {
       this.verdict.count("redirects");

@@ -1,7 +1,17 @@
 import { isDeepStrictEqual } from "node:util";
 
-/** Only `timing` can be blamed on a busy machine. */
-export const TOPICS = ["saved", "once", "prefix", "fresh", "stable", "explicit", "repair", "timing"] as const;
+/** Only `serving` and `timing` can be blamed on a busy machine. */
+export const TOPICS = [
+  "saved",
+  "once",
+  "prefix",
+  "fresh",
+  "stable",
+  "explicit",
+  "repair",
+  "serving",
+  "timing",
+] as const;
 export type Topic = (typeof TOPICS)[number];
 
 /** What was found wrong, and a count of what was looked at, so that an empty run cannot pass. */

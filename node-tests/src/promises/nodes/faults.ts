@@ -90,15 +90,23 @@ export async function cutOffLeader(nodes: Nodes, tenant: string): Promise<void> 
  */
 export async function forceCheckpoints(nodes: Nodes, tenant: string): Promise<void> {
   const link = { ts: 1, identifiers: times(4, (index) => `cookie:${index}${"\u00e9".repeat(250)}`) };
-  const body = JSON.stringify(times(3500, () => link));
+  // A nearly full node takes only a request that would fit if all its pairs were new.
+  const body = JSON.stringify(times(350, () => link));
   await eventually("checkpoints", async () => {
-    await nodes.ask(`/v1/tenants/${tenant}/events`, { body });
+    await Promise.all(times(10, () => nodes.ask(`/v1/tenants/${tenant}/events`, { body })));
     const { home } = await nodes.tenant(tenant);
     return nodes.all().filter((node) => existsSync(join(nodes.data(node), `checkpoint-${home}`))).length >= 3;
   });
 }
 
-/** Makes tenants until one lands on the given shard. */
+/** New tenants go where there is least to do, so these are made while every shard is idle. */
+export async function makeSpareTenants(nodes: Nodes): Promise<void> {
+  for (const { id } of (await nodes.view()).shards) {
+    await tenantOn(nodes, id, "spare");
+  }
+}
+
+/** Makes tenants, or finds those made before, until one is on the given shard. */
 export async function tenantOn(nodes: Nodes, shard: number, prefix: string): Promise<string> {
   let made = 0;
   return eventually(`a tenant on shard ${shard}`, async () => {
@@ -123,13 +131,29 @@ export async function upWithout(
   await started;
 }
 
-/** Takes a backup, lets the node run on, and returns what kills it and takes its disk back. */
-async function prepareLoss(nodes: Nodes, node: number, disk: Disk): Promise<() => Promise<void>> {
+/** The nodes must refuse to answer, even with `at_least`, for as long as a request waits. */
+export async function assertRefusal(nodes: Nodes, running: number[]): Promise<void> {
+  const lookups = running.flatMap((node) =>
+    ["whole", "spread"].map((tenant) =>
+      eventually(`node ${node} to listen`, async () => {
+        const path = `/v1/tenants/${tenant}/resolve?identifier=login:x&at_least=1`;
+        return (await send(nodes.url(node) + path, nodes.key)).status || undefined;
+      }),
+    ),
+  );
+  assert.deepEqual(new Set(await Promise.all(lookups)), new Set([503]));
+}
+
+/** Copies the node's files as of one moment, and returns what puts them back once it has stopped. */
+export async function snapshot(
+  nodes: Nodes,
+  node: number,
+  disk: Disk = "old, rolled back",
+): Promise<() => Promise<void>> {
   const [data, backup] = [nodes.data(node), `${nodes.data(node)}.backup`];
+  await rm(backup, { recursive: true, force: true });
   await nodes.whilePaused(node, () => cp(data, backup, { recursive: true }));
-  await sleep(SHORT_OUTAGE_MS);
   return async () => {
-    await nodes.kill(node);
     // Keeping this one file makes the old disk look like a volume snapshot, not like a copy.
     const isLost = (file: string) => disk !== "old, rolled back" || file !== "identity";
     for (const file of (await readdir(data)).filter(isLost)) {
@@ -140,4 +164,11 @@ async function prepareLoss(nodes: Nodes, node: number, disk: Disk): Promise<() =
     }
     await rm(backup, { recursive: true });
   };
+}
+
+/** Takes a backup, lets the node run on, and returns what kills it and takes its disk back. */
+async function prepareLoss(nodes: Nodes, node: number, disk: Disk): Promise<() => Promise<void>> {
+  const restore = await snapshot(nodes, node, disk);
+  await sleep(SHORT_OUTAGE_MS);
+  return () => nodes.kill(node).then(restore);
 }

@@ -85,13 +85,17 @@ export class Nodes {
     return Number(readFileSync(`${this.data(node)}.pid`, "utf8"));
   }
 
-  async kill(...nodes: number[]): Promise<void> {
+  kill(...nodes: number[]): Promise<void> {
+    return this.end("SIGKILL", nodes);
+  }
+
+  async end(signal: "SIGKILL" | "SIGTERM", nodes: number[]): Promise<void> {
     const pids = nodes.map((node) => this.pid(node));
     for (const pid of pids) {
-      process.kill(pid, "SIGKILL");
+      process.kill(pid, signal);
     }
     const states = () => Promise.all(pids.map((pid) => readFile(`/proc/${pid}/stat`, "utf8").catch(() => ") Z")));
-    await eventually("killed nodes to end", async () => (await states()).every((state) => state.includes(") Z")));
+    await eventually("nodes to end", async () => (await states()).every((state) => state.includes(") Z")));
   }
 
   /** Kills the nodes and deletes their notes in shared memory, as a reboot would. The page cache survives. */
@@ -126,6 +130,27 @@ export class Nodes {
 
   tenant(name: string): Promise<TenantInfo> {
     return this.ask(`/v1/tenants/${name}`);
+  }
+
+  async readAll<Item extends { position: number }>(tenant: string, feed: "log" | "changes"): Promise<Item[]> {
+    const items: Item[] = [];
+    for (;;) {
+      const path = `/v1/tenants/${tenant}/${feed}?after=${items.at(-1)?.position ?? 0}&limit=5000`;
+      const page = (await this.ask<Record<string, Item[]>>(path))[feed === "log" ? "events" : feed];
+      if (!page?.length) {
+        return items;
+      }
+      items.push(...page);
+    }
+  }
+
+  /** A counter that has not counted yet is 0. */
+  async metric(node: number, name: string): Promise<number> {
+    const { text } = await eventually(`the metrics of node ${node}`, async () => {
+      const reply = await send(`${this.url(node)}/metrics`, this.key);
+      return reply.status === 200 && reply;
+    });
+    return Number(new RegExp(`^${name} (.*)`, "m").exec(text)?.[1] ?? 0);
   }
 
   view(): Promise<ClusterInfo> {

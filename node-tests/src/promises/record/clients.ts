@@ -1,49 +1,95 @@
 import { setTimeout as sleep } from "node:timers/promises";
-import type { Change, Event, HeldPair, LogEntry } from "../api.js";
-import { type Call, eventually, mayRetry, send } from "../http.js";
+import type { Change, Event, HeldPair, LogEntry, Lookup } from "../api.js";
+import { eventually, mayRetry, type Reply, send } from "../http.js";
 import type { Nodes } from "../nodes/nodes.js";
 import { below, chance, pick, times } from "../random.js";
-import { type Exchange, type History, positionOf, type Question } from "./history.js";
-import type { Traffic } from "./traffic.js";
+import { type Access, someTimeout } from "./access.js";
+import { type Exchange, type History, isValid, positionOf, type Question, resultsOf, type Write } from "./history.js";
+import { Loops } from "./loops.js";
+import { type Sender, type Share, writeMixed } from "./mixed.js";
+import { query, requestFor } from "./requests.js";
+import { PLACEHOLDER, type Traffic } from "./traffic.js";
 
 const FLOOD_WRITERS = 12;
 const FLOOD_READERS = 4;
+const INVALID: Event = { op: "link", id: "invalid", ts: 1, identifiers: [] };
 
-/** One tenant's clients: a writer and a reader on every node, so that a sick node is asked all the while. */
-export class Clients {
+/**
+ * One tenant's clients: a writer and a reader on every node, so that a sick node is asked all the while, and a reader that
+ * follows the routes.
+ */
+export class Clients implements Sender {
+  private readonly nodes: Nodes;
   private exchanges: Exchange[] = [];
   private readonly unacknowledged: Event[][] = [];
   private readonly acknowledged: Event[][] = [];
   private readonly profileIds = ["nobody"];
-  private readonly loops = new Map<number, Promise<unknown>>();
+  /** Also those that the cluster has since been made to forget. */
+  private readonly positionsSeen = [0];
+  private readonly loops = new Loops();
   private newestSeen = 0;
-  private isRunning = true;
 
   constructor(
-    private readonly nodes: Nodes,
+    private readonly access: Access,
     readonly tenant: string,
     private readonly traffic: Traffic,
-    private readonly gapMs: number,
-  ) {}
+    readonly gapMs: number,
+  ) {
+    this.nodes = access.nodes;
+  }
 
   /** Also takes in nodes that were added since the last call. */
   start(): void {
-    this.isRunning = true;
-    for (const node of this.nodes.all().filter((each) => !this.loops.has(each))) {
-      const writer = this.repeat(3 * this.gapMs, () => this.write(node));
-      const reader = this.repeat(this.gapMs, () => this.read(node));
-      this.loops.set(node, Promise.all([writer, reader]));
+    for (const node of this.nodes.all()) {
+      this.loops.start(`writer ${node}`, 3 * this.gapMs, () => this.write(node));
+      this.loops.start(`reader ${node}`, this.gapMs, () => this.read(node));
     }
+    this.loops.start("routed reader", this.gapMs, () => this.lookUp(this.traffic.identifier(), this.somePosition()));
   }
 
-  async stop(): Promise<void> {
-    this.isRunning = false;
-    await Promise.all(this.loops.values());
-    this.loops.clear();
+  stop(): Promise<void> {
+    return this.loops.stop();
   }
 
   get isStopped(): boolean {
-    return !this.isRunning;
+    return !this.loops.isRunning;
+  }
+
+  get isRead(): boolean {
+    return !this.traffic.hasLulls || performance.now() % 4000 < 1000;
+  }
+
+  nextBatch(): Event[] {
+    const isRedelivery = this.acknowledged.length > 0 && chance(0.1);
+    const events = this.unacknowledged.shift() ?? (isRedelivery ? pick(this.acknowledged) : this.traffic.events());
+    return chance(0.05) ? events.toSpliced(below(events.length), 0, INVALID) : events;
+  }
+
+  /** All with `at_least`, all without, or some with. */
+  nextLookups(): Lookup[] {
+    const share = pick([0, 0.5, 1, 1]);
+    return times(1 + below(4), () => ({
+      identifier: this.traffic.identifier(),
+      at_least: chance(share) ? this.somePosition() : undefined,
+    }));
+  }
+
+  delivered(node: number, question: Write, reply: Reply, share?: Share): void {
+    const exchange = { node, question, reply: share ? { ...reply, text: JSON.stringify(share) } : reply };
+    this.afterWrite(question.events, this.record(exchange));
+  }
+
+  record(exchange: Exchange): Exchange {
+    this.exchanges.push(exchange);
+    const position = positionOf(exchange) ?? 0;
+    if (position > this.newestSeen) {
+      this.newestSeen = position;
+      this.positionsSeen.push(position);
+    }
+    if (exchange.question.kind === "resolve" && exchange.reply.status === 200) {
+      this.profileIds.push(JSON.parse(exchange.reply.text).profile_id);
+    }
+    return exchange;
   }
 
   /** Forgets what was sent and told since that history was read, for when the cluster has been made to forget it. */
@@ -52,12 +98,20 @@ export class Clients {
     this.newestSeen = log.at(-1)?.position ?? 0;
   }
 
-  /** Sends many requests at once, beside eager readers. The fault begins when half of them have been taken. */
-  async flood(requests: number, batchesEach: number, fault: () => Promise<unknown>): Promise<void> {
+  /**
+   * Sends many requests at once, beside eager readers. Some go first in a request for many tenants, beside those given. The
+   * fault begins when half of them have been taken.
+   */
+  async flood(requests: number, batchesEach: number, beside: Sender[], fault: () => Promise<unknown>): Promise<void> {
     let [sent, taken] = [0, 0];
     const write = async () => {
       while (sent++ < requests) {
-        await this.insist({ kind: "events", events: times(batchesEach, () => this.traffic.events()).flat() });
+        const events = times(batchesEach, () => this.traffic.events()).flat();
+        if (chance(0.3)) {
+          const sender = { tenant: this.tenant, nextBatch: () => events, delivered: this.delivered.bind(this) };
+          await writeMixed(this.access, below(this.nodes.size), [sender, ...beside]);
+        }
+        await this.insist({ kind: "events", events });
         if (++taken === Math.ceil(requests / 2)) {
           await fault();
         }
@@ -87,10 +141,7 @@ export class Clients {
 
   async awaitWrite(): Promise<void> {
     const before = this.acknowledged.length;
-    await eventually(
-      `${this.tenant} to take a write`,
-      async () => !this.isRunning || this.acknowledged.length > before,
-    );
+    await eventually(`${this.tenant} to take a write`, async () => this.isStopped || this.acknowledged.length > before);
   }
 
   /** Waits for automatic repair to end, and reads everything back. */
@@ -101,16 +152,9 @@ export class Clients {
       return before === positionOf(await this.insist({ kind: "tenant" }));
     });
     await this.insist({ kind: "export" });
-    const log = await this.readAll<LogEntry>("log", "events");
-    const changes = await this.readAll<Change>("changes", "changes");
+    const log = await this.nodes.readAll<LogEntry>(this.tenant, "log");
+    const changes = await this.nodes.readAll<Change>(this.tenant, "changes");
     return { tenant: this.tenant, exchanges: [...this.exchanges], log, changes, held: await this.readHeld() };
-  }
-
-  private async repeat(gapMs: number, step: () => Promise<unknown>): Promise<void> {
-    while (this.isRunning) {
-      await step();
-      await sleep(below(2 * gapMs));
-    }
   }
 
   private async write(node: number): Promise<void> {
@@ -118,30 +162,65 @@ export class Clients {
       await this.ask(node, { kind: "policy", change: this.traffic.policyChange() });
       return;
     }
-    const isRedelivery = this.acknowledged.length > 0 && chance(0.1);
-    const events = this.unacknowledged.shift() ?? (isRedelivery ? pick(this.acknowledged) : this.traffic.events());
-    const { reply } = await this.ask(node, { kind: "events", events });
-    (mayRetry(reply) ? this.unacknowledged : this.acknowledged).push(events);
+    const events = this.nextBatch();
+    const scope = pick([undefined, events.every(({ op }) => op === "link") ? "write" : "admin"] as const);
+    this.afterWrite(events, await this.ask(node, { kind: "events", events, scope }));
+  }
+
+  /** Keeps what must be sent again, and at once looks up what was saved last. */
+  private afterWrite(events: Event[], exchange: Exchange): void {
+    const results = resultsOf(exchange);
+    const unsaved = events.filter((event, index) => isValid(event) && results[index]?.position === undefined);
+    if (unsaved.length > 0) {
+      this.unacknowledged.push(unsaved);
+      return;
+    }
+    this.acknowledged.push(events.filter(isValid));
+    const identifier = events.at(-1)?.identifiers.findLast((each) => each !== PLACEHOLDER);
+    if (identifier && chance(0.5)) {
+      // A call that waits for a paused node must not hold back the writer of another.
+      const lookup = this.lookUp(identifier, chance(0.7) ? positionOf(exchange) : undefined, chance(0.6));
+      this.loops.include(lookup);
+    }
+  }
+
+  private async lookUp(identifier: string, atLeast: number | undefined, isRouted = true): Promise<void> {
+    if (this.isRead) {
+      const node = isRouted ? this.access.route(this.tenant, identifier) : below(this.nodes.size);
+      await this.ask(node, { kind: "resolve", identifier, members: false, atLeast, scope: "resolve" });
+    }
   }
 
   private async read(node: number): Promise<void> {
-    if (!this.traffic.hasLulls || performance.now() % 4000 < 1000) {
+    if (this.isRead) {
       await this.ask(node, this.nextRead());
     }
   }
 
+  /** Mostly one that was seen, and sometimes one that the log may not have reached. */
+  private somePosition(): number {
+    return chance(0.04) ? this.newestSeen + pick([1, 5, 1e9]) : pick([this.newestSeen, below(this.newestSeen)]);
+  }
+
   private nextRead(): Question {
     const identifier = () => this.traffic.identifier();
-    const atLeast = chance(0.5) ? undefined : pick([this.newestSeen, below(this.newestSeen)]);
+    const members = chance(0.6);
+    const options = {
+      members,
+      atLeast: chance(0.5) ? undefined : this.somePosition(),
+      timeout: someTimeout(),
+      scope: pick([undefined, members ? "read" : "resolve"] as const),
+    };
     if (chance(0.0015)) {
       return { kind: "export" };
     }
+    const after = chance(0.5) ? below(this.newestSeen) : pick(this.positionsSeen);
     return pick<Question>([
-      { kind: "resolve", identifier: identifier(), atLeast },
-      { kind: "resolve-many", identifiers: times(1 + below(8), identifier), atLeast },
-      { kind: "profile", id: pick(chance(0.5) ? this.profileIds : this.profileIds.slice(-30)), atLeast },
+      { kind: "resolve", identifier: identifier(), ...options },
+      { kind: "resolve-many", identifiers: times(1 + below(8), identifier), ...options },
+      { kind: "profile", id: pick(chance(0.5) ? this.profileIds : this.profileIds.slice(-30)), ...options },
       { kind: "explain", from: identifier(), to: identifier() },
-      { kind: pick(["log", "changes"]), after: below(this.newestSeen), limit: 1 + below(10) },
+      { kind: pick(["log", "changes"]), after, limit: 1 + below(10) },
       { kind: pick(["log", "changes"]), after: Math.max(0, this.newestSeen - below(5)), limit: 10 },
       { kind: "tenant" },
     ]);
@@ -149,26 +228,8 @@ export class Clients {
 
   private async ask(node: number, question: Question): Promise<Exchange> {
     const [path, call] = requestFor(question);
-    const reply = await send(`${this.nodes.url(node)}/v1/tenants/${this.tenant}${path}`, this.nodes.key, call);
-    const exchange = { node, question, reply };
-    this.exchanges.push(exchange);
-    this.newestSeen = Math.max(this.newestSeen, positionOf(exchange) ?? 0);
-    if (question.kind === "resolve" && reply.status === 200) {
-      this.profileIds.push(JSON.parse(reply.text).profile_id);
-    }
-    return exchange;
-  }
-
-  private async readAll<Item extends { position: number }>(path: string, field: string): Promise<Item[]> {
-    const items: Item[] = [];
-    for (;;) {
-      const query = `after=${items.at(-1)?.position ?? 0}&limit=5000`;
-      const page = (await this.nodes.ask<Record<string, Item[]>>(`/v1/tenants/${this.tenant}/${path}?${query}`))[field];
-      if (!page?.length) {
-        return items;
-      }
-      items.push(...page);
-    }
+    const url = `${this.nodes.url(node)}/v1/tenants/${this.tenant}${path}`;
+    return this.record({ node, question, reply: await send(url, this.access.key(question.scope), call) });
   }
 
   private async readHeld(cursor?: string): Promise<HeldPair[]> {
@@ -176,32 +237,4 @@ export class Clients {
     const page = await this.nodes.ask<{ held: HeldPair[]; cursor: string | null }>(path);
     return page.cursor === null ? page.held : [...page.held, ...(await this.readHeld(page.cursor))];
   }
-}
-
-function requestFor(question: Question): [path: string, call?: Call] {
-  switch (question.kind) {
-    case "events":
-      return ["/events", { body: question.events.map((event) => JSON.stringify(event)).join("\n") }];
-    case "policy":
-      return ["", { method: "PUT", body: question.change }];
-    case "tenant":
-      return [""];
-    case "resolve":
-      return [`/resolve${query({ identifier: question.identifier, members: true, at_least: question.atLeast })}`];
-    case "resolve-many":
-      return ["/resolve", { body: { identifiers: question.identifiers, members: true, at_least: question.atLeast } }];
-    case "profile":
-      return [`/profiles/${question.id}${query({ members: true, at_least: question.atLeast })}`];
-    case "explain":
-      return [`/explain${query({ from: question.from, to: question.to })}`];
-    case "export":
-      return ["/export"];
-    default:
-      return [`/${question.kind}${query({ after: question.after, limit: question.limit })}`];
-  }
-}
-
-function query(parameters: Record<string, string | number | boolean | undefined>): string {
-  const given = Object.entries(parameters).filter(([, value]) => value !== undefined);
-  return `?${given.map(([name, value]) => `${name}=${encodeURIComponent(String(value))}`).join("&")}`;
 }

@@ -13,7 +13,7 @@ export interface Traffic {
   /** An identifier that probably exists. */
   identifier(): string;
   policyChange?(): PolicyChange;
-  /** Nobody reads for three seconds in four. A follower copies its leader's effects only while no reader waits for it. */
+  /** Nobody reads for three seconds in four, since a waiting reader makes a follower catch up. */
   hasLulls?: boolean;
 }
 

@@ -99,6 +99,20 @@ export const calls: Statements = {
     assert.deepEqual(held, [{ pair: ["login:l7", "device:d"], reason: "type_limit" }]);
   },
 
+  async "a login is blocked for its total of cookies only if they came at over ten a day"(user) {
+    await user.put({ max_profile_size: 30 });
+    const cookies = (login: string, perDay: number) =>
+      times(60, (index) => ({
+        ts: Date.UTC(2020, 0, 1) + Math.round((index * 86_400_000) / perDay),
+        identifiers: [`login:${login}`, `cookie:${login}${index}`],
+      }));
+    await user.post([...cookies("steady", 8), ...cookies("hasty", 13)]);
+    const blocked = async () => JSON.stringify((await user.ok("/blocked")).blocked);
+    await eventually("the block", async () => (await blocked()).includes("login:hasty"));
+    await sleep(2000);
+    assert.ok(!(await blocked()).includes("login:steady"));
+  },
+
   async "tenant names follow the pattern"(user) {
     await each(["0", "a_b-c", "n".repeat(63)], (name) => user.ok(`~/v1/tenants/${name}`, put({})));
     const bad = ["Shop", "-a", "_a", "a.b", "n".repeat(64), "a%20b", "a%2Fb", "a%0A"];

@@ -37,6 +37,14 @@ const INVALID = {
   not_a_string: [7, null, {}, ["login:a"], true],
 };
 
+const LEFT_OUT_OF_LINKS = {
+  placeholder: ["login:(not set)", "login:{{id}}", 'login:<"\\%+&#\n/>', "email:noreply@shop.com"],
+  quoted: ['cookie:"abc"', "cookie:%22abc%22"],
+  invisible_character: ["login:\u200bx", "login:\ufeffx"],
+  floating_point: ["login:48211.0", "login:6.4001E+12"],
+  trunk_zero: ["phone:+4401614960123"],
+};
+
 const PLACEHOLDERS = [
   ..."null undefined anonymous guest distinctid distinct_id id not_authenticated email true false NaN None".split(" "),
   ..."anon nil n/a na unknown <nil> 0 -1 [] {} lmy47d 9774d56d682e549c Android DEFACE invalid none@none".split(" "),
@@ -85,6 +93,14 @@ export const identifiers: Statements = {
       null,
       null,
     ]);
+  },
+
+  async "a link leaves out values that would mislead, and a block takes them as they are"(user) {
+    const cases = Object.entries(LEFT_OUT_OF_LINKS).flatMap(([reason, all]) => all.map((value) => ({ reason, value })));
+    await each(cases, async ({ reason, value }) => {
+      await isIgnored(user, value, reason);
+      assert.deepEqual((await user.logged(await user.event("block", [value])))?.identifiers, [value]);
+    });
   },
 
   async "an event has up to 16 identifiers, and repeats count once"(user) {

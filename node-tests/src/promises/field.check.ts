@@ -1,0 +1,63 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { loseDisk, pause, restart } from "./nodes/faults.js";
+import { Nodes } from "./nodes/nodes.js";
+import { chance, times } from "./random.js";
+import type { Clients } from "./record/clients.js";
+import type { Sender } from "./record/mixed.js";
+import { duringSurge } from "./record/surge.js";
+import { crowd, villages } from "./record/traffic.js";
+import { Trial } from "./trial.js";
+
+const TALLIED_TENANTS = 300;
+
+/** Two nodes without which one of these tenants has no majority, and the tenants that still have one on every shard. */
+async function splitByOutage(nodes: Nodes, tenants: Clients[]): Promise<{ victims: number[]; spared: Clients[] }> {
+  const { shards } = await nodes.view();
+  const infos = await Promise.all(tenants.map(({ tenant }) => nodes.tenant(tenant)));
+  const splits = nodes.all().flatMap((first) =>
+    times(first, (second) => {
+      const stopped = shards.filter(({ replicas }) => [first, second].every((at) => replicas.includes(`node-${at}`)));
+      const isSpared = (index: number) =>
+        !stopped.some(({ id }) => id === infos[index]?.home || infos[index]?.shards.includes(id));
+      return { victims: [first, second], spared: tenants.filter((_, index) => isSpared(index)) };
+    }),
+  );
+  const split = splits.find(({ spared }) => spared.length > 1 && spared.length < tenants.length - 1);
+  assert.ok(split, "no two nodes stop only some of the tenants");
+  return split;
+}
+
+test("five nodes through faults while each takes small writes for hundreds of tenants", async (context) => {
+  const nodes = await Nodes.start(5, 5, ["--events-kept=20000000"]);
+  const trial = await Trial.begin(context, nodes, 250);
+  const tallies = await Promise.all(
+    times(TALLIED_TENANTS, (index) => trial.addTally(`tally-${index}`, { partitions: index < 8 ? 3 : 1 })),
+  );
+  const modelled: Clients[] = [];
+  for (let index = 0; index < 10; index++) {
+    const [name, partitions] = index < 3 ? [`spread-${index}`, 2 + index] : [`whole-${index}`, 1];
+    modelled.push(await trial.addTenant(name, { partitions }, index % 5 === 0 ? crowd() : villages(index % 2 === 0)));
+  }
+  const senders = (): Sender[] => [...tallies, ...modelled.filter(() => chance(0.05))];
+  const strike = (name: string, harm: () => Promise<unknown>) =>
+    trial.step(name, () => duringSurge(trial.access, senders, harm));
+
+  await strike("a surge with no fault", () => sleep(3000));
+  await strike("kill the leader of a spread tenant", async () => restart(nodes, [await nodes.leaderOf("spread-1")]));
+  await strike("pause the leader of a spread tenant", async () => pause(nodes, await nodes.leaderOf("spread-0")));
+  await strike("stop a leader in good order", async () => trial.restartInTurn([await nodes.leaderOf("spread-2")]));
+  await strike("wipe a leader", async () => loseDisk(nodes, await nodes.leaderOf("whole-5"), "empty"));
+  await strike("reboot all", async () => {
+    await nodes.crashMachines(...nodes.all());
+    await nodes.up();
+  });
+  await trial.step("two nodes die, and the tenants that keep a majority are served", async () => {
+    const { victims, spared } = await splitByOutage(nodes, modelled);
+    await duringSurge(trial.access, senders, () => nodes.kill(...victims));
+    await trial.whileServing(victims, () => sleep(9000), spared);
+    await nodes.up();
+  });
+  await trial.conclude(["tallied log entries", "calls that had to be served"]);
+});
