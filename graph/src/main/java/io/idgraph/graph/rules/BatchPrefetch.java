@@ -10,7 +10,7 @@ import io.idgraph.graph.slice.SlicePrefetch;
  */
 public final class BatchPrefetch {
     /** A longer batch overlaps its own misses. */
-    private static final int EVENTS_MAX = 8;
+    static final int EVENTS_MAX = 8;
 
     private final SlicePrefetch slices = new SlicePrefetch();
     private final Scouted next = new Scouted();
