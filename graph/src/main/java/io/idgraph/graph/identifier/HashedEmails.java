@@ -1,7 +1,5 @@
 package io.idgraph.graph.identifier;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.idgraph.wire.ByteWriter;
 import java.security.MessageDigest;
@@ -20,7 +18,10 @@ import org.jspecify.annotations.Nullable;
 public final class HashedEmails {
     private static final int DIGEST_BYTES = 32;
     private static final byte[] ZERO_HASH = hashWith(new byte[DIGEST_BYTES]);
-    private static final int DIGEST_AT = ZERO_HASH.length - DIGEST_BYTES;
+
+    /** Where in a packed hash the digest starts. */
+    public static final int DIGEST_AT = ZERO_HASH.length - DIGEST_BYTES;
+
     private static final Pattern BASE_64 = Pattern.compile("[A-Za-z0-9+/_-]{43}=?");
     private static final ThreadLocal<Hasher> HASHERS = ThreadLocal.withInitial(Hasher::new);
 
@@ -104,8 +105,7 @@ public final class HashedEmails {
             byte[] known = addresses[slot];
             if (known == null || !PackedIdentifier.isAt(known, 0, bytes, offset, length)) {
                 digests++;
-                byte[] digest =
-                        sha256.digest(PackedIdentifier.value(bytes, offset).getBytes(UTF_8));
+                byte[] digest = sha256.digest(PackedIdentifier.valueBytes(bytes, offset));
                 hashes[slot] = ZERO_HASH.clone();
                 System.arraycopy(digest, 0, hashes[slot], DIGEST_AT, DIGEST_BYTES);
                 addresses[slot] = Arrays.copyOfRange(bytes, offset, offset + length);

@@ -112,6 +112,11 @@ public final class PackedIdentifier {
         return PackedText.read(encoding(bytes, offset), bytes, valueOffset(bytes, offset));
     }
 
+    /** A copy of the value, as UTF-8. */
+    public static byte[] valueBytes(byte[] bytes, int offset) {
+        return PackedText.unpack(encoding(bytes, offset), bytes, valueOffset(bytes, offset));
+    }
+
     /** The identifier as {@code type:value}. */
     public static String text(byte[] bytes, int offset) {
         return type(bytes, offset) + ':' + value(bytes, offset);

@@ -139,7 +139,7 @@ public final class PackedText {
         return Arrays.compareUnsigned(unpack(encodingA, a, offsetA), unpack(encodingB, b, offsetB));
     }
 
-    private static byte[] unpack(int encoding, byte[] bytes, int offset) {
+    static byte[] unpack(int encoding, byte[] bytes, int offset) {
         if (encoding == UUID) {
             byte[] text = new byte[UUID_LENGTH];
             Arrays.fill(text, (byte) '-');

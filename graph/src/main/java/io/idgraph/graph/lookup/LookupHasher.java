@@ -1,16 +1,12 @@
 package io.idgraph.graph.lookup;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.idgraph.graph.identifier.HashedEmails;
 import io.idgraph.graph.identifier.Identifier;
-import io.idgraph.graph.identifier.Kind;
 import io.idgraph.graph.identifier.PackedIdentifier;
 import io.idgraph.graph.table.Keys;
 import io.idgraph.graph.table.OpHash;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
-import java.util.HexFormat;
 
 /**
  * Gives identifiers their {@link LookupKey}s. This is part of the stored format, and the slot is part of the API: the
@@ -19,8 +15,6 @@ import java.util.HexFormat;
  */
 public final class LookupHasher {
     public static final int SLOT_BITS = 16;
-
-    private static final int DIGEST_HEX_DIGITS = 64;
 
     private final Keys keys;
     private final MessageDigest sha256;
@@ -50,16 +44,13 @@ public final class LookupHasher {
     }
 
     private int slotOf(byte[] packed, int offset) {
-        String value = PackedIdentifier.value(packed, offset);
-        if (isDigest(value) && PackedIdentifier.type(packed, offset).equals(Kind.EMAIL_HASH)) {
-            return HexFormat.fromHexDigits(value, 0, SLOT_BITS / 4);
-        }
-        byte[] digest = sha256.digest(inLowerCase(value.getBytes(UTF_8)));
-        return (digest[0] & 0xFF) << Byte.SIZE | (digest[1] & 0xFF);
+        return HashedEmails.isHash(packed, offset)
+                ? slotAt(packed, offset + HashedEmails.DIGEST_AT)
+                : slotAt(sha256.digest(inLowerCase(PackedIdentifier.valueBytes(packed, offset))), 0);
     }
 
-    private static boolean isDigest(String value) {
-        return value.length() == DIGEST_HEX_DIGITS && value.chars().allMatch(HexFormat::isHexDigit);
+    private static int slotAt(byte[] digest, int start) {
+        return (digest[start] & 0xFF) << Byte.SIZE | (digest[start + 1] & 0xFF);
     }
 
     private static byte[] inLowerCase(byte[] text) {
