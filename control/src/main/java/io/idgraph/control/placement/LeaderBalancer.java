@@ -1,6 +1,5 @@
 package io.idgraph.control.placement;
 
-import io.idgraph.control.message.LeaderTransfer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

@@ -1,7 +1,6 @@
 package io.idgraph.control.placement;
 
 import io.idgraph.control.catalog.Change;
-import io.idgraph.control.message.LeaderTransfer;
 import java.util.List;
 
 /** The next steps towards a balanced cluster. Handovers are not recorded: one that is lost is planned again. */

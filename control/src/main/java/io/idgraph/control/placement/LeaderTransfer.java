@@ -1,4 +1,4 @@
-package io.idgraph.control.message;
+package io.idgraph.control.placement;
 
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
