@@ -11,9 +11,12 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CountDownLatch;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(60)
 class IdgraphClientTest {
@@ -42,18 +45,27 @@ class IdgraphClientTest {
         assertThat(seed.targets()).endsWith(EVENTS);
     }
 
-    @Test
-    void callsDoNotWaitForRoutes() {
-        seed.behaviour = call -> call.target().endsWith("/events") ? Reply.applied(call) : Reply.never();
+    @ParameterizedTest
+    @ValueSource(ints = {0, 403, 404})
+    void callsDoNotWaitForRoutesWhichAreAskedForOnce(int routesStatus) throws InterruptedException {
+        CountDownLatch asked = new CountDownLatch(1);
+        seed.behaviour = call -> {
+            if (call.target().endsWith("/events")) {
+                return Reply.applied(call);
+            }
+            asked.countDown();
+            return routesStatus == 0 ? Reply.never() : Reply.error(routesStatus, "no");
+        };
         IdgraphClient client = seed.client()
                 .routeToLeaders(true)
                 .timeout(Duration.ofMinutes(5))
                 .build();
 
         client.tenant("shop").send(ONE_LINK);
+        asked.await();
         client.tenant("other").send(ONE_LINK);
 
-        assertThat(seed.targets()).filteredOn("/v1/routes"::equals).hasSizeLessThan(2);
+        assertThat(seed.targets()).containsExactlyInAnyOrder("/v1/routes", EVENTS, "/v1/tenants/other/events");
     }
 
     @Test

@@ -6,6 +6,7 @@ import static io.idgraph.cluster.TestCluster.link;
 import static io.idgraph.cluster.TestCluster.operator;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.idgraph.cluster.api.IdentityService;
 import io.idgraph.cluster.api.Query;
 import io.idgraph.cluster.history.LogEntry;
 import io.idgraph.cluster.shard.Command;
@@ -20,7 +21,6 @@ import io.idgraph.graph.event.Op;
 import io.idgraph.graph.result.Change;
 import io.idgraph.platform.Beat;
 import io.idgraph.platform.InternalErrors;
-import io.idgraph.replication.Group;
 import io.idgraph.replication.ReplicationSettings;
 import io.idgraph.rpc.Failure;
 import io.idgraph.simulated.Machine;
@@ -113,6 +113,25 @@ class FailingEntryTest {
     }
 
     @Test
+    void anEntryThatFailsOnOneSliceCanBeRecoveredFromToo() {
+        TenantEntry tenant = cluster.put("t", 4);
+        cluster.world.runFor(10_000);
+        cluster.write("n0", tenant, link(1, "cookie:a", "cookie:b"));
+        var before = cluster.resolve("n0", tenant, IdentityService.LATEST, "cookie:a")
+                .profiles();
+
+        commit(tenant, tenant.home() % 4 + 1, Command.Kind.WRITE_SET, new byte[0]);
+        cluster.awaitSetAside(true);
+        cluster.recover(tenant, false);
+
+        TenantEntry recovered = cluster.call("n2", service -> service.tenant("t"));
+        assertThat(cluster.resolve("n2", recovered, IdentityService.LATEST, "cookie:b")
+                        .profiles())
+                .isEqualTo(before);
+        cluster.awaitSetAside(false);
+    }
+
+    @Test
     void aTenantWhoseLogHasExpiredCanOnlyBeEmptied() {
         TenantEntry tenant = cluster.put("t", 1);
         long last = 0;
@@ -190,13 +209,20 @@ class FailingEntryTest {
     private void commitBrokenBatch(TenantEntry tenant) {
         boolean whole =
                 cluster.call("n0", service -> service.describe(tenant)).shards().size() == 1;
-        var entry = new ByteWriter().u8(2).constant(whole ? Command.Kind.EVENTS : Command.Kind.REPAIRS_DONE);
-        byte[] sent = whole ? brokenBatch() : new byte[0];
+        commit(
+                tenant,
+                tenant.home(),
+                whole ? Command.Kind.EVENTS : Command.Kind.REPAIRS_DONE,
+                whole ? brokenBatch() : new byte[0]);
+    }
+
+    private void commit(TenantEntry tenant, int shard, Command.Kind kind, byte[] body) {
+        var entry = new ByteWriter().u8(2).constant(kind);
         new TenantRef(tenant.id(), tenant.seed())
                 .writeTo(entry)
-                .i32(sent.length)
-                .raw(sent);
-        Group home = cluster.node(cluster.leaderOfHome(tenant)).replicas().group(tenant.home());
-        cluster.world.await(home.propose(entry.toBytes()), CALL_MILLIS);
+                .i32(body.length)
+                .raw(body);
+        String leader = cluster.node("n0").replicas().group(shard).leader();
+        cluster.world.await(cluster.node(leader).replicas().group(shard).propose(entry.toBytes()), CALL_MILLIS);
     }
 }

@@ -12,6 +12,7 @@ import io.idgraph.platform.system.FileDisk;
 import io.idgraph.platform.system.SystemLoop;
 import io.idgraph.platform.system.TcpNetwork;
 import io.idgraph.replication.replica.ReplicaHost;
+import io.idgraph.rpc.Futures;
 import io.idgraph.server.api.Api;
 import io.idgraph.server.api.Metrics;
 import io.idgraph.server.http.HttpLimits;
@@ -150,7 +151,7 @@ public final class NodeProcess implements AutoCloseable {
         var membership = ClusterMembership.open(
                 options.dataDirectory(), options.id(), options.seeds().keySet(), Control.upgradeMark(platformDisk));
         TcpNetwork network = TcpNetwork.start(loop, membership, options.peer(), options.advertisedPeer(), credentials);
-        network.turnedAway().thenAccept(reason -> stopAsDuplicate(platformDisk, reason));
+        Futures.onSuccess(network.turnedAway(), reason -> stopAsDuplicate(platformDisk, reason));
         Platform platform = new Platform(loop, network, disk);
         CompletableFuture<Node> starting = CompletableFuture.supplyAsync(() -> newNode(platform), loop);
         Metrics metrics = new Metrics();

@@ -34,6 +34,10 @@ final class SharedCluster implements BeforeAllCallback {
         return cluster;
     }
 
+    static IdgraphClient client() {
+        return client;
+    }
+
     static Tenant newTenant(String name, Map<String, ?> policy) {
         Tenant tenant = client.tenant(name);
         tenant.put(policy);

@@ -1,6 +1,8 @@
 package io.idgraph.platform.system;
 
+import io.idgraph.platform.InternalErrors;
 import io.idgraph.platform.Network;
+import io.idgraph.platform.Network.Lane;
 import io.idgraph.platform.Problem;
 import io.idgraph.wire.MalformedException;
 import io.netty.channel.Channel;
@@ -212,7 +214,7 @@ public final class TcpNetwork implements Network {
         channel.pipeline().addLast(connection);
         connections.add(connection);
         if (dialed != null) {
-            connection.handshakeEnded().thenRun(() -> dialEnded(dialed));
+            InternalErrors.whenDone(connection.handshakeEnded(), (_, _) -> dialEnded(dialed));
         }
         channel.closeFuture().addListener(closed -> connections.remove(connection));
     }

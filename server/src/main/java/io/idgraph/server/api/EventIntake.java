@@ -66,7 +66,7 @@ final class EventIntake {
             metrics.remarked(submission.remarks());
             List<Refusal> notes = RefusalNotes.of(submission.remarks(), source, now);
             if (!notes.isEmpty()) {
-                var _ = call.tellLoop(() -> notes.forEach(note -> service.noteRefusal(tenant, note)));
+                Futures.detach(call.tellLoop(() -> notes.forEach(note -> service.noteRefusal(tenant, note))));
             }
         }
         return new EventResults.Part(submission, outcomes, null);

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import io.idgraph.cluster.api.IdentityService;
 import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.profile.ProfileView;
+import io.idgraph.rpc.Futures;
 import io.idgraph.server.http.BodySink;
 import io.idgraph.server.http.BodyStream;
 import io.idgraph.server.http.JsonFields;
@@ -52,7 +53,7 @@ final class ExportLines implements BodyStream {
         if (page != null) {
             page.close();
         }
-        call.tellLoop(export::close);
+        Futures.detach(call.tellLoop(export::close));
     }
 
     private CompletableFuture<Optional<ByteWriter>> nextPage() {

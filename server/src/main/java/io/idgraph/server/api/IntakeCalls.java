@@ -7,6 +7,7 @@ import io.idgraph.cluster.api.IdentityService;
 import io.idgraph.cluster.api.Refusal;
 import io.idgraph.graph.result.Outcomes;
 import io.idgraph.graph.result.Status;
+import io.idgraph.rpc.Futures;
 import io.idgraph.server.http.RequestBody;
 import io.idgraph.server.http.Response;
 import io.idgraph.server.intake.EventParser;
@@ -119,8 +120,8 @@ final class IntakeCalls {
             if (call.knownTenant() != null) {
                 Refusal note =
                         RefusalNotes.of(whole, "segment", intake.nowMillis()).getFirst();
-                var _ = call.onLoop(
-                        () -> service.tenant(call.tenant()).thenAccept(entry -> service.noteRefusal(entry, note)));
+                Futures.detach(call.onLoop(
+                        () -> service.tenant(call.tenant()).thenAccept(entry -> service.noteRefusal(entry, note))));
             }
         });
     }

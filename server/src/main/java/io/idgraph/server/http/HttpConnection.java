@@ -240,7 +240,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Respo
         if (admission.state() == Future.State.SUCCESS) {
             moveToBestThread(admission.resultNow());
         } else {
-            admission.whenComplete((admitted, thrown) -> {
+            InternalErrors.whenDone(admission, (admitted, thrown) -> {
                 if (thrown == null) {
                     moveToBestThread(admitted);
                 } else {
@@ -351,7 +351,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Respo
         if (response.state() == Future.State.SUCCESS) {
             answer(response.resultNow());
         } else {
-            response.whenComplete((value, thrown) -> answer(thrown == null ? value : application.failure(thrown)));
+            InternalErrors.whenDone(
+                    response, (value, thrown) -> answer(thrown == null ? value : application.failure(thrown)));
         }
     }
 

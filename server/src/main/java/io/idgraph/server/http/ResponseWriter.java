@@ -4,6 +4,7 @@ import static io.netty.handler.codec.http.HttpHeaderValues.APPLICATION_JSON;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import com.fasterxml.jackson.core.io.NumberOutput;
+import io.idgraph.platform.InternalErrors;
 import io.idgraph.rpc.Futures;
 import io.idgraph.wire.ByteWriter;
 import io.netty.buffer.ByteBuf;
@@ -116,11 +117,11 @@ final class ResponseWriter {
         sendPart(part, rest.heldBytes(), chunked).addListener(sent -> {
             if (sent.isSuccess()) {
                 progress.producing();
-                Futures.attempt(rest::next)
-                        .whenCompleteAsync(
-                                (next, thrown) -> progress.whenWritable(() ->
-                                        carryOn(thrown == null ? next.orElse(null) : null, thrown, rest, chunked)),
-                                channel.eventLoop());
+                InternalErrors.whenDone(
+                        Futures.attempt(rest::next),
+                        (next, thrown) -> channel.eventLoop()
+                                .execute(() -> progress.whenWritable(() ->
+                                        carryOn(thrown == null ? next.orElse(null) : null, thrown, rest, chunked))));
             } else {
                 rest.close();
                 progress.done(false);
