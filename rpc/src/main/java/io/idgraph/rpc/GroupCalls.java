@@ -21,6 +21,9 @@ import org.jspecify.annotations.Nullable;
 public final class GroupCalls {
     private static final long PAUSE_MILLIS_MAX = 80;
 
+/** Enough to ask each replica, and then the leader that the last one names. */
+private static final int ATTEMPTS_UNGATED = 4;
+
     /** This is added to an election, which takes up to 1.3 seconds. */
     private static final long SECOND_OPINION_MILLIS = 150;
 
@@ -36,6 +39,9 @@ public final class GroupCalls {
     private final IntFunction<List<String>> nodesOfGroup;
     private final Map<Integer, String> leaders = new HashMap<>();
     private final Map<Integer, String> quickReplicas = new HashMap<>();
+private final Map<Integer, RetryGate> leaderGates = new HashMap<>();
+private final Map<Integer, RetryGate> replicaGates = new HashMap<>();
+private final Map<Integer, Opinion> opinions = new HashMap<>();
     private BooleanSupplier hopeless = () -> false;
 
     public GroupCalls(Loop loop, Calls calls, Replicas replicas, IntFunction<List<String>> nodesOfGroup) {
@@ -95,7 +101,14 @@ public final class GroupCalls {
         return local == null ? null : local.leader();
     }
 
-    /** The state that both kinds of call share. */
+    private RetryGate gateOf(Map<Integer, RetryGate> gates, int group) {
+return gates.computeIfAbsent(group, _ -> new RetryGate(loop, () -> hopeless.getAsBoolean()));
+}
+
+/** Who leads a group, as one of its replicas last said or showed. Empty if it knew of none. */
+private record Opinion(long at, CompletableFuture<String> leader) {}
+
+/** The state that both kinds of call share. */
     private abstract class GroupCall {
         final CompletableFuture<ByteReader> result = new CompletableFuture<>();
         final int group;
@@ -104,9 +117,12 @@ public final class GroupCalls {
         final long deadline;
         int attempts;
         private int turn = firstTurns.nextInt(Short.MAX_VALUE);
-        private boolean mayHaveRun;
+        private final RetryGate gate;
+private boolean mayHaveRun;
+private boolean hasWaitedAtGate;
 
-        GroupCall(int group, Method method, ByteWriter request, long deadline) {
+GroupCall(RetryGate gate, int group, Method method, ByteWriter request, long deadline) {
+this.gate = gate;
             this.group = group;
             this.method = method;
             this.request = request;
@@ -128,7 +144,30 @@ public final class GroupCalls {
             return calls.localNode();
         }
 
-        long millisLeft() {
+        /** The timer can be cancelled until the attempt has reached the gate. */
+Loop.Timer attemptAfter(long delayMillis, RetryGate.Retry attempt) {
+return loop.schedule(delayMillis, () -> {
+if (attempts < ATTEMPTS_UNGATED) {
+attempt.run();
+} else if (gate.pass(() -> !result.isDone() && attempt.run()) && !hasWaitedAtGate) {
+hasWaitedAtGate = true;
+Loop.Timer timeUp = loop.schedule(Math.max(0, millisLeft()), this::giveUp);
+Futures.whenDone(result, (_, _) -> timeUp.cancel());
+}
+});
+}
+
+/** Returns false if the call had ended. */
+boolean answer(ByteReader body) {
+gate.answered(attempts > ATTEMPTS_UNGATED);
+return result.complete(body);
+}
+
+private void giveUp() {
+result.completeExceptionally(new ServiceException(Failure.UNAVAILABLE, "shard " + group + " did not answer in time"));
+}
+
+long millisLeft() {
             return deadline - loop.millis();
         }
 
@@ -143,8 +182,7 @@ public final class GroupCalls {
             // "Overloaded" promises that nothing was saved, which an unanswered attempt makes unknowable.
             boolean unknowable = mayHaveRun && error.failure() == Failure.OVERLOADED;
             if (unknowable || (passing && (millisLeft() <= pauseMillis() || hopeless.getAsBoolean()))) {
-                result.completeExceptionally(
-                        new ServiceException(Failure.UNAVAILABLE, "shard " + group + " did not answer in time"));
+giveUp();
             } else if (!passing) {
                 result.completeExceptionally(error);
             }
@@ -156,8 +194,8 @@ public final class GroupCalls {
         private Loop.Timer secondOpinion = () -> {};
 
         LeaderCall(int group, Method method, ByteWriter request, long deadline) {
-            super(group, method, request, deadline);
-        }
+            super(gateOf(leaderGates, group), group, method, request, deadline);
+}
 
         void attempt() {
             String believed = localBelief(group);
@@ -170,7 +208,8 @@ public final class GroupCalls {
                 secondOpinion.cancel();
                 if (thrown == null) {
                     leaders.put(group, target);
-                    result.complete(body);
+opinions.put(group, new Opinion(loop.millis(), CompletableFuture.completedFuture(target)));
+answer(body);
                 } else {
                     retry(target, ServiceException.of(thrown));
                 }
@@ -188,10 +227,25 @@ public final class GroupCalls {
             if (error.failure() == Failure.TRY_OTHER_NODE && !error.getMessage().isEmpty()) {
                 leaders.put(group, error.getMessage());
             }
-            loop.schedule(pauseMillis(), this::attempt);
+            attemptAfter(pauseMillis(), () -> {
+attempt();
+return true;
+});
         }
 
-        private void lookForDetour(String target) {
+        /** All calls that wait for a group share one, and a leader that is answering others needs none. */
+private CompletableFuture<String> recentOpinion(String target) {
+Opinion opinion = opinions.get(group);
+if (opinion == null || loop.millis() - opinion.at >= SECOND_OPINION_MILLIS) {
+lookForDetour(target);
+var asked = calls.call(nextNode(target), Method.NAME_LEADER, new ByteWriter().varint(group), 3 * SECOND_OPINION_MILLIS);
+opinion = new Opinion(loop.millis(), asked.thenApply(ByteReader::string));
+opinions.put(group, opinion);
+}
+return opinion.leader;
+}
+
+private void lookForDetour(String target) {
             nodesOfGroup.apply(group).stream()
                     .filter(node -> !node.equals(target) && !node.equals(calls.localNode()))
                     .findFirst()
@@ -202,14 +256,8 @@ public final class GroupCalls {
         private void watch(String target, CompletableFuture<ByteReader> reply) {
             secondOpinion = loop.schedule(SECOND_OPINION_MILLIS, () -> {
                 watch(target, reply);
-                lookForDetour(target);
-                Futures.onSuccess(
-                        calls.call(
-                                        nextNode(target),
-                                        Method.NAME_LEADER,
-                                        new ByteWriter().varint(group),
-                                        3 * SECOND_OPINION_MILLIS)
-                                .thenApply(ByteReader::string),
+Futures.onSuccess(
+recentOpinion(target),
                         leader -> {
                             if (!leader.isEmpty() && !leader.equals(target) && !reply.isDone()) {
                                 leaders.put(group, leader);
@@ -227,8 +275,8 @@ public final class GroupCalls {
         private Loop.Timer nextAttempt = () -> {};
 
         ReplicaCall(int group, Method method, ByteWriter request, boolean isShort, long deadline) {
-            super(group, method, request, deadline);
-            this.isShort = isShort;
+            super(gateOf(replicaGates, group), group, method, request, deadline);
+this.isShort = isShort;
             Futures.whenDone(result, (_, _) -> nextAttempt.cancel());
         }
 
@@ -251,7 +299,7 @@ public final class GroupCalls {
                     if (!endsWith(ServiceException.of(thrown))) {
                         attemptAgain(target, pauseMillis());
                     }
-                } else if (result.complete(body)) {
+                } else if (answer(body)) {
                     quickReplicas.put(group, target);
                 }
             });
@@ -259,7 +307,15 @@ public final class GroupCalls {
 
         private void attemptAgain(String except, long delayMillis) {
             nextAttempt.cancel();
-            nextAttempt = loop.schedule(delayMillis, () -> attempt(nextNode(except)));
+            int attemptsBefore = attempts;
+nextAttempt = attemptAfter(delayMillis, () -> {
+// A reply and the hedge's timer may each have left one at the gate.
+boolean isDue = attempts == attemptsBefore;
+if (isDue) {
+attempt(nextNode(except));
+}
+return isDue;
+});
         }
     }
 }

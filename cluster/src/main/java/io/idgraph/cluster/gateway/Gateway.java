@@ -1,5 +1,6 @@
 package io.idgraph.cluster.gateway;
 
+import java.util.HashMap;
 import io.idgraph.cluster.api.HistoryPage;
 import io.idgraph.cluster.api.IdentityService;
 import io.idgraph.cluster.api.Query;
@@ -41,6 +42,9 @@ public final class Gateway implements IdentityService {
     private final Directory directory;
     private final HomeRouter router;
     private final EventSender events;
+
+/** At most one question is under way for each tenant, however many requests wait. */
+private final Map<Integer, CompletableFuture<String>> spellingsAsked = new HashMap<>();
     private final PolicyWriter policies;
     private final HistoryReader history;
     private final ChangeWatch changeWatch;
@@ -92,11 +96,30 @@ public final class Gateway implements IdentityService {
     /** A replica that has identifiers has the final spelling, so the leader is needed only for an empty tenant. */
     @Override
     public CompletableFuture<String> spelling(TenantEntry tenant) {
-        String fixed = fixedSpelling(tenant);
-        if (fixed != null) {
-            return CompletableFuture.completedFuture(fixed);
-        }
         long deadline = deadline();
+CompletableFuture<String> earlier = spellingsAsked.get(tenant.id());
+// Unless it is final, the answer to a question that began before this call may be out of date.
+return earlier == null || fixedSpelling(tenant) != null
+? sharedSpelling(tenant, deadline)
+: earlier.thenCompose(_ -> sharedSpelling(tenant, deadline));
+}
+
+private CompletableFuture<String> sharedSpelling(TenantEntry tenant, long deadline) {
+String fixed = fixedSpelling(tenant);
+if (fixed != null) {
+return CompletableFuture.completedFuture(fixed);
+}
+CompletableFuture<String> asked = spellingsAsked.get(tenant.id());
+if (asked == null) {
+asked = askSpelling(tenant, deadline).whenComplete((_, _) -> spellingsAsked.remove(tenant.id()));
+if (!asked.isDone()) {
+spellingsAsked.put(tenant.id(), asked);
+}
+}
+return asked.copy();
+}
+
+private CompletableFuture<String> askSpelling(TenantEntry tenant, long deadline) {
         CompletableFuture<TenantInfo> certain = describe(tenant, LATEST, deadline);
         Futures.onSuccess(describe(tenant, 0, deadline), info -> {
             if (info.counts().identifiers() > 0) {
