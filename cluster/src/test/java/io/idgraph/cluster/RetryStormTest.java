@@ -1,21 +1,21 @@
 package io.idgraph.cluster;
 
-import java.util.concurrent.CompletableFuture;
-import io.idgraph.replication.model.Envelope;
-import io.idgraph.graph.event.EventBatch;
-import java.util.stream.IntStream;
-import java.util.List;
-import io.idgraph.platform.Network;
-import io.idgraph.graph.event.Op;
-import io.idgraph.graph.result.Outcomes;
-import io.idgraph.control.api.TenantEntry;
-import org.junit.jupiter.api.Test;
 import static io.idgraph.cluster.TestCluster.link;
 import static io.idgraph.cluster.TestCluster.operator;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.idgraph.control.api.TenantEntry;
+import io.idgraph.graph.event.EventBatch;
+import io.idgraph.graph.event.Op;
+import io.idgraph.graph.result.Outcomes;
+import io.idgraph.platform.Network;
+import io.idgraph.replication.model.Envelope;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 
 class RetryStormTest {
     private static final int CALLS = 1_000;
@@ -28,7 +28,8 @@ class RetryStormTest {
         var requests = new AtomicInteger();
         cluster.world.network().setFilter(sent -> {
             requests.addAndGet(new SentCall(sent).isRequest() ? 1 : 0);
-            return sent.lane() == Network.Lane.CALLS || Envelope.decode(sent.bytes()).group() != tenant.home();
+            return sent.lane() == Network.Lane.CALLS
+                    || Envelope.decode(sent.bytes()).group() != tenant.home();
         });
         cluster.world.runFor(3_000);
 

@@ -21,8 +21,8 @@ import org.jspecify.annotations.Nullable;
 public final class GroupCalls {
     private static final long PAUSE_MILLIS_MAX = 80;
 
-/** Enough to ask each replica, and then the leader that the last one names. */
-private static final int ATTEMPTS_UNGATED = 4;
+    /** Enough to ask each replica, and then the leader that the last one names. */
+    private static final int ATTEMPTS_UNGATED = 4;
 
     /** This is added to an election, which takes up to 1.3 seconds. */
     private static final long SECOND_OPINION_MILLIS = 150;
@@ -39,9 +39,9 @@ private static final int ATTEMPTS_UNGATED = 4;
     private final IntFunction<List<String>> nodesOfGroup;
     private final Map<Integer, String> leaders = new HashMap<>();
     private final Map<Integer, String> quickReplicas = new HashMap<>();
-private final Map<Integer, RetryGate> leaderGates = new HashMap<>();
-private final Map<Integer, RetryGate> replicaGates = new HashMap<>();
-private final Map<Integer, Opinion> opinions = new HashMap<>();
+    private final Map<Integer, RetryGate> leaderGates = new HashMap<>();
+    private final Map<Integer, RetryGate> replicaGates = new HashMap<>();
+    private final Map<Integer, Opinion> opinions = new HashMap<>();
     private BooleanSupplier hopeless = () -> false;
 
     public GroupCalls(Loop loop, Calls calls, Replicas replicas, IntFunction<List<String>> nodesOfGroup) {
@@ -102,13 +102,13 @@ private final Map<Integer, Opinion> opinions = new HashMap<>();
     }
 
     private RetryGate gateOf(Map<Integer, RetryGate> gates, int group) {
-return gates.computeIfAbsent(group, _ -> new RetryGate(loop, () -> hopeless.getAsBoolean()));
-}
+        return gates.computeIfAbsent(group, _ -> new RetryGate(loop, () -> hopeless.getAsBoolean()));
+    }
 
-/** Who leads a group, as one of its replicas last said or showed. Empty if it knew of none. */
-private record Opinion(long at, CompletableFuture<String> leader) {}
+    /** Who leads a group, as one of its replicas last said or showed. Empty if it knew of none. */
+    private record Opinion(long at, CompletableFuture<String> leader) {}
 
-/** The state that both kinds of call share. */
+    /** The state that both kinds of call share. */
     private abstract class GroupCall {
         final CompletableFuture<ByteReader> result = new CompletableFuture<>();
         final int group;
@@ -118,11 +118,11 @@ private record Opinion(long at, CompletableFuture<String> leader) {}
         int attempts;
         private int turn = firstTurns.nextInt(Short.MAX_VALUE);
         private final RetryGate gate;
-private boolean mayHaveRun;
-private boolean hasWaitedAtGate;
+        private boolean mayHaveRun;
+        private boolean hasWaitedAtGate;
 
-GroupCall(RetryGate gate, int group, Method method, ByteWriter request, long deadline) {
-this.gate = gate;
+        GroupCall(RetryGate gate, int group, Method method, ByteWriter request, long deadline) {
+            this.gate = gate;
             this.group = group;
             this.method = method;
             this.request = request;
@@ -145,29 +145,30 @@ this.gate = gate;
         }
 
         /** The timer can be cancelled until the attempt has reached the gate. */
-Loop.Timer attemptAfter(long delayMillis, RetryGate.Retry attempt) {
-return loop.schedule(delayMillis, () -> {
-if (attempts < ATTEMPTS_UNGATED) {
-attempt.run();
-} else if (gate.pass(() -> !result.isDone() && attempt.run()) && !hasWaitedAtGate) {
-hasWaitedAtGate = true;
-Loop.Timer timeUp = loop.schedule(Math.max(0, millisLeft()), this::giveUp);
-Futures.whenDone(result, (_, _) -> timeUp.cancel());
-}
-});
-}
+        Loop.Timer attemptAfter(long delayMillis, RetryGate.Retry attempt) {
+            return loop.schedule(delayMillis, () -> {
+                if (attempts < ATTEMPTS_UNGATED) {
+                    attempt.run();
+                } else if (gate.pass(() -> !result.isDone() && attempt.run()) && !hasWaitedAtGate) {
+                    hasWaitedAtGate = true;
+                    Loop.Timer timeUp = loop.schedule(Math.max(0, millisLeft()), this::giveUp);
+                    Futures.whenDone(result, (_, _) -> timeUp.cancel());
+                }
+            });
+        }
 
-/** Returns false if the call had ended. */
-boolean answer(ByteReader body) {
-gate.answered(attempts > ATTEMPTS_UNGATED);
-return result.complete(body);
-}
+        /** Returns false if the call had ended. */
+        boolean answer(ByteReader body) {
+            gate.answered(attempts > ATTEMPTS_UNGATED);
+            return result.complete(body);
+        }
 
-private void giveUp() {
-result.completeExceptionally(new ServiceException(Failure.UNAVAILABLE, "shard " + group + " did not answer in time"));
-}
+        private void giveUp() {
+            result.completeExceptionally(
+                    new ServiceException(Failure.UNAVAILABLE, "shard " + group + " did not answer in time"));
+        }
 
-long millisLeft() {
+        long millisLeft() {
             return deadline - loop.millis();
         }
 
@@ -182,7 +183,7 @@ long millisLeft() {
             // "Overloaded" promises that nothing was saved, which an unanswered attempt makes unknowable.
             boolean unknowable = mayHaveRun && error.failure() == Failure.OVERLOADED;
             if (unknowable || (passing && (millisLeft() <= pauseMillis() || hopeless.getAsBoolean()))) {
-giveUp();
+                giveUp();
             } else if (!passing) {
                 result.completeExceptionally(error);
             }
@@ -195,7 +196,7 @@ giveUp();
 
         LeaderCall(int group, Method method, ByteWriter request, long deadline) {
             super(gateOf(leaderGates, group), group, method, request, deadline);
-}
+        }
 
         void attempt() {
             String believed = localBelief(group);
@@ -208,8 +209,8 @@ giveUp();
                 secondOpinion.cancel();
                 if (thrown == null) {
                     leaders.put(group, target);
-opinions.put(group, new Opinion(loop.millis(), CompletableFuture.completedFuture(target)));
-answer(body);
+                    opinions.put(group, new Opinion(loop.millis(), CompletableFuture.completedFuture(target)));
+                    answer(body);
                 } else {
                     retry(target, ServiceException.of(thrown));
                 }
@@ -228,24 +229,28 @@ answer(body);
                 leaders.put(group, error.getMessage());
             }
             attemptAfter(pauseMillis(), () -> {
-attempt();
-return true;
-});
+                attempt();
+                return true;
+            });
         }
 
         /** All calls that wait for a group share one, and a leader that is answering others needs none. */
-private CompletableFuture<String> recentOpinion(String target) {
-Opinion opinion = opinions.get(group);
-if (opinion == null || loop.millis() - opinion.at >= SECOND_OPINION_MILLIS) {
-lookForDetour(target);
-var asked = calls.call(nextNode(target), Method.NAME_LEADER, new ByteWriter().varint(group), 3 * SECOND_OPINION_MILLIS);
-opinion = new Opinion(loop.millis(), asked.thenApply(ByteReader::string));
-opinions.put(group, opinion);
-}
-return opinion.leader;
-}
+        private CompletableFuture<String> recentOpinion(String target) {
+            Opinion opinion = opinions.get(group);
+            if (opinion == null || loop.millis() - opinion.at >= SECOND_OPINION_MILLIS) {
+                lookForDetour(target);
+                var asked = calls.call(
+                        nextNode(target),
+                        Method.NAME_LEADER,
+                        new ByteWriter().varint(group),
+                        3 * SECOND_OPINION_MILLIS);
+                opinion = new Opinion(loop.millis(), asked.thenApply(ByteReader::string));
+                opinions.put(group, opinion);
+            }
+            return opinion.leader;
+        }
 
-private void lookForDetour(String target) {
+        private void lookForDetour(String target) {
             nodesOfGroup.apply(group).stream()
                     .filter(node -> !node.equals(target) && !node.equals(calls.localNode()))
                     .findFirst()
@@ -256,15 +261,13 @@ private void lookForDetour(String target) {
         private void watch(String target, CompletableFuture<ByteReader> reply) {
             secondOpinion = loop.schedule(SECOND_OPINION_MILLIS, () -> {
                 watch(target, reply);
-Futures.onSuccess(
-recentOpinion(target),
-                        leader -> {
-                            if (!leader.isEmpty() && !leader.equals(target) && !reply.isDone()) {
-                                leaders.put(group, leader);
-                                reply.completeExceptionally(
-                                        new ServiceException(Failure.UNAVAILABLE, "the shard's leader changed"));
-                            }
-                        });
+                Futures.onSuccess(recentOpinion(target), leader -> {
+                    if (!leader.isEmpty() && !leader.equals(target) && !reply.isDone()) {
+                        leaders.put(group, leader);
+                        reply.completeExceptionally(
+                                new ServiceException(Failure.UNAVAILABLE, "the shard's leader changed"));
+                    }
+                });
             });
         }
     }
@@ -276,7 +279,7 @@ recentOpinion(target),
 
         ReplicaCall(int group, Method method, ByteWriter request, boolean isShort, long deadline) {
             super(gateOf(replicaGates, group), group, method, request, deadline);
-this.isShort = isShort;
+            this.isShort = isShort;
             Futures.whenDone(result, (_, _) -> nextAttempt.cancel());
         }
 
@@ -308,14 +311,14 @@ this.isShort = isShort;
         private void attemptAgain(String except, long delayMillis) {
             nextAttempt.cancel();
             int attemptsBefore = attempts;
-nextAttempt = attemptAfter(delayMillis, () -> {
-// A reply and the hedge's timer may each have left one at the gate.
-boolean isDue = attempts == attemptsBefore;
-if (isDue) {
-attempt(nextNode(except));
-}
-return isDue;
-});
+            nextAttempt = attemptAfter(delayMillis, () -> {
+                // A reply and the hedge's timer may each have left one at the gate.
+                boolean isDue = attempts == attemptsBefore;
+                if (isDue) {
+                    attempt(nextNode(except));
+                }
+                return isDue;
+            });
         }
     }
 }

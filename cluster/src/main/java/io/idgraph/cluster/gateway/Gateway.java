@@ -1,6 +1,5 @@
 package io.idgraph.cluster.gateway;
 
-import java.util.HashMap;
 import io.idgraph.cluster.api.HistoryPage;
 import io.idgraph.cluster.api.IdentityService;
 import io.idgraph.cluster.api.Query;
@@ -26,6 +25,7 @@ import io.idgraph.rpc.Calls;
 import io.idgraph.rpc.Futures;
 import io.idgraph.rpc.GroupCalls;
 import io.idgraph.rpc.Method;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -43,8 +43,9 @@ public final class Gateway implements IdentityService {
     private final HomeRouter router;
     private final EventSender events;
 
-/** At most one question is under way for each tenant, however many requests wait. */
-private final Map<Integer, CompletableFuture<String>> spellingsAsked = new HashMap<>();
+    /** At most one question is under way for each tenant, however many requests wait. */
+    private final Map<Integer, CompletableFuture<String>> spellingsAsked = new HashMap<>();
+
     private final PolicyWriter policies;
     private final HistoryReader history;
     private final ChangeWatch changeWatch;
@@ -97,29 +98,29 @@ private final Map<Integer, CompletableFuture<String>> spellingsAsked = new HashM
     @Override
     public CompletableFuture<String> spelling(TenantEntry tenant) {
         long deadline = deadline();
-CompletableFuture<String> earlier = spellingsAsked.get(tenant.id());
-// Unless it is final, the answer to a question that began before this call may be out of date.
-return earlier == null || fixedSpelling(tenant) != null
-? sharedSpelling(tenant, deadline)
-: earlier.thenCompose(_ -> sharedSpelling(tenant, deadline));
-}
+        CompletableFuture<String> earlier = spellingsAsked.get(tenant.id());
+        // Unless it is final, the answer to a question that began before this call may be out of date.
+        return earlier == null || fixedSpelling(tenant) != null
+                ? sharedSpelling(tenant, deadline)
+                : earlier.thenCompose(_ -> sharedSpelling(tenant, deadline));
+    }
 
-private CompletableFuture<String> sharedSpelling(TenantEntry tenant, long deadline) {
-String fixed = fixedSpelling(tenant);
-if (fixed != null) {
-return CompletableFuture.completedFuture(fixed);
-}
-CompletableFuture<String> asked = spellingsAsked.get(tenant.id());
-if (asked == null) {
-asked = askSpelling(tenant, deadline).whenComplete((_, _) -> spellingsAsked.remove(tenant.id()));
-if (!asked.isDone()) {
-spellingsAsked.put(tenant.id(), asked);
-}
-}
-return asked.copy();
-}
+    private CompletableFuture<String> sharedSpelling(TenantEntry tenant, long deadline) {
+        String fixed = fixedSpelling(tenant);
+        if (fixed != null) {
+            return CompletableFuture.completedFuture(fixed);
+        }
+        CompletableFuture<String> asked = spellingsAsked.get(tenant.id());
+        if (asked == null) {
+            asked = askSpelling(tenant, deadline).whenComplete((_, _) -> spellingsAsked.remove(tenant.id()));
+            if (!asked.isDone()) {
+                spellingsAsked.put(tenant.id(), asked);
+            }
+        }
+        return asked.copy();
+    }
 
-private CompletableFuture<String> askSpelling(TenantEntry tenant, long deadline) {
+    private CompletableFuture<String> askSpelling(TenantEntry tenant, long deadline) {
         CompletableFuture<TenantInfo> certain = describe(tenant, LATEST, deadline);
         Futures.onSuccess(describe(tenant, 0, deadline), info -> {
             if (info.counts().identifiers() > 0) {
