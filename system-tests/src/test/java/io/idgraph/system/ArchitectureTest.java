@@ -88,6 +88,19 @@ class ArchitectureTest {
     }
 
     @Test
+    void theCheckersShareNoCodeWithTheClient() {
+        noClasses()
+                .that()
+                .resideInAPackage("io.idgraph.testkit..")
+                .and()
+                .resideOutsideOfPackage("io.idgraph.testkit.field")
+                .should()
+                .dependOnClassesThat()
+                .resideInAPackage("io.idgraph.client..")
+                .check(PRODUCT);
+    }
+
+    @Test
     void protocolCodeGetsTimeRandomnessThreadsAndFilesOnlyFromItsPlatform() {
         noClasses()
                 .that()

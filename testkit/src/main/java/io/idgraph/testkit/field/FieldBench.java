@@ -1,6 +1,7 @@
 package io.idgraph.testkit.field;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.idgraph.client.IdgraphClient;
 import io.idgraph.testkit.Workers;
 import io.idgraph.testkit.field.Tally.Count;
 import io.idgraph.testkit.history.Violations;
@@ -18,6 +19,7 @@ import io.idgraph.testkit.traffic.Population;
 import io.idgraph.testkit.traffic.Tenant;
 import java.io.IOException;
 import java.net.URI;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -78,7 +80,7 @@ public final class FieldBench {
                 AsyncApi forLookups = api.async(CONNECTIONS_PER_NODE)) {
             var run = new Run(load, traffic, Window.of(schedule), router, positions, tally, violations);
             var lookups = new LookupSender(
-                    run, forLookups, load.lookups().way() == FieldLoad.Way.JAVA_CLIENT ? api.client() : null);
+                    run, forLookups, load.lookups().way() == FieldLoad.Way.JAVA_CLIENT ? javaClient() : null);
             var senders = List.of(new Collector(run, forWrites, lookups::lookUpFresh).start(), lookups.start());
             watch(run, senders);
             senders.forEach(CompletableFuture::join);
@@ -113,6 +115,12 @@ public final class FieldBench {
         Window.sleepUntil(window.endNanos());
         run.tally().add(Count.DRIVER_CPU_NANOS, ownCpuNanos() - ownCpuBefore);
         NodeMeters.read(api, metered).addUseSince(before, metered, run.tally());
+    }
+
+    private IdgraphClient javaClient() {
+        IdgraphClient.Builder client = IdgraphClient.builder(api.nodes(), api.key());
+        Path authorities = api.authorities();
+        return (authorities == null ? client : client.caFile(authorities)).build();
     }
 
     private static long ownCpuNanos() {

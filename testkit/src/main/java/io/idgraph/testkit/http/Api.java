@@ -1,6 +1,5 @@
 package io.idgraph.testkit.http;
 
-import io.idgraph.client.IdgraphClient;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
@@ -47,10 +46,12 @@ public final class Api implements AutoCloseable {
         return new AsyncApi(key, tls, connectionsPerNode);
     }
 
-    /** The same cluster, through the Java client. */
-    public IdgraphClient client() {
-        IdgraphClient.Builder client = IdgraphClient.builder(nodes(), key);
-        return (authorities == null ? client : client.caFile(authorities)).build();
+    public String key() {
+        return key;
+    }
+
+    public @Nullable Path authorities() {
+        return authorities;
     }
 
     /** A connection of the caller's own, with any key. */
