@@ -9,32 +9,71 @@ import io.idgraph.graph.event.Event;
 import io.idgraph.graph.event.Op;
 import io.idgraph.graph.policy.PolicyChange;
 import io.idgraph.graph.slice.SliceContent;
+import io.idgraph.testkit.model.Identifiers;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.zip.CRC32;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * A log holds events, not effects. So a release must give an older log the very IDs, handles and order of members that
- * its writer gave it, though the model would accept others. The checksums were made by running this on release 0.1.0.
+ * its writer gave it, though the model would accept others. Each edition's checksums were made by the first release that had it.
  */
 class ReplayTest {
     private static final int GROUPS = 4;
     private static final int GROUP_SIZE = 1500;
+    private static final PolicyChange POLICY = new PolicyChange(100_000, Map.of(), List.of(), false, null, null);
 
     @ParameterizedTest
     @CsvSource({"1, 4059969524", "2, 1221046852", "3, 1382768178"})
     void giantsAreCutAndJoinedAsInTheFirstRelease(int seed, long expected) {
-        assertThat(checksum(seed, false)).isEqualTo(expected);
-        assertThat(checksum(seed, true)).isEqualTo(expected);
+        assertThat(checksum(seed, false, POLICY.underFirstEdition())).isEqualTo(expected);
+        assertThat(checksum(seed, true, POLICY.underFirstEdition())).isEqualTo(expected);
     }
 
-    private static long checksum(int seed, boolean restores) {
+    @Test
+    void giantsAreCutAndJoinedAsInTheThirdRelease() {
+        assertThat(checksum(2, false, POLICY)).isEqualTo(2011733747L).isEqualTo(checksum(2, true, POLICY));
+    }
+
+    @Test
+    void emailsHoldsAndSeenTimesAreStoredAsInTheThirdRelease() {
+        Random random = new Random(1);
+        LocalTenant tenant = new LocalTenant();
+        CRC32 sum = new CRC32();
+        for (int step = 0; step < 5000; step++) {
+            Op op = random.nextInt(4) > 0 ? Op.LINK : Op.values()[random.nextInt(6)];
+            String[] identifiers = random.ints(step / 10, step / 10 + 30)
+                    .distinct()
+                    .limit(2 + random.nextInt(2))
+                    .mapToObj(number -> anyType(number, random))
+                    .toArray(String[]::new);
+            long ts = (step - random.nextInt(50)) * 1_000_000L;
+            sum.update(tenant.apply(event(op, "e" + step, ts, identifiers)).changes());
+        }
+        sum.update(SliceContent.of(tenant.slice).toString().getBytes(UTF_8));
+
+        assertThat(sum.getValue()).isEqualTo(2188892004L);
+    }
+
+    private static String anyType(int number, Random random) {
+        String address = "email:e" + number + "@example.com";
+        return switch (number % 6) {
+            case 0 -> "login:" + number;
+            case 1, 2 -> random.nextBoolean() ? address : Identifiers.hashed(address);
+            case 3 -> Identifiers.hashed("phone:" + number);
+            case 4 -> "ga_client_id:" + number;
+            default -> "cookie:" + number;
+        };
+    }
+
+    private static long checksum(int seed, boolean restores, PolicyChange policy) {
         Random random = new Random(seed);
         LocalTenant tenant = new LocalTenant();
-        tenant.home.changePolicy(new PolicyChange(100_000, Map.of(), List.of(), false, null, null).underFirstEdition());
+        tenant.home.changePolicy(policy);
         for (int i = 1; i < GROUP_SIZE; i++) {
             for (int group = 0; group < GROUPS; group++) {
                 for (int links = 1 + random.nextInt(seed); links > 0; links--) {
