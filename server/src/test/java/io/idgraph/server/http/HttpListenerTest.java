@@ -168,14 +168,20 @@ class HttpListenerTest implements Application {
                 .isEqualTo(400);
     }
 
-    @Test
-    void oneAccountCannotTakeAllTheMemoryEvenByHangingUp() throws IOException {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void oneAccountCannotTakeAllTheMemoryEvenByHangingUp(boolean abruptly) throws IOException {
         String large = "x".repeat(BODY_BYTES_MAX);
         connect(PATIENT).send(post("/wait?account=greedy", large));
         RawClient gone = connect(PATIENT).send(post("/wait?account=greedy", large));
         await(() -> served.get() == 2);
-        gone.reset();
-        await(() -> listener.connectionCount() == 1);
+        if (abruptly) {
+            gone.reset();
+            await(() -> listener.connectionCount() == 1);
+        } else {
+            // This looks like a half-close, so the connection stays until its answer is out.
+            gone.close();
+        }
 
         assertThat(connect(PATIENT)
                         .send(post("/echo?account=greedy", large))
