@@ -12,8 +12,10 @@ import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -37,6 +39,7 @@ public final class TcpNetwork implements Network {
     private final Gatekeeper gatekeeper;
     private final byte[] secret;
     private final PeerTimeouts timeouts;
+    private final SequencedSet<Connection> unproven = new LinkedHashSet<>();
     private final PeerSockets sockets;
     private final Map<String, Peer> peers = new HashMap<>();
     private final Map<String, Peer> expressPeers = new HashMap<>();
@@ -215,6 +218,12 @@ public final class TcpNetwork implements Network {
         connections.add(connection);
         if (dialed != null) {
             InternalErrors.whenDone(connection.handshakeEnded(), (_, _) -> dialEnded(dialed));
+        } else {
+            unproven.add(connection);
+            InternalErrors.whenDone(connection.handshakeEnded(), (_, _) -> unproven.remove(connection));
+            if (unproven.size() > Descriptors.FOR_HANDSHAKES) {
+                unproven.removeFirst().abort();
+            }
         }
         channel.closeFuture().addListener(closed -> connections.remove(connection));
     }

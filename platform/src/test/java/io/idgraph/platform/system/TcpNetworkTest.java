@@ -262,6 +262,24 @@ class TcpNetworkTest {
     }
 
     @Test
+    void silentCallersGiveWayToOneAnotherAndToPeers() throws Exception {
+        TestNode a = start("a", PATIENT);
+        List<Socket> silent = new ArrayList<>();
+        try {
+            for (int i = 0; i <= Descriptors.FOR_HANDSHAKES; i++) {
+                silent.add(new Socket(InetAddress.getLoopbackAddress(), a.port));
+            }
+            silent.getFirst().setSoTimeout(30_000);
+            assertThat(silent.getFirst().getInputStream().readAllBytes()).hasSizeLessThan(100);
+            connected(a, "b", PATIENT);
+        } finally {
+            for (Socket socket : silent) {
+                socket.close();
+            }
+        }
+    }
+
+    @Test
     void hangsUpOnACallerThatSaysNothing() throws Exception {
         TestNode a = start("a", new PeerTimeouts(20, 500, 5, NEVER, NEVER));
         try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), a.port)) {

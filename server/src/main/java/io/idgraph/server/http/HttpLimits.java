@@ -1,7 +1,6 @@
 package io.idgraph.server.http;
 
-import com.sun.management.UnixOperatingSystemMXBean;
-import java.lang.management.ManagementFactory;
+import io.idgraph.platform.system.Descriptors;
 
 /**
  * What the listener puts up with.
@@ -29,17 +28,12 @@ public record HttpLimits(
     private static final long IDLE_MILLIS = 70 * 60_000;
 
     public static HttpLimits forMemory(long memoryBytes) {
-        return forNode(
-                memoryBytes,
-                ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean unix
-                        ? unix.getMaxFileDescriptorCount()
-                        : Long.MAX_VALUE);
+        return forNode(memoryBytes, Descriptors.FOR_CLIENTS);
     }
 
-    /** Half of the descriptors are left to files and peers. */
     static HttpLimits forNode(long memoryBytes, long descriptors) {
         long connections = Math.min(
-                descriptors / 2 - Connections.OVERLAP,
+                descriptors - Connections.OVERLAP,
                 Math.clamp(memoryBytes / MEMORY_BYTES_PER_CONNECTION, 2048, CONNECTIONS_MAX));
         return new HttpLimits(
                 Math.clamp(memoryBytes / 16, 48 * MIB, 512 * MIB),

@@ -266,8 +266,8 @@ class HttpListenerTest implements Application {
     }
 
     @Test
-    void leavesHalfOfTheDescriptorsAndOutwaitsALoadBalancer() throws IOException {
-        HttpLimits limits = HttpLimits.forNode(4L << 30, 1024);
+    void keepsToItsDescriptorsAndOutwaitsALoadBalancer() throws IOException {
+        HttpLimits limits = HttpLimits.forNode(4L << 30, 512);
         assertThat(limits.connections() + Connections.OVERLAP).isEqualTo(512);
         assertThat(limits.idleMillis()).isGreaterThan(600_000);
         assertThat(connect(limits).send(post("/echo", "")).read().status()).isEqualTo(200);
