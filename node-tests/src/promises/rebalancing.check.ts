@@ -4,7 +4,7 @@ import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import type { TenantInfo } from "./api.js";
 import { eventually } from "./http.js";
-import { forceCheckpoints, loseDisk, pause, restart, tenantOn } from "./nodes/faults.js";
+import { forceCheckpoints, loseDisk, makeSpareTenants, pause, restart, tenantOn } from "./nodes/faults.js";
 import { idgraph, Nodes } from "./nodes/nodes.js";
 import { below, times } from "./random.js";
 import { ballast, forest, villages } from "./record/traffic.js";
@@ -28,6 +28,7 @@ test("five to seven small nodes through faults while they rebalance", async (con
   const whole = await tenantOn(nodes, crowded, "whole");
   const spread = await tenantOn(nodes, crowded, "spread");
   const giant = await tenantOn(nodes, crowded, "giant");
+  await makeSpareTenants(nodes);
   const movers = [
     await trial.addTenant(whole, {}, villages(true)),
     await trial.addTenant(giant, { max_profile_size: 5000 }, forest()),

@@ -89,11 +89,11 @@ export async function cutOffLeader(nodes: Nodes, tenant: string): Promise<void> 
  * run would only ever recover from the log.
  */
 export async function forceCheckpoints(nodes: Nodes, tenant: string): Promise<void> {
-  const link = { ts: 1, identifiers: times(4, (index) => `cookie:${index}${"\u00e9".repeat(250)}`) };
-  // A nearly full node takes only a request that would fit if all its pairs were new.
-  const body = JSON.stringify(times(350, () => link));
+  // It has no pairs, since a nearly full node takes only what would fit if all its pairs were new.
+  const link = { ts: 1, id: "i".repeat(512), identifiers: [`cookie:${"\u00e9".repeat(256)}`] };
+  const body = JSON.stringify(times(7000, () => link));
   await eventually("checkpoints", async () => {
-    await Promise.all(times(10, () => nodes.ask(`/v1/tenants/${tenant}/events`, { body })));
+    await nodes.ask(`/v1/tenants/${tenant}/events`, { body });
     const { home } = await nodes.tenant(tenant);
     return nodes.all().filter((node) => existsSync(join(nodes.data(node), `checkpoint-${home}`))).length >= 3;
   });

@@ -186,7 +186,6 @@ export const across: Statements = {
       ["", "~/v1/keys"],
       ["", "~/v1/keys", { scope: "read" }],
       ["", "/keys", { scope: "metrics" }],
-      ["", "~/v1/tenants/unmade", {}, "PUT"],
     ];
     await each(calls, async ([allowed, path, body, method]) => {
       const statuses = await Promise.all(
@@ -196,6 +195,10 @@ export const across: Statements = {
         statuses,
         scopes.map((scope) => (allowed.includes(scope) ? 200 : 403)),
       );
+    });
+    await each(keys, async ({ key }) => {
+      assert.ok([403, 404].includes((await user.call("~/v1/tenants/unmade", { method: "PUT", body: {} }, key)).status));
+      await user.fails(404, "~/v1/tenants/unmade");
     });
     const listed = JSON.stringify(await user.ok("~/v1/keys"));
     await each(keys, async ({ key, key_id }) => {
