@@ -13,6 +13,7 @@ import io.idgraph.cli.graph.LookupCommands;
 import io.idgraph.cli.graph.ResolveAcrossCommand;
 import io.idgraph.cli.graph.ReviewCommands;
 import io.idgraph.cli.graph.RoutesCommand;
+import io.idgraph.cli.graph.SendAcrossCommand;
 import io.idgraph.cli.graph.TenantCommand;
 import io.idgraph.cli.local.DownCommand;
 import io.idgraph.cli.local.UpCommand;
@@ -61,6 +62,7 @@ import picocli.CommandLine.ScopeType;
             EventCommands.Unblock.class,
             LookupCommands.Resolve.class,
             ResolveAcrossCommand.class,
+            SendAcrossCommand.class,
             LookupCommands.ProfileById.class,
             LookupCommands.Explain.class,
             RoutesCommand.class,

@@ -45,7 +45,7 @@ public record Request(String method, String target, byte[] body, Duration longPo
         return new Request(method, target, body, wait).with("wait", wait.toSeconds());
     }
 
-    Request withBody(byte[] bytes) {
+    public Request withBody(byte[] bytes) {
         return new Request(method, target, bytes, longPoll);
     }
 

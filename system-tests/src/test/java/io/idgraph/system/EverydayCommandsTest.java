@@ -16,6 +16,25 @@ import org.junit.jupiter.api.io.TempDir;
 @ExtendWith(SharedCluster.class)
 class EverydayCommandsTest {
     @Test
+    void sendsAndResolvesAcrossTenants(@TempDir Path folder) throws IOException {
+        run("tenant create across-a").succeeded();
+        run("tenant create across-b").succeeded();
+        Path events = Files.writeString(folder.resolve("events.jsonl"), """
+        {"tenant": "across-a", "ts": 1767225600000, "identifiers": ["login:ada", "cookie:c1"]}
+        {"tenant": "across-b", "ts": 1767225600000, "identifiers": ["login:ada"]}
+        """);
+
+        run("send-across " + events).succeeded();
+
+        assertThat(run("resolve-across across-a/login:ada across-b/login:ada")
+                        .json()
+                        .findValuesAsText("size"))
+                .containsExactly("2", "1");
+        Files.writeString(events, "{\"tenant\": \"across-c\", \"ts\": 1, \"identifiers\": [\"login:ada\"]}");
+        assertThat(run("send-across " + events).exitCode()).isEqualTo(Exit.FAILED);
+    }
+
+    @Test
     void createsATenantAndChangesItsPolicy() throws IOException {
         run("tenant create policy --limit email=2 --phone-region DE").succeeded();
         run("tenant policy policy --limit phone=none --weak-types= --auto-repair false")

@@ -103,7 +103,10 @@ public final class Sequencer {
 
     /** If so, the caller must propose the batch at once, and call {@link #batchEnded}. */
     boolean admitPastQueue(int bytes, String spelling) {
-        if (!spelling.equals(openForSpelling) || bytesInFlight >= BYTES_IN_FLIGHT_MAX || tenant.isBehind()) {
+        if (!spelling.equals(openForSpelling)
+                || bytesInFlight >= BYTES_IN_FLIGHT_MAX
+                || tenant.isBehind()
+                || tenant.whySetAside() != null) {
             return false;
         }
         bytesInFlight += bytes;
