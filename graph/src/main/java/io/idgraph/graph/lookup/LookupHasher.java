@@ -40,7 +40,7 @@ public final class LookupHasher {
         }
         OpHash fingerprint = keys.op(packed, offset, PackedIdentifier.length(packed, offset));
         long key = (long) slotOf(packed, offset) << (Keys.BITS - SLOT_BITS) | fingerprint.low() >>> Integer.SIZE;
-        return new LookupKey(key, fingerprint.high(), (int) fingerprint.low());
+        return new LookupKey(key, fingerprint.high(), (short) fingerprint.low());
     }
 
     private int slotOf(byte[] packed, int offset) {

@@ -5,25 +5,29 @@ import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 
 /**
- * Where an identifier's entry lies, and which of the entries there is its own. Together they hold a fingerprint of 128
- * secret bits, so no entry needs the identifier's text.
+ * Where an identifier's entry lies, and which of the entries there is its own. Together they are a fingerprint of 128
+ * bits, so no entry needs the identifier's text.
  *
- * @param key the table's key: the published slot, then 32 bits of the fingerprint
- * @param high more of the fingerprint
+ * @param key the table's key: the published slot, then 32 bits of a keyed hash
+ * @param high more of that hash
  * @param low the rest of it
  */
-public record LookupKey(long key, long high, int low) {
+public record LookupKey(long key, long high, short low) {
     public static LookupKey read(ByteReader in) {
-        return new LookupKey(Mutations.readKey(in), in.i64(), in.i32());
+        return new LookupKey(Mutations.readKey(in), in.i64(), (short) (in.u8() | in.u8() << Byte.SIZE));
     }
 
     public void writeTo(ByteWriter out) {
         Mutations.writeKey(out, key);
-        out.i64(high).i32(low);
+        out.raw(name());
     }
 
     /** The entry's name among those of its key. */
     byte[] name() {
-        return new ByteWriter(Long.BYTES + Integer.BYTES).i64(high).i32(low).array();
+        return new ByteWriter(Long.BYTES + Short.BYTES)
+                .i64(high)
+                .u8(low & 0xFF)
+                .u8(low >> Byte.SIZE & 0xFF)
+                .array();
     }
 }

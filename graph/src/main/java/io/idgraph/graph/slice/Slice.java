@@ -40,7 +40,7 @@ public class Slice implements AutoCloseable {
         this.keys = keys;
         this.memory = memory;
         store = new Store(keys, memory);
-        profiles = store.records(Table.PROFILES);
+        profiles = store.profiles();
     }
 
     /** Whether the profile is kept at the tenant's home instead of in a slice. */

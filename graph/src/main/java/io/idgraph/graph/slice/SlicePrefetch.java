@@ -29,7 +29,7 @@ public final class SlicePrefetch {
         SlotTable.getFromEach(indexes, keys, count, handles);
         int found = 0;
         for (int i = 0; i < count; i++) {
-            profiles[found] = slices[i].store.records(Table.PROFILES);
+            profiles[found] = slices[i].store.profiles();
             keys[found] = slices[i].keys().profile(handles[i]);
             found += handles[i] == Slice.NO_HANDLE ? 0 : 1;
         }

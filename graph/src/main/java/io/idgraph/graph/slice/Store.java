@@ -6,8 +6,10 @@ import io.idgraph.graph.profile.Profile;
 import io.idgraph.graph.table.Entries;
 import io.idgraph.graph.table.Keys;
 import io.idgraph.graph.table.Memory;
+import io.idgraph.graph.table.PagedTable;
 import io.idgraph.graph.table.Prefetch;
 import io.idgraph.graph.table.RecordTable;
+import io.idgraph.graph.table.Records;
 import io.idgraph.graph.table.SlotTable;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
@@ -28,7 +30,7 @@ final class Store {
 
     private final Keys keys;
     private final long[] keysToTouch = new long[Prefetch.KEYS_MAX];
-    private final RecordTable[] records = new RecordTable[Table.values().length - 1];
+    private final Records[] records = new Records[Table.values().length - 1];
     private final LongArrayList handles = new LongArrayList(2);
     private final ByteWriter bucket = new ByteWriter(0);
     private ByteWriter record = new ByteWriter(0);
@@ -36,10 +38,14 @@ final class Store {
     Store(Keys keys, Memory memory) {
         this.keys = keys;
         index = new SlotTable(memory);
-        Arrays.setAll(records, _ -> new RecordTable(memory));
+        Arrays.setAll(records, i -> i + 1 == Table.LOOKUP.ordinal() ? new PagedTable(memory) : new RecordTable(memory));
     }
 
-    RecordTable records(Table table) {
+    RecordTable profiles() {
+        return (RecordTable) records(Table.PROFILES);
+    }
+
+    Records records(Table table) {
         return records[table.ordinal() - 1];
     }
 
@@ -48,12 +54,11 @@ final class Store {
     }
 
     long bytes() {
-        return index.bytes()
-                + Arrays.stream(records).mapToLong(RecordTable::bytes).sum();
+        return index.bytes() + Arrays.stream(records).mapToLong(Records::bytes).sum();
     }
 
     long heapBytes() {
-        return Arrays.stream(records).mapToLong(RecordTable::heapBytes).sum();
+        return Arrays.stream(records).mapToLong(Records::heapBytes).sum();
     }
 
     /** The record, or nothing if it is absent. Valid until the next read. */
@@ -161,7 +166,7 @@ final class Store {
     /** Applies what {@link Marks#write} wrote. */
     void raiseMarks(long key, ByteReader marks) {
         beforeMarksChange(key);
-        RecordTable profiles = records(Table.PROFILES);
+        RecordTable profiles = profiles();
         if (profiles.live(key) instanceof Profile live) {
             Marks.raise(live, marks);
             return;
@@ -211,7 +216,7 @@ final class Store {
         List.copyOf(watchers).forEach(WriteWatcher::sliceClosed);
         watchers.clear();
         index.clear();
-        for (RecordTable table : records) {
+        for (Records table : records) {
             table.clear();
         }
     }

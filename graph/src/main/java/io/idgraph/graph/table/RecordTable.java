@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * lets {@link Cells} move a record and the slot follow it. The few records too large for a cell are kept on the Java
  * heap.
  */
-public final class RecordTable {
+public final class RecordTable implements Records {
     private static final int HEADER_BYTES = Long.BYTES;
     private static final int LENGTH_BITS = Long.SIZE - Keys.BITS;
     private static final int ALIGNMENT_BITS = 2;
@@ -54,10 +54,12 @@ public final class RecordTable {
         forgetAll(1);
     }
 
+    @Override
     public long size() {
         return slots.size();
     }
 
+    @Override
     public long bytes() {
         long bytes = slots.bytes() + heapBytes;
         for (Cells cells : cellsBySize) {
@@ -66,15 +68,17 @@ public final class RecordTable {
         return bytes;
     }
 
+    @Override
     public long heapBytes() {
         return heapBytes;
     }
 
+    @Override
     public boolean contains(long key) {
         return valueOf(key) != SlotTable.ABSENT;
     }
 
-    /** Appends the record's bytes. Returns false if there is no such record. */
+    @Override
     public boolean read(long key, ByteWriter out) {
         long value = valueOf(key);
         if (value == ON_HEAP) {
@@ -95,6 +99,7 @@ public final class RecordTable {
         return counted == null || counted.record instanceof Packed ? null : counted.record;
     }
 
+    @Override
     public void put(long key, byte[] source, int offset, int length) {
         int recordBytes = HEADER_BYTES + length;
         if (recordBytes > Cells.LARGEST_BYTES) {
@@ -133,11 +138,12 @@ public final class RecordTable {
         }
     }
 
-    /** See {@link SlotTable#expect}. */
+    @Override
     public void expect(long from, long to, int count) {
         slots.expect(from, to, count);
     }
 
+    @Override
     public void delete(long key) {
         long old = valueOf(key);
         if (old != SlotTable.ABSENT) {
@@ -147,12 +153,12 @@ public final class RecordTable {
         }
     }
 
-    /** Lists keys as {@link SlotTable#collect} does. The values mean nothing to the caller. */
+    @Override
     public long collect(long from, long to, int count, Entries out) {
         return slots.collect(from, to, count, out);
     }
 
-    /** Starts to load these records into the processor's cache. */
+    @Override
     public void touch(long[] keys, int count) {
         long[] cells = memory.prefetch.addresses;
         slots.get(keys, count, cells);
@@ -166,6 +172,7 @@ public final class RecordTable {
         memory.prefetch.loadRecords(found);
     }
 
+    @Override
     public void clear() {
         slots.clear();
         forgetAll(1);

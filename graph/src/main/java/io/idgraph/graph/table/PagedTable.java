@@ -1,0 +1,236 @@
+package io.idgraph.graph.table;
+
+import io.idgraph.wire.ByteWriter;
+import io.idgraph.wire.LittleEndian;
+import it.unimi.dsi.fastutil.HashCommon;
+
+/**
+ * Records so small that a slot and a header each would double their size. Those whose keys start alike share a
+ * <i>page</i>, which is one record of a {@link RecordTable}, and there each takes four bytes of key and one of length.
+ *
+ * <p>Pages are split in order of key, as in linear hashing, whenever they hold too many records on average. What does
+ * not fit in its page is kept by itself, so keys that crowd together cost memory but no time.
+ */
+public final class PagedTable implements Records {
+    /** A page's range of keys is never wider than this many bits, so the low four bytes tell its keys apart. */
+    private static final int WIDEST_BITS = Integer.SIZE;
+
+    /** A page's key needs some low bits of its own for the slot table. */
+    private static final int NARROWEST_BITS = 16;
+
+    private static final int HEADER_BYTES = Integer.BYTES + 1;
+    private static final int RECORD_BYTES_MAX = 0xFF;
+    private static final int PAGE_BYTES_MAX = Cells.LARGEST_BYTES - Long.BYTES;
+    private static final int USUAL_RECORDS_PER_PAGE = 20;
+    private static final int PAGES_PER_SPLIT = 64;
+    private static final int ABSENT = -1;
+
+    private final RecordTable pages;
+    private final RecordTable singles;
+    private final ByteWriter page = new ByteWriter(0);
+    private long[] pageKeys = {};
+    private long paged;
+
+    // Pages from this key on are this many bits wide, and those below it one less.
+    private long splitTo;
+    private int widthBits = WIDEST_BITS;
+
+    public PagedTable(Memory memory) {
+        pages = new RecordTable(memory);
+        singles = new RecordTable(memory);
+    }
+
+    @Override
+    public long size() {
+        return paged + singles.size();
+    }
+
+    @Override
+    public long bytes() {
+        return pages.bytes() + singles.bytes();
+    }
+
+    @Override
+    public long heapBytes() {
+        return singles.heapBytes();
+    }
+
+    @Override
+    public boolean contains(long key) {
+        return find(key) != ABSENT || singles.contains(key);
+    }
+
+    @Override
+    public boolean read(long key, ByteWriter out) {
+        int at = find(key);
+        if (at == ABSENT) {
+            return singles.size() > 0 && singles.read(key, out);
+        }
+        out.raw(page.array(), at + HEADER_BYTES, end(at) - at - HEADER_BYTES);
+        return true;
+    }
+
+    @Override
+    public void put(long key, byte[] source, int offset, int length) {
+        takeOut(key);
+        if (length <= RECORD_BYTES_MAX && page.size() + HEADER_BYTES + length <= PAGE_BYTES_MAX) {
+            page.i32((int) key).u8(length).raw(source, offset, length);
+            paged++;
+        } else {
+            singles.put(key, source, offset, length);
+        }
+        store(pageKey(key), page);
+        if (paged > pages.size() * USUAL_RECORDS_PER_PAGE && widthBits > NARROWEST_BITS) {
+            splitSome();
+        }
+    }
+
+    @Override
+    public void delete(long key) {
+        takeOut(key);
+        store(pageKey(key), page);
+    }
+
+    @Override
+    public void expect(long from, long to, int count) {
+        // Pages are few, and their table grows in small steps.
+    }
+
+    @Override
+    public long collect(long from, long to, int count, Entries out) {
+        if (from >= to) {
+            return to;
+        }
+        Entries found = new Entries();
+        long limit = singles.collect(from, to, count, found);
+        Entries inRange = new Entries();
+        long end = Math.min(limit, collectPages(from, limit, Math.ceilDiv(count, USUAL_RECORDS_PER_PAGE), inRange));
+        for (int i = 0; i < inRange.size(); i++) {
+            load(inRange.key(i));
+            for (int at = 0; at < page.size(); at = end(at)) {
+                found.add(keyAt(at, inRange.key(i)), 0);
+            }
+        }
+        for (int i = 0; i < found.size(); i++) {
+            if (found.key(i) >= from && found.key(i) < end) {
+                out.add(found.key(i), 0);
+            }
+        }
+        return end;
+    }
+
+    @Override
+    public void touch(long[] keys, int count) {
+        pageKeys = pageKeys.length < count ? new long[Prefetch.KEYS_MAX] : pageKeys;
+        for (int i = 0; i < count; i++) {
+            pageKeys[i] = pageKey(keys[i]);
+        }
+        pages.touch(pageKeys, count);
+    }
+
+    @Override
+    public void clear() {
+        pages.clear();
+        singles.clear();
+        paged = 0;
+        splitTo = 0;
+        widthBits = WIDEST_BITS;
+    }
+
+    /** Lists about this many whole pages, from the one that has this key on. Returns where the last one's range ends. */
+    private long collectPages(long from, long to, int count, Entries out) {
+        long next = pages.collect(from & -width(from), pageEnd(to - 1), count, out);
+        long end = pageEnd(next - 1);
+        while (next < end) {
+            next = pages.collect(next, end, count, out);
+        }
+        return end;
+    }
+
+    private void splitSome() {
+        Entries whole = new Entries();
+        long end = splitTo;
+        while (whole.size() == 0 && end < Keys.END) {
+            end = collectPages(end, Keys.END, PAGES_PER_SPLIT, whole);
+        }
+        long half = 1L << (widthBits - 1);
+        splitTo = end;
+        ByteWriter[] halves = {new ByteWriter(), new ByteWriter()};
+        for (int i = 0; i < whole.size(); i++) {
+            long key = whole.key(i);
+            load(key);
+            for (int at = 0; at < page.size(); at = end(at)) {
+                halves[(keyAt(at, key) & half) == 0 ? 0 : 1].raw(page.array(), at, end(at) - at);
+            }
+            pages.delete(key);
+            store(pageKey(key & ~half), halves[0]);
+            store(pageKey(key | half), halves[1]);
+            halves[0].resize(0);
+            halves[1].resize(0);
+        }
+        if (splitTo == Keys.END) {
+            splitTo = 0;
+            widthBits--;
+        }
+    }
+
+    /** Leaves the key's page loaded, without the key's record and not yet stored. */
+    private void takeOut(long key) {
+        int at = find(key);
+        if (at != ABSENT) {
+            int end = end(at);
+            System.arraycopy(page.array(), end, page.array(), at, page.size() - end);
+            page.resize(page.size() - (end - at));
+            paged--;
+        } else if (singles.size() > 0) {
+            singles.delete(key);
+        }
+    }
+
+    /** Loads the key's page, and gives where its record starts there. */
+    private int find(long key) {
+        load(pageKey(key));
+        for (int at = 0; at < page.size(); at = end(at)) {
+            if (LittleEndian.getInt(page.array(), at) == (int) key) {
+                return at;
+            }
+        }
+        return ABSENT;
+    }
+
+    private void load(long pageKey) {
+        page.resize(0);
+        pages.read(pageKey, page);
+    }
+
+    private void store(long pageKey, ByteWriter content) {
+        if (content.size() == 0) {
+            pages.delete(pageKey);
+        } else {
+            pages.put(pageKey, content.array(), 0, content.size());
+        }
+    }
+
+    private int end(int recordStart) {
+        return recordStart + HEADER_BYTES + (page.array()[recordStart + Integer.BYTES] & 0xFF);
+    }
+
+    private long keyAt(int recordStart, long pageKey) {
+        return pageKey >>> WIDEST_BITS << WIDEST_BITS
+                | Integer.toUnsignedLong(LittleEndian.getInt(page.array(), recordStart));
+    }
+
+    /** Within the page's range, with low bits that look like a hash. */
+    private long pageKey(long key) {
+        long start = key & -width(key);
+        return start | (HashCommon.murmurHash3(start) & (width(key) - 1));
+    }
+
+    private long pageEnd(long key) {
+        return (key | (width(key) - 1)) + 1;
+    }
+
+    private long width(long key) {
+        return 1L << (key < splitTo ? widthBits - 1 : widthBits);
+    }
+}
