@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.idgraph.control.api.Administration;
 import io.idgraph.control.api.NodeHealth;
+import io.idgraph.replication.Group;
 import io.idgraph.rpc.ServiceException;
 import io.idgraph.simulated.Machine;
 import io.idgraph.simulated.World;
@@ -56,6 +57,20 @@ class NodeHealthTest {
         assertThat(world.runUntil(() -> health("n0").isReady() && health("n1").isReady(), 5_000))
                 .isTrue();
         assertThat(cluster.groupsOn("n1")).hasSize(5).allMatch(group -> group.id() == 0 || group.leader() != null);
+    }
+
+    @Test
+    void aNodeThatLeavesIsNotReadyAndIsGivenNoLeadershipAgain() {
+        world.runFor(10_000);
+        assertThat(cluster.groupsOn("n1")).anyMatch(Group::isLeader);
+
+        cluster.control("n1").leave();
+
+        assertThat(health("n1").whyNotReady()).contains("stopping");
+        world.runFor(200);
+        assertThat(world.runUntil(() -> cluster.groupsOn("n1").stream().anyMatch(Group::isLeader), 30_000))
+                .isFalse();
+        assertThat(cluster.groupsOn("n0")).allMatch(group -> group.leader() != null);
     }
 
     @Test

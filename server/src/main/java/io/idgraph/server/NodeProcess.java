@@ -105,6 +105,10 @@ public final class NodeProcess implements AutoCloseable {
         return options.advertisedUrl();
     }
 
+    int requestsInFlight() {
+        return listener.requestsInFlight();
+    }
+
     /** Throws if the node had to stop by itself. */
     public void awaitClose() throws IOException, InterruptedException {
         closed.await();

@@ -35,6 +35,11 @@ public final class TestCluster implements AutoCloseable {
 
     /** Opens the nodes' directories in this one, and founds a cluster if there are none. */
     public TestCluster(Path directory, NodeSettings settings) throws IOException {
+        this(directory, settings, NODES);
+    }
+
+    /** Waits only for this many of the first nodes to be ready. */
+    public TestCluster(Path directory, NodeSettings settings, int readyNodes) throws IOException {
         this.directory = directory;
         adminKey = ClusterCredentials.create(directory).adminKey();
         List<InetSocketAddress> addresses = freeAddresses(2 * NODES);
@@ -57,8 +62,9 @@ public final class TestCluster implements AutoCloseable {
                     .settings(_ -> settings)
                     .build()));
         }
-        nodes.forEach(node ->
-                await(() -> new TestClient(node.url(), null).get("/readyz").status() == 200));
+        nodes.subList(0, readyNodes)
+                .forEach(node -> await(
+                        () -> new TestClient(node.url(), null).get("/readyz").status() == 200));
     }
 
     public static void await(BooleanSupplier condition) {
@@ -81,6 +87,10 @@ public final class TestCluster implements AutoCloseable {
             socket.close();
         }
         return addresses;
+    }
+
+    NodeProcess node(int index) {
+        return nodes.get(index);
     }
 
     public TestClient admin() {

@@ -14,6 +14,7 @@ import io.idgraph.wire.MalformedException;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class CatalogTest {
@@ -39,6 +40,23 @@ class CatalogTest {
         assertThat(updateAfter(0)).isEqualTo(new Update.Delta(0, EVERY_KIND));
         assertThat(updateAfter(11)).isEqualTo(new Update.Delta(11, List.of(EVERY_KIND.getLast())));
         assertThat(updateAfter(99)).isEqualTo(new Update.Delta(99, List.of()));
+    }
+
+    @Test
+    void cellsAreStoredAndANewNodeJoinsTheOneThatLacksItsZone() {
+        List.of("a1", "b1", "a2", "a3").forEach(id -> catalog.apply(joining(id)));
+        var assigned = new Change.CellAssigned(7, List.of("a2", "a3"), List.of(4));
+        catalog.apply(Change.read(new ByteWriter().add(assigned::writeTo).reader()));
+
+        Catalog copy = Catalog.read(catalog.writeTo(new ByteWriter()).reader());
+        copy.apply(joining("b2"));
+
+        assertThat(Stream.of("a1", "a2", "b2").map(copy.cells()::ofNode)).containsExactly(0, 7, 7);
+        assertThat(copy.cells().ofShard(4)).isEqualTo(7);
+    }
+
+    private static Change joining(String id) {
+        return new Change.NodeJoined(new NodeInfo(id, id, id, id.substring(0, 1), 1, 1), 1);
     }
 
     @Test

@@ -15,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -61,6 +62,27 @@ class SavedDirectoryTest {
                 assertThat(answers.get(tenant + "/changes?limit=10000").toString())
                         .doesNotContain(newId);
             }
+        }
+    }
+
+    @Test
+    void aNodeStartedOnAnotherClustersOldDataIsTurnedAwayAndTheRestServe() throws IOException {
+        Path directory = unpack(archives().getFirst());
+        new TestCluster(directory, NodeSettings.defaults()).stop();
+        Path other = unpack(archives().get(1));
+        Files.move(directory.resolve("node-2"), directory.resolve("replaced"));
+        Files.move(other, directory.resolve("other"));
+        Files.move(directory.resolve("other/node-2"), directory.resolve("node-2"));
+
+        try (var cluster = new TestCluster(directory, NodeSettings.defaults(), 2)) {
+            TestClient admin = cluster.admin();
+            TestCluster.await(() ->
+                    admin.get("/v1/cluster").body().matches("(?s).*node-2 at \\S+ has the data of another cluster.*"));
+
+            new Story(admin, SaveDirectory.SPREAD, Story.ERAS.getFirst()).checkProfiles();
+            admin.post(SaveDirectory.WHOLE + "/events", "[{ts:1, identifiers:['login:later','cookie:later']}]")
+                    .ok();
+            cluster.adminOfEachNode().get(2).get("/readyz").fails(503, "unavailable");
         }
     }
 
