@@ -252,6 +252,24 @@ class DiskRuleTest {
     }
 
     @Test
+    void aFounderThatWasLateDoesNotCountAsASecondLostDisk() {
+        cluster.unawareOfGroups.add("c");
+        cluster.drop((_, message) -> message instanceof Message.CheckpointChunk);
+        int id = cluster.addGroup();
+        cluster.write(id, 1, 0);
+        cluster.world.runFor(1000);
+        cluster.machine("b").kill();
+        cluster.drive("b").wipe();
+        cluster.drop((_, _) -> false);
+        cluster.unawareOfGroups.clear();
+
+        cluster.start("b");
+
+        cluster.write(id, 1, 0);
+        cluster.awaitAgreement();
+    }
+
+    @Test
     void aLeaderThatCannotOpenItsTermIsReported() {
         cluster.drop((_, message) -> TestCluster.isAppend(message));
         cluster.machine("a").kill();

@@ -10,8 +10,10 @@ import io.idgraph.simulated.Drive;
 import io.idgraph.simulated.Machine;
 import io.idgraph.simulated.World;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiPredicate;
@@ -24,6 +26,9 @@ final class TestCluster {
 
     final World world;
     final List<String> nodes = new ArrayList<>();
+
+    /** These found no group for now, as when a node has not heard from the control group. */
+    final Set<String> unawareOfGroups = new HashSet<>();
 
     private final ReplicationSettings settings;
     private final List<History> histories = new ArrayList<>();
@@ -78,7 +83,9 @@ final class TestCluster {
                 .toList();
         platform.loop().every(100, () -> {
             for (int id = 0; id < histories.size(); id++) {
-                host.found(id, founders);
+                if (!unawareOfGroups.contains(node)) {
+                    host.found(id, founders);
+                }
             }
         });
     }

@@ -115,6 +115,17 @@ public final class GroupStore {
         save();
     }
 
+    /** For a replica that does not count yet, so a disk with no record of the group needs none, and may still found it. */
+    public void learnTerm(int newTerm) {
+        if (newTerm > term) {
+            term = newTerm;
+            votedFor = null;
+            if (saved) {
+                save();
+            }
+        }
+    }
+
     public void append(StoredEntry entry) {
         log.add(entry);
         shared.append(id, entry);

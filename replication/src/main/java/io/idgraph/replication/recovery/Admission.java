@@ -132,9 +132,7 @@ public final class Admission {
         if (store.hasLog() && isLonely() && showsRemoval(other)) {
             dismiss(other.committed());
         } else if (!isProven()) {
-            if (other.term() > store.term()) {
-                store.vote(other.term(), context.self());
-            }
+            store.learnTerm(other.term());
             advance();
         }
     }

@@ -163,7 +163,8 @@ public final class ReplicaHost implements Replicas {
                 return;
             }
             long urgency = checkpoints.urgency();
-            if (urgency > highest) {
+            // Loading comes first, unless a peer waits for the checkpoint.
+            if (urgency > highest && (!isLoading() || urgency == Long.MAX_VALUE)) {
                 chosen = checkpoints;
                 highest = urgency;
             }

@@ -19,6 +19,7 @@ public final class Cluster {
     public static final int FOUNDERS = 3;
 
     private static final double CLOCK_DRIFT_MAX = 0.01;
+    private static final long WATCH_MILLIS = 50;
     private static final long RESTART_MILLIS = 500;
     private static final long LAG_MILLIS_MAX = 1_500;
 
@@ -47,6 +48,15 @@ public final class Cluster {
             }
         }
         nodes.values().forEach(SimulatedNode::start);
+        watchForGroups();
+    }
+
+    /** A group must be known before all its replicas stop answering, or the cluster would pass for whole without it. */
+    private void watchForGroups() {
+        nodes().forEach(node -> node.groups().stream()
+                .filter(group -> group.leader() != null)
+                .forEach(group -> groupsSeen.add(group.id())));
+        world.schedule(WATCH_MILLIS, this::watchForGroups);
     }
 
     /** A new machine, not yet started. */
