@@ -1,5 +1,7 @@
 package io.idgraph.platform;
 
+import java.util.HashSet;
+import java.util.Set;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -17,7 +19,10 @@ public final class Beat {
     /** The period is longest at this many times the calm rate. */
     private static final int FULL_AT_TIMES_CALM = 4;
 
-    /** Such a message fills its packets by itself. */
+    /** A beat costs a sync and a frame for each peer. With this and a millisecond a peer, that is a tenth of the work. */
+private static final long MILLIS_FOR_SYNC = 3;
+
+/** Such a message fills its packets by itself. */
     private static final int LARGE_MESSAGE_BYTES = 256 << 10;
 
     private static final Step[] STEPS = Step.values();
@@ -26,6 +31,7 @@ public final class Beat {
     private final Network network;
     private final List<List<Runnable>> waiting = new ArrayList<>();
     private final List<Held> held = new ArrayList<>();
+private final Set<String> peers = new HashSet<>();
     private Settings settings = Settings.OFF;
     private long periodMillis;
     private long windowStart;
@@ -82,10 +88,11 @@ public final class Beat {
         if (elapsed >= WINDOW_MILLIS) {
             long calm = settings.calmWritesPerSecond;
             long excess = writes * 1000 / elapsed - calm;
-            long longest = settings.longestMillis;
+            long longest = Math.min(settings.longestMillis, MILLIS_FOR_SYNC + peers.size());
             periodMillis = Math.clamp(excess * longest / ((FULL_AT_TIMES_CALM - 1) * calm), 0, longest);
             windowStart += elapsed;
             writes = 0;
+peers.clear();
         }
         return periodMillis;
     }
@@ -101,7 +108,8 @@ public final class Beat {
 
     /** Like {@link Network#send}, at the end of the coming beat. */
     public void send(String node, Network.Lane lane, byte[] message) {
-        if (!joinsBeat()) {
+peers.add(node);
+if (!joinsBeat()) {
             network.send(node, lane, message);
             return;
         }

@@ -28,14 +28,22 @@ class BeatTest {
     @ParameterizedTest
     @CsvSource({"0, 0", "1000, 0", "2500, 50", "4000, 100", "50000, 100"})
     void thePeriodFollowsTheRateOfWrites(int writesInASecond, long periodMillis) {
-        beat.countWrites(writesInASecond);
+        load(writesInASecond, 200);
         world.runFor(1_000);
 
         assertThat(beat.periodMillis()).isCloseTo(periodMillis, Offset.offset(2L));
     }
 
     @Test
-    void aNodeThatHasCalmedDownSendsAtOnce() {
+void aNodeWithFewPeersHasAShortBeat() {
+load(50_000, 2);
+world.runFor(1_000);
+
+assertThat(beat.periodMillis()).isEqualTo(5);
+}
+
+@Test
+void aNodeThatHasCalmedDownSendsAtOnce() {
         becomeBusy();
         world.runFor(1_000);
 
@@ -73,9 +81,16 @@ class BeatTest {
         assertThat(seen).containsExactly("arrived");
     }
 
-    /** Ends 10 ms after a beat. */
+    private void load(int writes, int peers) {
+beat.countWrites(writes);
+for (int peer = 0; peer < peers; peer++) {
+beat.send("absent-" + peer, Network.Lane.CALLS, new byte[1]);
+}
+}
+
+/** Ends 10 ms after a beat. */
     private void becomeBusy() {
-        beat.countWrites(50_000);
+        load(50_000, 200);
         world.runFor(1_000);
         beat.at(Beat.Step.GATHER, () -> {});
         world.runFor(10);
