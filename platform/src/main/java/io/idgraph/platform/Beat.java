@@ -1,9 +1,9 @@
 package io.idgraph.platform;
 
-import java.util.HashSet;
-import java.util.Set;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,9 +20,9 @@ public final class Beat {
     private static final int FULL_AT_TIMES_CALM = 4;
 
     /** A beat costs a sync and a frame for each peer. With this and a millisecond a peer, that is a tenth of the work. */
-private static final long MILLIS_FOR_SYNC = 3;
+    private static final long MILLIS_FOR_SYNC = 3;
 
-/** Such a message fills its packets by itself. */
+    /** Such a message fills its packets by itself. */
     private static final int LARGE_MESSAGE_BYTES = 256 << 10;
 
     private static final Step[] STEPS = Step.values();
@@ -31,7 +31,7 @@ private static final long MILLIS_FOR_SYNC = 3;
     private final Network network;
     private final List<List<Runnable>> waiting = new ArrayList<>();
     private final List<Held> held = new ArrayList<>();
-private final Set<String> peers = new HashSet<>();
+    private final Set<String> peers = new HashSet<>();
     private Settings settings = Settings.OFF;
     private long periodMillis;
     private long windowStart;
@@ -92,7 +92,7 @@ private final Set<String> peers = new HashSet<>();
             periodMillis = Math.clamp(excess * longest / ((FULL_AT_TIMES_CALM - 1) * calm), 0, longest);
             windowStart += elapsed;
             writes = 0;
-peers.clear();
+            peers.clear();
         }
         return periodMillis;
     }
@@ -108,8 +108,8 @@ peers.clear();
 
     /** Like {@link Network#send}, at the end of the coming beat. */
     public void send(String node, Network.Lane lane, byte[] message) {
-peers.add(node);
-if (!joinsBeat()) {
+        peers.add(node);
+        if (!joinsBeat()) {
             network.send(node, lane, message);
             return;
         }

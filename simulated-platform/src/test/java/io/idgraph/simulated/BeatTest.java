@@ -35,15 +35,15 @@ class BeatTest {
     }
 
     @Test
-void aNodeWithFewPeersHasAShortBeat() {
-load(50_000, 2);
-world.runFor(1_000);
+    void aNodeWithFewPeersHasAShortBeat() {
+        load(50_000, 2);
+        world.runFor(1_000);
 
-assertThat(beat.periodMillis()).isEqualTo(5);
-}
+        assertThat(beat.periodMillis()).isEqualTo(5);
+    }
 
-@Test
-void aNodeThatHasCalmedDownSendsAtOnce() {
+    @Test
+    void aNodeThatHasCalmedDownSendsAtOnce() {
         becomeBusy();
         world.runFor(1_000);
 
@@ -82,13 +82,13 @@ void aNodeThatHasCalmedDownSendsAtOnce() {
     }
 
     private void load(int writes, int peers) {
-beat.countWrites(writes);
-for (int peer = 0; peer < peers; peer++) {
-beat.send("absent-" + peer, Network.Lane.CALLS, new byte[1]);
-}
-}
+        beat.countWrites(writes);
+        for (int peer = 0; peer < peers; peer++) {
+            beat.send("absent-" + peer, Network.Lane.CALLS, new byte[1]);
+        }
+    }
 
-/** Ends 10 ms after a beat. */
+    /** Ends 10 ms after a beat. */
     private void becomeBusy() {
         load(50_000, 200);
         world.runFor(1_000);

@@ -7,7 +7,9 @@ import io.idgraph.control.catalog.ShardEntry;
 import io.idgraph.control.catalog.Update;
 import io.idgraph.platform.Network;
 import io.idgraph.platform.Platform;
+import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.Futures;
+import io.idgraph.rpc.ServiceException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
@@ -92,13 +94,18 @@ public final class CatalogCopy {
         if (version == savedVersion) {
             return CompletableFuture.completedFuture(null);
         }
-        return file.save(catalog).whenComplete((_, thrown) -> {
+        return file.save(catalog).handle((_, thrown) -> {
             if (thrown == null) {
                 savedVersion = version;
             } else if (!saveFailed) {
                 LOG.warn("Could not save the directory, and will keep trying: {}", thrown.toString());
             }
             saveFailed = thrown != null;
+            if (saveFailed) {
+                // A disk that is full or failing is no internal error.
+                throw new ServiceException(Failure.UNAVAILABLE, "the directory could not be saved");
+            }
+            return null;
         });
     }
 
