@@ -10,6 +10,9 @@ public interface Appender {
      */
     CompletableFuture<Void> append(byte[] source, int length);
 
+    /** How long the disk took over the last append, without the wait for a busy loop to hear of it. */
+    long lastAppendMillis();
+
     /** Not while an append is under way. */
     void close();
 }

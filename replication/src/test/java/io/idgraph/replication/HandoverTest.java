@@ -77,6 +77,16 @@ class HandoverTest {
     }
 
     @Test
+    void aBusyLoopIsNotTakenForASlowDisk() {
+        cluster.machine("a").setTaskMicros(4000);
+
+        for (int i = 0; i < 25; i++) {
+            writeFor(200);
+            assertThat(cluster.leaders(0)).containsExactly("a");
+        }
+    }
+
+    @Test
     void disksThatAreAllSlowKeepTheirLeader() {
         cluster.nodes.forEach(node -> cluster.drive(node).setSyncMicros(10_000, 60_000));
 

@@ -16,6 +16,7 @@ import java.util.function.Consumer;
 final class SimulatedDisk implements Disk {
     private final Drive drive;
     private final SimulatedLoop loop;
+    private long lastSyncMillis;
 
     SimulatedDisk(Drive drive, SimulatedLoop loop) {
         this.drive = drive;
@@ -119,7 +120,9 @@ final class SimulatedDisk implements Disk {
 
     private CompletableFuture<Void> startSync(Consumer<Boolean> settle) {
         CompletableFuture<Void> done = new CompletableFuture<>();
+        long began = loop.millis();
         drive.afterSyncDelay(failure -> {
+            lastSyncMillis = loop.millis() - began;
             if (!loop.isStopped()) {
                 settle.accept(failure == null);
                 loop.execute(failure == null ? () -> done.complete(null) : () -> done.completeExceptionally(failure));
@@ -129,7 +132,7 @@ final class SimulatedDisk implements Disk {
     }
 
     /** Like the real one, it sometimes writes over its own zeros and sometimes makes the file longer. */
-    private static final class PaddingAppender implements Appender {
+    private final class PaddingAppender implements Appender {
         private static final int PADDING_BYTES = 512;
 
         private final DiskFile file;
@@ -152,6 +155,11 @@ final class SimulatedDisk implements Disk {
             }
             end += length;
             return file.sync();
+        }
+
+        @Override
+        public long lastAppendMillis() {
+            return lastSyncMillis;
         }
 
         @Override

@@ -7,6 +7,7 @@ import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Appends in whole blocks, as direct I/O needs. It writes zeros ahead of small appends, because a sync that changes
@@ -31,6 +32,7 @@ final class BlockAppender implements Appender {
 
     private long end;
     private long writtenEnd;
+    private long lastAppendNanos;
 
     BlockAppender(FileChannel channel, long position, DiskThreads threads) {
         this.channel = channel;
@@ -41,6 +43,7 @@ final class BlockAppender implements Appender {
     @Override
     public CompletableFuture<Void> append(byte[] source, int length) {
         return threads.run(() -> {
+            long began = System.nanoTime();
             if (writtenEnd == 0) {
                 readLastBlock();
             }
@@ -51,7 +54,13 @@ final class BlockAppender implements Appender {
                 done += bytes;
             }
             channel.force(false);
+            lastAppendNanos = System.nanoTime() - began;
         });
+    }
+
+    @Override
+    public long lastAppendMillis() {
+        return TimeUnit.NANOSECONDS.toMillis(lastAppendNanos);
     }
 
     @Override

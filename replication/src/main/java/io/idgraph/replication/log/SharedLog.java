@@ -243,7 +243,9 @@ public final class SharedLog {
             spareFrame = batch.frame;
         }
         syncing = null;
-        syncTimes.add(loop.millis() - flushedAtMillis);
+        if (appender != null) {
+            syncTimes.add(appender.lastAppendMillis());
+        }
         crowded = batch.entries.size() + gathering.entries.size() > 1;
         if (!gathering.isEmpty()) {
             flushSoon();
