@@ -1,22 +1,24 @@
 package io.idgraph.cluster;
 
-import java.util.ArrayList;
-import java.util.concurrent.CompletableFuture;
-import io.idgraph.graph.event.EventBatch;
-import io.idgraph.rpc.Futures;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.idgraph.cluster.api.IdentityService;
-import java.util.List;
 import io.idgraph.cluster.api.Query;
 import io.idgraph.control.api.TenantEntry;
+import io.idgraph.graph.event.EventBatch;
+import io.idgraph.rpc.Futures;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
+
 /** The waits are in simulated time, so they count rounds and timeouts and not this machine's speed. */
 class RollingRestartTest {
-    
 
     private final TestCluster cluster = new TestCluster(NodeSettings.defaults());
     private final List<CompletableFuture<Long>> waits = new ArrayList<>();
-    private final List<TenantEntry> tenants = List.of(cluster.put("a", 1), cluster.put("b", 1), cluster.put("c", 1), cluster.put("spread", 4));
+    private final List<TenantEntry> tenants =
+            List.of(cluster.put("a", 1), cluster.put("b", 1), cluster.put("c", 1), cluster.put("spread", 4));
 
     @Test
     void noRequestFailsOrWaitsForAnElection() {
@@ -27,8 +29,8 @@ class RollingRestartTest {
             String node = "n" + i;
             String other = "n" + (i + 1) % 3;
             serve(other, 20, 2);
-cluster.node(node).leave();
-serve(other, 200, 10);
+            cluster.node(node).leave();
+            serve(other, 200, 10);
             assertThat(cluster.node(node).leadsAny()).isFalse();
             cluster.world.machine(node).kill();
             serve(other, 500, 50);
@@ -43,11 +45,21 @@ serve(other, 200, 10);
     }
 
     private void serve(String node, long millis, long gapMillis) {
-        for (long end = cluster.world.millis() + millis; cluster.world.millis() < end; cluster.world.runFor(gapMillis)) {
+        for (long end = cluster.world.millis() + millis;
+                cluster.world.millis() < end;
+                cluster.world.runFor(gapMillis)) {
             String login = "login:user" + waits.size();
             for (TenantEntry tenant : tenants) {
-                time(cluster.service(node).write(tenant, "", EventBatch.of(List.of(TestCluster.link(1, login, "cookie:of" + waits.size())))));
-                time(cluster.service(node).read(tenant, Query.resolve(TestCluster.identifiers("login:user0"), true), IdentityService.LATEST));
+                time(cluster.service(node)
+                        .write(
+                                tenant,
+                                "",
+                                EventBatch.of(List.of(TestCluster.link(1, login, "cookie:of" + waits.size())))));
+                time(cluster.service(node)
+                        .read(
+                                tenant,
+                                Query.resolve(TestCluster.identifiers("login:user0"), true),
+                                IdentityService.LATEST));
             }
         }
     }
