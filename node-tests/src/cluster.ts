@@ -27,8 +27,8 @@ export class Cluster {
     await rm(this.directory, { recursive: true });
   }
 
-  async kill(node: number): Promise<void> {
-    process.kill(Number(await readFile(join(this.directory, `node-${node}.pid`), "utf8")), "SIGKILL");
+  async kill(node: number, signal: NodeJS.Signals = "SIGKILL"): Promise<void> {
+    process.kill(Number(await readFile(join(this.directory, `node-${node}.pid`), "utf8")), signal);
   }
 
   url(node: number): string {

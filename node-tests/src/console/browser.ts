@@ -61,12 +61,33 @@ export class Tab {
 
   /** Presses an action's button, confirms, and returns the result that was shown. */
   async act(name: string): Promise<string> {
-    await this.page.getByRole("button", { name, exact: true }).first().click();
-    const dialog = this.page.getByRole("dialog");
-    await dialog.getByRole("button").last().click();
-    const result = await dialog.locator(".notice").innerText();
-    await this.navigate(() => dialog.getByRole("button", { name: "Close" }).click());
+    const result = await this.confirm(name);
+    await this.closeDialog();
     return result;
+  }
+
+  /** The same, but the first answer is lost after the event was saved. */
+  async actTwice(name: string): Promise<string> {
+    await this.page.route("**/events", (route) => route.fetch().then(() => route.abort()), { times: 1 });
+    assert.match(await this.confirm(name), /did not answer/);
+    const dialog = this.page.getByRole("dialog").last();
+    await dialog.getByRole("button").last().click();
+    const result = await dialog.locator(".notice:not(.bad)").innerText();
+    await this.closeDialog();
+    return result;
+  }
+
+  /** Leaves the dialog open. */
+  async confirm(name: string): Promise<string> {
+    await this.page.getByRole("button", { name, exact: true }).first().click();
+    const dialog = this.page.getByRole("dialog").last();
+    await dialog.getByRole("button").last().click();
+    return dialog.locator(".notice").innerText();
+  }
+
+  private async closeDialog(): Promise<void> {
+    await this.page.getByRole("button", { name: "Close" }).last().click();
+    await this.page.waitForFunction(() => !document.querySelector("dialog, [aria-busy]"));
   }
 
   sees(text: string): Promise<void> {

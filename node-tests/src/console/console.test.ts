@@ -76,7 +76,7 @@ test("a read key sees profiles, times and paths, and is offered no action", asyn
     "login:nobody": "No such identifier",
     "email:null": "That is not valid",
     p0123456789abcdef: "No such profile",
-    "ada@example.com": "an identifier with its type",
+    "bob@example.com": "Looked for email:bob@example.com",
   };
   for (const [typed, error] of Object.entries(mistakes)) {
     await tab.lookUp(typed);
@@ -142,7 +142,122 @@ test("an action whose answer was lost is sent again and counts once", async (con
   await confirm.click();
   await tab.sees("This node did not answer");
   await confirm.click();
-  await tab.sees("Already saved");
+  await tab.sees("An earlier attempt was saved");
+});
+
+test("an action that is sent twice shows its real outcome", async (context) => {
+  const links = [...ADA, ["login:ada", "cookie:c1"], ["login:bob", "device:tablet"]];
+  const { tenant, tab } = await withLinks(context, "admin", links, { max_profile_size: 4, auto_repair: false });
+  await tab.lookUp("device:tablet");
+  assert.match(await tab.actTwice("Release login:bob and device:tablet"), /^Still held\s+.*too many identifiers/);
+  assert.match(await tab.actTwice("Retract device:tablet and cookie:c1"), /^Retracted, but still one profile/);
+  assert.equal((await resolve(tenant, "device:tablet")).size, 4);
+});
+
+test("an outcome names the resulting profiles, or the links that still join them", async (context) => {
+  const links = [...ADA, ["login:ada", "cookie:c1"], ["login:bob", "device:tablet"]];
+  const { tenant, tab } = await withLinks(context, "admin", links, { auto_repair: false });
+  async function assertNames(outcome: string, identifier: string, size: number): Promise<void> {
+    const { profile_id } = await resolve(tenant, identifier);
+    assert.ok(outcome.includes(`${identifier} is in ${profile_id}, of ${size} identifier`), outcome);
+  }
+  await tab.lookUp("device:tablet");
+  assert.match(await tab.act("Retract device:tablet and cookie:c1"), /device:tablet — login:ada — cookie:c1/);
+  const split = await tab.act("Retract device:tablet and login:ada");
+  await assertNames(split, "login:ada", 3);
+  await assertNames(split, "device:tablet", 1);
+  await assertNames(await tab.act("Release login:bob and device:tablet"), "login:bob", 2);
+});
+
+test("the search box takes an email or a phone as a ticket has it", async (context) => {
+  const jane = ["login:jane", "email:jane.smith@example.com", "phone:+14155552671"];
+  const { tab } = await withLinks(context, "read", [jane, ["login:4155552671"]], { phone_region: "US" });
+  const emails = ["  Jane.Smith@Example.COM ", "Jane <jane.smith@example.com>", "mailto:jane.smith@example.com"];
+  const readings = {
+    "email:jane.smith@example.com": [...emails, "From: Smith, Jane <Jane.Smith@example.com>."],
+    "phone:+14155552671": ["(415) 555-2671", "\u202A+1 415‑555‑2671\u202C", "Tel: 415.555.2671", "4155552671"],
+  };
+  for (const [identifier, texts] of Object.entries(readings)) {
+    for (const text of texts) {
+      await tab.lookUp(text);
+      assert.deepEqual(await tab.drawn(), [...jane].sort(), text);
+      assert.ok((await tab.page.getByText("Looked up").innerText()).endsWith(` as ${identifier}.`), text);
+    }
+  }
+  assert.match(await tab.page.getByRole("status").innerText(), /also matches\s+login:4155552671/);
+  await tab.lookUp("login:jane.smith@example.com");
+  await tab.sees("No such identifier");
+});
+
+test("after an unblock its pairs give a true reason, and one action rejoins them, owner first", async (context) => {
+  const { tenant, tab } = await withLinks(context, "admin", ADA, { auto_repair: false });
+  const block = (id: string) => ({ op: "block", id, identifiers: ["device:tablet"] });
+  await cluster.call(0, "POST", `${tenant}/events`, [
+    block("first"),
+    { ts: NEW_YEAR - HOUR, identifiers: ["login:aaron", "device:tablet"] },
+  ]);
+  await tab.lookUp("device:tablet");
+  await tab.sees("One end is blocked");
+  await tab.act("Unblock device:tablet");
+  const reasons = (await tab.rows("Held pairs of this identifier")).map((row) => row.includes("has been lifted"));
+  assert.deepEqual(reasons, [true, true, true]);
+  assert.match(await tab.actTwice("Rejoin all device:tablet"), /^Linked 2 of 3 pairs/);
+  assert.deepEqual(await tab.drawn(), ["cookie:c1", "device:tablet", "email:ada@example.com", "login:ada"]);
+
+  await cluster.call(0, "POST", `${tenant}/events`, [block("second")]);
+  await tab.open("Blocked");
+  await tab.confirm("Unblock device:tablet");
+  assert.match(await tab.act("Rejoin all device:tablet"), /Its profile has 4 identifiers/);
+});
+
+test("a long list of held pairs has times and filters, and keeps its place after an action", async (context) => {
+  const kiosk = Array.from({ length: 201 }, (_, index) => [`login:u${index}`, "device:kiosk"]);
+  const { tab } = await withLinks(context, "admin", kiosk, { auto_repair: false });
+  await tab.open("Held links");
+  assert.match((await tab.rows("Held pairs"))[0] ?? "", /login:u200.*2026-01-09 08:00:00/s);
+  await tab.page.getByRole("button", { name: "Show more" }).click();
+  const retract = (user: number) => `Retract login:u${user} and device:kiosk`;
+  await tab.page.getByRole("button", { name: retract(50) }).scrollIntoViewIfNeeded();
+  const place = await tab.page.evaluate(() => scrollY);
+  await tab.act(retract(50));
+  assert.equal((await tab.rows("Held pairs")).length, 199);
+  assert.ok(place > 1000);
+  assert.equal(await tab.page.evaluate(() => scrollY), place);
+  assert.equal(await tab.page.evaluate(() => document.activeElement?.ariaLabel), "Retry login:u49 and device:kiosk");
+
+  await tab.page.getByLabel("Filter held pairs").fill("U19");
+  await tab.act(retract(19));
+  assert.equal((await tab.rows("Held pairs")).length, 10);
+  await tab.page.getByLabel("Reason").selectOption("blocked");
+  await tab.sees("No pair matches");
+});
+
+test("on a phone, every button is on the screen with its pair", async (context) => {
+  const { tab } = await withLinks(context, "admin", [...ADA, ["login:bob", "device:tablet"]]);
+  await tab.page.setViewportSize({ width: 390, height: 800 });
+  for (const visit of [() => tab.open("Held links"), () => tab.lookUp("device:tablet")]) {
+    await visit();
+    const edges = await tab.page
+      .locator("td a, td button")
+      .evaluateAll((all) => all.map((element) => element.getBoundingClientRect().right));
+    assert.ok(edges.length >= 5 && edges.every((right) => right <= 390), String(edges));
+  }
+});
+
+test("a reload during an outage keeps the key, and a revoked key is dropped", async (context) => {
+  const { tenant, tab } = await withLinks(context, "read", ADA);
+  await tab.sees("Busiest hubs");
+  await tab.page.route("**/v1/**", (route) => route.fulfill({ status: 503, json: { error: "unavailable" } }));
+  await tab.page.reload();
+  await tab.sees("You are still signed in");
+  await tab.page.unroute("**/v1/**");
+  await tab.sees("Busiest hubs");
+
+  const { keys } = await cluster.call<{ keys: { key_id: string }[] }>(0, "GET", `${tenant}/keys`);
+  await cluster.call(0, "DELETE", `${tenant}/keys/${keys[0]?.key_id}`);
+  await tab.page.reload();
+  await tab.sees("The key is not valid");
+  assert.equal(await tab.page.evaluate(() => sessionStorage.length), 0);
 });
 
 test("hostile text stays text, in its place", async (context) => {
@@ -158,6 +273,10 @@ test("hostile text stays text, in its place", async (context) => {
   const { tenant, tab } = await withLinks(context, "admin", [
     ...hostile.map((other) => ["login:eve", other]),
     ["login:bob", markup],
+  ]);
+  // A link leaves out a value with invisible characters, but a release takes it.
+  await cluster.call(1, "POST", `${tenant}/events`, [
+    { op: "release", id: "r", identifiers: ["login:eve", hostile[3]] },
   ]);
   await cluster.call(1, "POST", `${tenant}/events`, [{ id: "<img src=x>\u202E", identifiers: ["login:eve"] }]);
   await fetch(`${cluster.url(1)}/v1/identify`, {
@@ -223,7 +342,7 @@ test("large and dense profiles stay legible, and long lists come in pages", asyn
   assert.equal(new Set(await tab.rows("Held pairs")).size, 130);
 });
 
-test("the cluster's admin picks a tenant, and sees a node go down", async (context) => {
+test("the cluster's admin picks a tenant, and sees nodes pause and go down", async (context) => {
   const { tenant } = await cluster.newTenant("zoo");
   await cluster.call(0, "POST", `${tenant}/events`, [{ ts: 1, identifiers: ["login:keeper"] }]);
   const tab = await Tab.signIn(context, browser, cluster.url(0), await cluster.adminKey());
@@ -233,7 +352,17 @@ test("the cluster's admin picks a tenant, and sees a node go down", async (conte
 
   await tab.open("Cluster");
   await tab.sees("Every node is up");
+  await cluster.kill(0, "SIGSTOP");
+  await tab.sees("This node is slow to answer").finally(() => cluster.kill(0, "SIGCONT"));
+  await tab.sees("Every node is up");
   await cluster.kill(2);
   await tab.sees("Degraded");
   await tab.card("Nodes").getByRole("row", { name: "node-2 down" }).waitFor();
+
+  await cluster.kill(1);
+  await tab.sees("The control group has no leader");
+  await tab.page.reload();
+  await tab.sees("The control group has no leader");
+  assert.doesNotMatch(await tab.page.getByRole("main").innerText(), /MiB|Not up|No leader for/);
+  assert.match(await tab.page.locator(".figures").innerText(), /all replicas\s+unknown/);
 });

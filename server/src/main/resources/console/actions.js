@@ -1,45 +1,49 @@
 import { reload } from "./address.js";
 import { html, setChildren } from "./dom.js";
-import { heldBecause, visible } from "./text.js";
+import { outcomeOf } from "./outcomes.js";
+import { leftByBlock, rejoin } from "./rejoin.js";
+import { visible } from "./text.js";
 import { identifierLabel } from "./view.js";
-import { button, errorNotice, hint, notice } from "./widgets.js";
+import { button, errorNotice, hint } from "./widgets.js";
 
 /**
- * @import { Op, Result } from "./api.js"
+ * @import { Hold, Op } from "./api.js"
+ * @import { Child } from "./dom.js"
  * @import { View } from "./view.js"
+ * @typedef {{verb: string, question: string, effect: string}} Wording
  */
 
-/** @type {Record<Op, {verb: string, question: string, effect: string, done: string}>} */
+/** @type {Record<Op | "rejoin", Wording>} */
 const ACTIONS = {
   unlink: {
     verb: "Retract",
     question: "Retract this link?",
     effect: "The profile splits if nothing else connects the two. A newer event can link them again.",
-    done: "Retracted",
   },
   release: {
     verb: "Release",
     question: "Link these two anyway?",
     effect: "Their profiles merge despite the limits on types and the rule on weak identifiers.",
-    done: "Linked",
   },
   retry: {
     verb: "Retry",
     question: "Try this pair again?",
     effect: "Their profiles merge if the policy now allows it.",
-    done: "Linked",
   },
   block: {
     verb: "Block",
     question: "Block this identifier?",
     effect: "All its links are held, now and later, and its profile splits.",
-    done: "Blocked",
   },
   unblock: {
     verb: "Unblock",
     question: "Unblock this identifier?",
-    effect: "It can be linked again, and is never again blocked automatically. Its held pairs stay held until tried.",
-    done: "Unblocked",
+    effect: "It can be linked again, and is never again blocked automatically. You can then rejoin its held pairs.",
+  },
+  rejoin: {
+    verb: "Rejoin all",
+    question: "Rejoin the pairs that a block held?",
+    effect: "The links that the block cut come back, and pairs seen since are tried. The policy still applies.",
   },
 };
 
@@ -48,24 +52,58 @@ const ACTIONS = {
  * @param {View} view
  * @param {Op} op
  * @param {string[]} identifiers
+ * @param {() => void} [afterwards] brings the page up to date
  */
-export function actionButton(view, op, identifiers) {
-  const { verb } = ACTIONS[op];
+export function actionButton(view, op, identifiers, afterwards) {
+  return adminButton(view, ACTIONS[op], identifiers, () => confirmAction(view, op, identifiers, afterwards));
+}
+
+/** @param {View} view @param {string} identifier */
+export function rejoinButton(view, identifier) {
+  return adminButton(view, ACTIONS.rejoin, [identifier], () => {
+    /** @type {Hold[] | undefined} Kept, so that a second attempt sends and counts the same pairs. */
+    let holds;
+    ask(view, ACTIONS.rejoin, [identifier], reload, async (id) => {
+      holds ??= await leftByBlock(view.tenant, identifier);
+      return [await rejoin(view.tenant, identifier, holds, id)];
+    });
+  });
+}
+
+/** @param {View} view @param {Wording} wording @param {string[]} identifiers @param {() => void} onClick */
+function adminButton(view, { verb }, identifiers, onClick) {
   const attributes = { class: "small", "aria-label": `${verb} ${identifiers.map(visible).join(" and ")}` };
-  return view.session.mayChange && button(verb, () => confirmAction(view, op, identifiers), attributes);
+  return view.session.mayChange && button(verb, onClick, attributes);
 }
 
 /**
- * Asks, sends the event, and shows its result.
  * @param {View} view
  * @param {Op} op
  * @param {string[]} identifiers
+ * @param {() => void} afterwards
  */
-export function confirmAction(view, op, identifiers) {
-  const { verb, question, effect } = ACTIONS[op];
+export function confirmAction(view, op, identifiers, afterwards = reload) {
+  ask(view, ACTIONS[op], identifiers, afterwards, async (id) => {
+    const event = { op, id, identifiers };
+    const [result] = await view.tenant.send([event]);
+    const [first = ""] = identifiers;
+    const mayRejoin = op === "unblock" && (await leftByBlock(view.tenant, first)).length > 0;
+    return [await outcomeOf(view, event, result), mayRejoin && rejoinButton(view, first)];
+  });
+}
+
+/**
+ * Asks, acts, and shows the outcome.
+ * @param {View} view
+ * @param {Wording} wording
+ * @param {string[]} identifiers
+ * @param {() => void} afterwards
+ * @param {(eventId: string) => Promise<Child[]>} act
+ */
+function ask(view, { verb, question, effect }, identifiers, afterwards, act) {
   // One ID for all attempts, so that sending again after a lost answer cannot act twice.
-  const event = { op, id: `console-${crypto.getRandomValues(new Uint32Array(3)).join("-")}`, identifiers };
-  const outcome = html("div");
+  const eventId = `console-${crypto.getRandomValues(new Uint32Array(3)).join("-")}`;
+  const outcome = html("div", { class: "stack" });
   const close = button("Cancel", () => dialog.close(), { autofocus: true });
   const confirm = button(verb, send, { class: "primary" });
   const dialog = html(
@@ -83,7 +121,7 @@ export function confirmAction(view, op, identifiers) {
     sent = true;
     confirm.disabled = close.disabled = true;
     try {
-      setChildren(outcome, describe(op, await view.tenant.send(event)));
+      setChildren(outcome, ...(await act(eventId)));
       confirm.remove();
     } catch (error) {
       setChildren(outcome, errorNotice(error, "It is safe to send this again."));
@@ -96,30 +134,11 @@ export function confirmAction(view, op, identifiers) {
   dialog.addEventListener("cancel", (escapeKey) => close.disabled && escapeKey.preventDefault());
   dialog.addEventListener("close", () => {
     dialog.remove();
-    if (sent) {
-      reload();
+    if (sent && !view.left.aborted) {
+      afterwards();
     }
   });
   view.left.addEventListener("abort", () => dialog.close());
   document.body.append(dialog);
   dialog.showModal();
-}
-
-/** @param {Op} op @param {Result} result */
-function describe(op, { status, position, held = [], still_connected, message = "" }) {
-  const saved = `Saved at position ${position}.`;
-  switch (status) {
-    case "refused":
-      return notice("bad", "Refused", visible(message));
-    case "held":
-      return notice("warning", "Still held", ...held.map(({ reason }) => `${heldBecause(reason)}.`));
-    case "stale":
-      return notice("warning", "Not linked", "This pair has been retracted.");
-    case "duplicate":
-      return notice("good", "Already saved", "An earlier attempt went through.");
-    default:
-      return still_connected
-        ? notice("warning", "Retracted, but still one profile", "Other links connect the two.", saved)
-        : notice("good", ACTIONS[op].done, saved);
-  }
 }

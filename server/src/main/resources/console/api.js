@@ -2,12 +2,14 @@
  * @typedef {[string, string]} Pair
  * @typedef {{pair: Pair, ts: number | null}} Link
  * @typedef {{pair: Pair, reason: string}} HeldPair
+ * @typedef {HeldPair & {ts: number | null, was_linked: boolean}} Hold
  * @typedef {{profile_id: string, version: number, as_of: number, size: number}} Profile
  * @typedef {Profile & {links: Link[], truncated: boolean}} LinkedProfile
  * @typedef {{identifier: string, partners: number, blocked: boolean}} Hub
  * @typedef {{received_at: number, source: string, id: string | null, reason: string, identifier?: string}} Refusal
  * @typedef {"unlink" | "release" | "retry" | "block" | "unblock"} Op
- * @typedef {{status: string, position?: number, held?: HeldPair[], still_connected?: boolean, message?: string}} Result
+ * @typedef {{op: Op | "link", id: string, identifiers: string[], ts?: number, confirmed?: boolean}} Event
+ * @typedef {{status: string, position?: number, held?: HeldPair[], message?: string}} Result
  * @typedef {{id: string, url: string, state: string, zone: string, bytes: number}} ClusterNode
  * @typedef {{leader: string | null, replicas: string[]}} Group
  * @typedef {Group & {id: number, bytes: number}} Shard
@@ -21,6 +23,7 @@
 
 /** A node answers within 8 seconds; the rest is for downloading a large profile. */
 const TIMEOUT_MS = 20_000;
+const LARGEST_PAGE = "1000";
 
 export class ApiError extends Error {
   /** @param {string} code @param {string} message */
@@ -110,6 +113,11 @@ export class TenantApi {
     return (await this.explain(identifier, identifier)).path?.[0];
   }
 
+  /** @param {string} identifier @returns {Promise<Profile>} */
+  resolve(identifier) {
+    return this.#get("resolve", { identifier });
+  }
+
   /** @param {string} identifier @returns {Promise<LinkedProfile>} */
   links(identifier) {
     return this.#get("links", { identifier });
@@ -125,11 +133,34 @@ export class TenantApi {
   }
 
   /**
-   * @param {{identifier?: string, cursor?: string}} query
-   * @returns {Promise<{held: HeldPair[], cursor: string | null}>}
+   * Reads pages of held pairs until it has enough.
+   * @param {string | undefined} identifier only this one's
+   * @param {number} enough
    */
-  held(query) {
-    return this.#get("held", query);
+  async held(identifier, enough) {
+    /** @type {Hold[]} */
+    const holds = [];
+    /** @type {string | null | undefined} */
+    let cursor;
+    while (cursor !== null && holds.length < enough) {
+      /** @type {{held: Hold[], cursor: string | null}} */
+      const page = await this.#get("held", { identifier, cursor, details: "true", limit: LARGEST_PAGE });
+      holds.push(...page.held);
+      cursor = page.cursor;
+    }
+    return { holds, isWhole: cursor === null };
+  }
+
+  /** @param {string} identifier */
+  async allHeld(identifier) {
+    return (await this.held(identifier, Number.POSITIVE_INFINITY)).holds;
+  }
+
+  /** Tells whether an identifier is blocked, or undefined if the tenant has too many blocks to tell from one page. */
+  async blockTest() {
+    const { blocked, cursor } = await this.blocked({ limit: LARGEST_PAGE });
+    const known = new Set(blocked);
+    return (/** @type {string} */ identifier) => known.has(identifier) || (cursor === null ? false : undefined);
   }
 
   /** @param {{cursor?: string, limit?: string}} query @returns {Promise<{blocked: string[], cursor: string | null}>} */
@@ -147,11 +178,11 @@ export class TenantApi {
     return this.#get("refusals");
   }
 
-  /** @param {{op: Op, id: string, identifiers: string[]}} event */
-  async send(event) {
-    /** @type {{results: [Result]}} */
-    const { results } = await this.#api.call(`${this.#path}/events`, [event]);
-    return results[0];
+  /** @param {Event[]} events */
+  async send(events) {
+    /** @type {{results: [Result, ...Result[]]}} */
+    const { results } = await this.#api.call(`${this.#path}/events`, events);
+    return results;
   }
 
   /**

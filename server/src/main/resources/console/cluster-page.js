@@ -4,12 +4,13 @@ import { count, mebibytes, number, time } from "./text.js";
 import { badge, card, errorNotice, facts, hint, notice, row } from "./widgets.js";
 
 /**
- * @import { Cluster, Group } from "./api.js"
+ * @import { Cluster, Group, Shard } from "./api.js"
  * @import { View } from "./view.js"
  * @import { Tone } from "./widgets.js"
  */
 
 const REFRESH_MS = 2000;
+const LATE_MS = 3000;
 const MOST_SHARDS_LISTED = 200;
 
 /** @type {Record<string, Tone>} */
@@ -20,13 +21,16 @@ export async function clusterPage(view) {
   if (!view.session.isClusterAdmin) {
     return [notice("neutral", "This page needs the cluster's admin key", "A tenant's key sees only its own tenant.")];
   }
-  const verdict = html("div");
+  const verdict = html("div", {}, hint("Loading…"));
   const details = html("div", { class: "stack" });
 
   async function refresh() {
     if (view.left.aborted) {
       return;
     }
+    const late = setTimeout(() => {
+      announce(verdict, notice("warning", "This node is slow to answer", "Anything shown below may be out of date."));
+    }, LATE_MS);
     try {
       const cluster = await view.session.api.cluster();
       announce(verdict, judge(cluster));
@@ -35,10 +39,11 @@ export async function clusterPage(view) {
       announce(verdict, errorNotice(error));
       setChildren(details);
     }
+    clearTimeout(late);
     setTimeout(refresh, REFRESH_MS);
   }
 
-  await refresh();
+  void refresh();
   return [verdict, details];
 }
 
@@ -58,15 +63,25 @@ function judge(cluster) {
   const unwell = cluster.nodes.filter((node) => node.state !== "up").length;
   const leaderless = cluster.shards.filter((shard) => shard.leader === null).length;
   const problems = [
-    cluster.control.leader === null && "The control group has no leader.",
-    leaderless > 0 && `No leader for ${count(leaderless, "shard")}.`,
-    unwell > 0 && `Not up: ${unwell} of ${count(cluster.nodes.length, "node")}.`,
+    !knowsLeaders(cluster) && "The control group has no leader, so the state of nodes and shards is unknown.",
+    knowsLeaders(cluster) && leaderless > 0 && `No leader for ${count(leaderless, "shard")}.`,
+    knowsLeaders(cluster) && unwell > 0 && `Not up: ${unwell} of ${count(cluster.nodes.length, "node")}.`,
     ...cluster.problems.map(({ node, message }) => `On ${node}: ${message}.`),
   ];
   if (!problems.some(Boolean)) {
     return notice("good", "Healthy", "Every node is up, and every shard has a leader.");
   }
-  return notice(leaderless > 0 || cluster.control.leader === null ? "bad" : "warning", "Degraded", ...problems);
+  return notice(leaderless > 0 || !knowsLeaders(cluster) ? "bad" : "warning", "Degraded", ...problems);
+}
+
+/** Only a shard's leader reports its size. @param {number} bytes @param {Shard[]} shards those that it counts */
+function size(bytes, shards) {
+  return shards.every((shard) => shard.leader !== null) ? mebibytes(bytes) : "unknown";
+}
+
+/** Without the control group's leader nobody knows who leads. @param {Cluster} cluster */
+function knowsLeaders(cluster) {
+  return cluster.control.leader !== null;
 }
 
 /** @param {Cluster} cluster */
@@ -74,7 +89,10 @@ function summary(cluster) {
   return facts({
     Nodes: number(cluster.nodes.length),
     Shards: number(cluster.shards.length),
-    "Data, all replicas": mebibytes(cluster.nodes.reduce((sum, node) => sum + node.bytes, 0)),
+    "Data, all replicas": size(
+      cluster.nodes.reduce((sum, node) => sum + node.bytes, 0),
+      cluster.shards,
+    ),
     "Control leader": cluster.control.leader ?? "none",
   });
 }
@@ -92,8 +110,20 @@ function nodes(cluster) {
         { title: "Address", cell: ({ url }) => url },
         { title: "Zone", cell: ({ zone }) => zone || "none" },
         { title: "Replicas", look: "number", cell: ({ id }) => shardsWhere((shard) => shard.replicas.includes(id)) },
-        { title: "Leading", look: "number", cell: ({ id }) => shardsWhere((shard) => shard.leader === id) },
-        { title: "Data", look: "number", cell: ({ bytes }) => mebibytes(bytes) },
+        {
+          title: "Leading",
+          look: "number",
+          cell: ({ id }) => (knowsLeaders(cluster) ? shardsWhere((shard) => shard.leader === id) : "unknown"),
+        },
+        {
+          title: "Data",
+          look: "number",
+          cell: ({ id, bytes }) =>
+            size(
+              bytes,
+              cluster.shards.filter((shard) => shard.replicas.includes(id)),
+            ),
+        },
       ],
       cluster.nodes,
       "No nodes.",
@@ -117,9 +147,13 @@ function shards(cluster) {
     table(
       [
         { title: "Shard", cell: ({ id }) => String(id) },
-        { title: "Leader", cell: ({ leader }) => leader ?? badge("bad", "none") },
+        { title: "Leader", cell: ({ leader }) => leader ?? badge("bad", knowsLeaders(cluster) ? "none" : "unknown") },
         { title: "Replicas", cell: ({ replicas }) => row(...replicas.map(replica)) },
-        { title: "Data", look: "number", cell: ({ bytes }) => mebibytes(bytes) },
+        {
+          title: "Data",
+          look: "number",
+          cell: (shard) => size(shard.bytes, [shard]),
+        },
       ],
       worstFirst.slice(0, MOST_SHARDS_LISTED),
       "No shards.",

@@ -30,7 +30,7 @@ const tenantChoice = html("select", { "aria-label": "Tenant" });
 const search = input({
   type: "search",
   "aria-label": "Identifier or profile ID",
-  placeholder: "email:ada@example.com, or a profile ID",
+  placeholder: "An email, a phone, login:ada, or a profile ID",
 });
 const tabs = html("nav", { "aria-label": "Pages" });
 const main = html("main", { class: "stack" });
@@ -41,16 +41,9 @@ function showPage() {
   shown = new AbortController();
   const { page: name, query } = currentAddress();
   const page = PAGES.find((candidate) => candidate.name === name) ?? PAGES[0];
-  const view = new View(session, query.get("tenant") || (session.tenants[0] ?? ""), query, shown.signal);
+  const view = new View(session, query.get("tenant") || (session.tenants?.[0] ?? ""), query, shown.signal);
   const heading = html("h1", { tabindex: -1 }, page.title);
-  const content =
-    view.tenant.name || page.name === "cluster"
-      ? loading(page.content(view))
-      : notice(
-          "neutral",
-          "There is no tenant yet",
-          "Make one with “idgraph tenant create NAME”, then reload this page.",
-        );
+  const content = view.tenant.name || page.name === "cluster" ? loading(page.content(view)) : noTenant();
 
   document.title = `${page.title} · idgraph`;
   showChoices(view, page);
@@ -58,9 +51,15 @@ function showPage() {
   heading.focus();
 }
 
+function noTenant() {
+  return session.tenants
+    ? notice("neutral", "There is no tenant yet", "Make one with “idgraph tenant create NAME”, then reload this page.")
+    : notice("warning", "The tenants could not be listed", "The Cluster page may say why. Reload to try again.");
+}
+
 /** @param {View} view @param {Page} current */
 function showChoices(view, current) {
-  const tenants = [...new Set([...session.tenants, view.tenant.name])];
+  const tenants = [...new Set([...(session.tenants ?? []), view.tenant.name])];
   setChildren(tenantChoice, ...tenants.map((name) => html("option", { selected: name === view.tenant.name }, name)));
   tenantChoice.disabled = tenants.length < 2;
   const links = PAGES.filter((page) => !page.unlisted).map((page) =>

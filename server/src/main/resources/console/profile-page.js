@@ -1,9 +1,10 @@
 import { actionButton } from "./actions.js";
 import { html, setChildren } from "./dom.js";
 import { drawGraph } from "./graph.js";
-import { heldTable } from "./review-pages.js";
+import { heldList } from "./held-list.js";
+import { search } from "./search.js";
 import { pagedTable, pagesOf } from "./tables.js";
-import { count, number, time } from "./text.js";
+import { count, number, shorten, time, visible } from "./text.js";
 import { identifierLabel } from "./view.js";
 import { badge, card, facts, hint, input, notice, row } from "./widgets.js";
 
@@ -18,12 +19,16 @@ const MOST_DRAWN = 16;
 
 /** @param {View} view */
 export async function profilePage(view) {
-  const { identifier, redirectedFrom } = await find(view, view.query.get("q") ?? "");
-  const [profile, blocked] = await Promise.all([view.tenant.links(identifier), isBlocked(view, identifier)]);
+  const typed = view.query.get("q") ?? "";
+  const { identifier, others, redirectedFrom } = await search(view.tenant, typed);
+  const [profile, isBlocked] = await Promise.all([view.tenant.links(identifier), view.tenant.blockTest()]);
   return [
     redirectedFrom &&
       notice("neutral", "This ID was merged away", `${redirectedFrom} now leads to ${profile.profile_id}.`),
-    subject(view, identifier, blocked),
+    subject(view, identifier, isBlocked(identifier)),
+    ![identifier, profile.profile_id, redirectedFrom].includes(typed) &&
+      hint("Looked up ", html("bdi", {}, shorten(visible(typed), 120)), " as ", identifierLabel(identifier), "."),
+    others.length > 0 && notice("warning", "It also matches", ...others.map((other) => view.link(other))),
     facts({
       "Profile ID": html("code", {}, profile.profile_id),
       Identifiers: number(profile.size),
@@ -33,35 +38,8 @@ export async function profilePage(view) {
     }),
     graph(view, identifier, profile),
     links(view, identifier, profile),
-    card("Held pairs of this identifier", heldTable(view, identifier)),
+    card("Held pairs of this identifier", heldList(view, identifier)),
   ];
-}
-
-/**
- * Turns what was typed into an identifier as the tenant spells it.
- * @param {View} view
- * @param {string} typed
- * @returns {Promise<{identifier: string, redirectedFrom?: string}>}
- */
-async function find(view, typed) {
-  if (typed.includes(":")) {
-    return { identifier: (await view.tenant.spelling(typed)) ?? typed };
-  }
-  if (!/^[\w-]+$/.test(typed)) {
-    throw new Error("enter a profile ID, or an identifier with its type, such as email:ada@example.com");
-  }
-  const profile = await view.tenant.profile(typed);
-  return { identifier: profile.identifiers[0], redirectedFrom: profile.redirected_from };
-}
-
-/**
- * Undefined if the tenant has too many blocks to tell from one page.
- * @param {View} view
- * @param {string} identifier
- */
-async function isBlocked(view, identifier) {
-  const { blocked, cursor } = await view.tenant.blocked({ limit: "1000" });
-  return blocked.includes(identifier) || (cursor === null ? false : undefined);
 }
 
 /** @param {View} view @param {string} identifier @param {boolean | undefined} blocked */

@@ -1,44 +1,16 @@
 import { actionButton, confirmAction } from "./actions.js";
 import { html } from "./dom.js";
+import { heldList } from "./held-list.js";
 import { pagedTable, table } from "./tables.js";
-import { heldBecause, shorten, time, visible } from "./text.js";
-import { badge, card, field, form, hint, input, row } from "./widgets.js";
+import { shorten, time, visible } from "./text.js";
+import { badge, card, field, form, hint, input } from "./widgets.js";
 
-/**
- * @import { HeldPair } from "./api.js"
- * @import { View } from "./view.js"
- */
+/** @import { View } from "./view.js" */
 
 /** @param {View} view */
 export async function heldPage(view) {
   const explanation = hint("These were seen together, but the policy kept their profiles apart.");
-  return [card("Held pairs", explanation, heldTable(view))];
-}
-
-/** @param {View} view @param {string} [identifier] only this one's pairs */
-export function heldTable(view, identifier) {
-  return pagedTable(
-    [
-      { title: "Identifier", cell: ({ pair }) => view.link(pair[0]) },
-      { title: "Seen with", cell: ({ pair }) => view.link(pair[1]) },
-      { title: "Held because", cell: ({ reason }) => heldBecause(reason) },
-      { title: "", look: "actions", cell: (held) => heldActions(view, held) },
-    ],
-    async (cursor) => {
-      const page = await view.tenant.held({ identifier, cursor });
-      return { rows: page.held, cursor: page.cursor };
-    },
-    "Nothing is held.",
-  );
-}
-
-/** @param {View} view @param {HeldPair} held */
-function heldActions(view, { pair }) {
-  return row(
-    actionButton(view, "retry", pair),
-    actionButton(view, "release", pair),
-    actionButton(view, "unlink", pair),
-  );
+  return [card("Held pairs", explanation, heldList(view))];
 }
 
 /** @param {View} view */

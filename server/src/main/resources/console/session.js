@@ -1,11 +1,12 @@
-import { Api } from "./api.js";
+import { Api, ApiError } from "./api.js";
 import { html, setChildren } from "./dom.js";
-import { errorNotice, field, form, hint, input } from "./widgets.js";
+import { button, errorNotice, field, form, hint, input } from "./widgets.js";
 
-/** @typedef {{api: Api, tenants: string[], isClusterAdmin: boolean, mayChange: boolean}} Session */
+/** @typedef {{api: Api, tenants?: string[], isClusterAdmin: boolean, mayChange: boolean}} Session */
 
 /** In sessionStorage, so that the key survives a reload but not the tab. */
 const STORED_KEY = "idgraph-key";
+const RETRY_MS = 2000;
 
 /** Asks for a key until one works, unless this tab already has one. @returns {Promise<Session>} */
 export function signIn() {
@@ -33,6 +34,11 @@ export function signIn() {
         sessionStorage.setItem(STORED_KEY, candidate);
         resolve(session);
       } catch (error) {
+        if (isOutage(error) && candidate === sessionStorage.getItem(STORED_KEY)) {
+          showWaiting(errorNotice(error, "You are still signed in. This page keeps trying."));
+          setTimeout(() => attempt(candidate), RETRY_MS);
+          return;
+        }
         sessionStorage.removeItem(STORED_KEY);
         setChildren(problem, errorNotice(error));
         ask();
@@ -41,11 +47,26 @@ export function signIn() {
 
     const stored = sessionStorage.getItem(STORED_KEY);
     if (stored) {
+      showWaiting(hint("Loading…"));
       void attempt(stored);
     } else {
       ask();
     }
   });
+}
+
+/** Whether an error says nothing about the key. @param {unknown} error */
+function isOutage(error) {
+  return error instanceof ApiError && !["unauthorized", "forbidden"].includes(error.code);
+}
+
+/** @param {Element} reason */
+function showWaiting(reason) {
+  const brand = html("h1", { class: "brand" }, "idgraph");
+  const page = html("main", { class: "sign-in card" }, brand, reason, button("Sign out", signOut));
+  if (document.body.textContent !== page.textContent) {
+    setChildren(document.body, page);
+  }
 }
 
 export function signOut() {
@@ -66,6 +87,7 @@ async function open(key) {
       `a ${scope} key ${scope === "write" ? "can only send links" : "sees too little"}, so use a read or admin key`,
     );
   }
-  const tenants = tenant === null ? (await api.tenants()).tenants : [tenant];
+  // The Cluster page is needed most when the control group is down and cannot list the tenants.
+  const tenants = tenant === null ? (await api.tenants().catch(() => undefined))?.tenants : [tenant];
   return { api, tenants, isClusterAdmin: cluster_admin, mayChange: scope === "admin" };
 }

@@ -27,7 +27,11 @@ export function table(columns, rows, ifEmpty) {
   }
   const titles = columns.map(({ title, look }) => html("th", { scope: "col", class: look }, title));
   const lines = rows.map((row) =>
-    html("tr", {}, ...columns.map(({ cell, look }) => html("td", { class: look }, cell(row)))),
+    html(
+      "tr",
+      {},
+      ...columns.map(({ title, cell, look }) => html("td", { class: look, "data-title": title }, cell(row))),
+    ),
   );
   const head = html("thead", {}, html("tr", {}, ...titles));
   return html("div", { class: "scrolls" }, html("table", {}, head, html("tbody", {}, ...lines)));

@@ -64,8 +64,9 @@ export function mebibytes(bytes) {
 }
 
 /** @type {Record<string, string>} */
-const HELD_BECAUSE = {
+export const HELD_BECAUSE = {
   blocked: "One end is blocked",
+  unblocked: "A block held it, and has been lifted",
   profile_size: "The profile would have too many identifiers",
   edge_limit: "The profile would have too many links",
   unconfirmed: "A second email, which may be a friend's: nobody has confirmed it",

@@ -1,0 +1,120 @@
+import { actionButton, rejoinButton } from "./actions.js";
+import { html, setChildren } from "./dom.js";
+import { table } from "./tables.js";
+import { count, HELD_BECAUSE, heldBecause, number, time } from "./text.js";
+import { button, errorNotice, hint, input, row } from "./widgets.js";
+
+/**
+ * @import { Hold } from "./api.js"
+ * @import { Column } from "./tables.js"
+ * @import { View } from "./view.js"
+ */
+
+const ROWS_AT_ONCE = 100;
+const READ_AT_ONCE = 2000;
+
+/**
+ * Held pairs, newest first. The list of a whole tenant keeps its filter, its length and its place after an action.
+ * @param {View} view
+ * @param {string} [identifier] only this one's pairs
+ */
+export function heldList(view, identifier) {
+  /** @type {Hold[]} */
+  let holds = [];
+  let isWhole = true;
+  let mostRead = READ_AT_ONCE;
+  let mostShown = ROWS_AT_ONCE;
+  const text = input({ type: "search", required: false, "aria-label": "Filter held pairs", placeholder: "Filter" });
+  const reason = html(
+    "select",
+    { "aria-label": "Reason" },
+    html("option", { value: "" }, "Any reason"),
+    ...Object.entries(HELD_BECAUSE).map(([value, words]) => html("option", { value }, words)),
+  );
+  const offer = html("div");
+  const list = html("div", { class: "stack" }, hint("Loading…"));
+  const problem = html("div");
+  const more = button("Show more", showMore, { hidden: true });
+  const whole = html("div", { class: "stack" }, identifier ? offer : row(text, reason), list, problem, more);
+
+  /** @type {Column<Hold>[]} */
+  const columns = [
+    { title: "Identifier", cell: ({ pair }) => view.link(pair[0]) },
+    { title: "Seen with", cell: ({ pair }) => view.link(pair[1]) },
+    { title: "Held because", cell: (hold) => heldBecause(hold.reason) },
+    { title: "Last seen (UTC)", look: "time", cell: ({ ts }) => time(ts) },
+    { title: "", look: "actions", cell: actions },
+  ];
+
+  /** @param {Hold} hold */
+  function actions(hold) {
+    // On a profile's page an action also changes the graph, so that page is read again whole.
+    const afterwards = identifier ? undefined : () => readAndFocus(matches().indexOf(hold));
+    const ops = /** @type {const} */ (["retry", "release", "unlink"]);
+    return row(...ops.map((op) => actionButton(view, op, hold.pair, afterwards)));
+  }
+
+  function matches() {
+    const wanted = text.value.trim().toLowerCase();
+    return holds.filter(
+      (hold) => [hold.reason, ""].includes(reason.value) && hold.pair.some((end) => end.toLowerCase().includes(wanted)),
+    );
+  }
+
+  function show() {
+    const rows = matches();
+    const shown = rows.slice(0, mostShown);
+    const extent = isWhole
+      ? `${number(shown.length)} of ${count(rows.length, "pair")}, newest first.`
+      : `There are more. The order and the filter cover the ${count(holds.length, "pair")} read so far.`;
+    const ifEmpty = holds.length > 0 ? "No pair matches." : "Nothing is held.";
+    setChildren(list, table(columns, shown, ifEmpty), (rows.length > 0 || !isWhole) && hint(extent));
+    more.hidden = isWhole && shown.length === rows.length;
+  }
+
+  async function read() {
+    whole.ariaBusy = "true";
+    try {
+      const [found, isBlocked] = await Promise.all([view.tenant.held(identifier, mostRead), view.tenant.blockTest()]);
+      // The stored reason is that of the last try, and an unblock tries nothing.
+      /** @param {Hold} hold */
+      const isLifted = (hold) => hold.reason === "blocked" && hold.pair.every((end) => isBlocked(end) === false);
+      holds = found.holds
+        .map((hold) => (isLifted(hold) ? { ...hold, reason: "unblocked" } : hold))
+        .sort((a, b) => (b.ts ?? 0) - (a.ts ?? 0));
+      isWhole = found.isWhole;
+      const mayRejoin = identifier && holds.some((hold) => hold.reason === "unblocked");
+      setChildren(offer, mayRejoin && rejoinButton(view, identifier));
+      setChildren(problem);
+      show();
+    } catch (error) {
+      setChildren(problem, errorNotice(error, holds.length > 0 && "The list may be out of date."));
+      problem.scrollIntoView({ block: "nearest" });
+    }
+    list.hidden = holds.length === 0 && problem.hasChildNodes();
+    whole.ariaBusy = null;
+  }
+
+  /** @param {number} place */
+  async function readAndFocus(place) {
+    await read();
+    const lines = [...list.querySelectorAll("tbody tr")];
+    (lines[place] ?? lines.at(-1))?.querySelector("button")?.focus({ preventScroll: true });
+  }
+
+  function showMore() {
+    const needsMore = !isWhole && matches().length <= mostShown;
+    mostShown += ROWS_AT_ONCE;
+    if (needsMore) {
+      mostRead = holds.length + READ_AT_ONCE;
+      void read();
+    } else {
+      show();
+    }
+  }
+
+  text.addEventListener("input", show);
+  reason.addEventListener("change", show);
+  void read();
+  return whole;
+}

@@ -1,0 +1,83 @@
+// An answer to an event that was sent twice says only "duplicate", so every outcome is read from the graph.
+
+import { html } from "./dom.js";
+import { count, heldBecause, visible } from "./text.js";
+import { notice } from "./widgets.js";
+
+/**
+ * @import { Event, Result } from "./api.js"
+ * @import { View } from "./view.js"
+ */
+
+const MOST_STEPS_SHOWN = 12;
+
+/** @param {View} view @param {Event} event @param {Result} result */
+export async function outcomeOf(view, { op, identifiers: [first = "", second = ""] }, result) {
+  if (result.status === "refused") {
+    return notice("bad", "Refused", visible(result.message ?? ""));
+  }
+  const saved =
+    result.status === "duplicate" ? "An earlier attempt was saved." : `Saved at position ${result.position}.`;
+  try {
+    if (op === "block" || op === "unblock") {
+      return await blockOutcome(view, op, first, saved);
+    }
+    return await (op === "unlink" ? retraction(view, first, second, saved) : link(view, first, second, result, saved));
+  } catch {
+    return notice("warning", "Saved, but its outcome could not be read", "Look the identifiers up to see it.", saved);
+  }
+}
+
+/** @param {View} view @param {"block" | "unblock"} op @param {string} identifier @param {string} saved */
+async function blockOutcome(view, op, identifier, saved) {
+  const spelled = (await view.tenant.spelling(identifier)) ?? identifier;
+  // One that was never seen has no known spelling, so its absence from the list proves nothing.
+  if (op === "unblock" && (await view.tenant.blockTest())(spelled)) {
+    return notice("warning", "Blocked again since", saved);
+  }
+  return notice("good", op === "block" ? "Blocked" : "Unblocked", saved);
+}
+
+/** @param {View} view @param {string} first @param {string} second @param {string} saved */
+async function retraction(view, first, second, saved) {
+  const { path } = await view.tenant.explain(first, second);
+  if (path === null) {
+    return notice("good", "Retracted", "They are in two profiles.", ...(await profiles(view, first, second)), saved);
+  }
+  if (path.length === 2) {
+    return notice("warning", "Linked again since", "A newer event has linked this pair.", saved);
+  }
+  const steps = path.slice(0, MOST_STEPS_SHOWN).flatMap((step, index) => [index > 0 && " — ", view.link(step)]);
+  return notice(
+    "warning",
+    "Retracted, but still one profile",
+    "These links still join the two:",
+    html("span", {}, ...steps, path.length > MOST_STEPS_SHOWN && " …"),
+    html("a", { href: view.address("path", { from: first, to: second }) }, "Open this path to retract one of them"),
+    saved,
+  );
+}
+
+/** @param {View} view @param {string} first @param {string} second @param {Result} result @param {string} saved */
+async function link(view, first, second, result, saved) {
+  const { path } = await view.tenant.explain(first, second);
+  if (path?.length === 2) {
+    return notice("good", "Linked", "They are in one profile.", ...(await profiles(view, first)), saved);
+  }
+  const held = result.held?.[0] ?? (await view.tenant.allHeld(first)).find(({ pair }) => pair.includes(second));
+  const now = await (path ? profiles(view, first) : profiles(view, first, second));
+  return held
+    ? notice("warning", "Still held", `${heldBecause(held.reason)}.`, ...now, saved)
+    : notice("warning", "Not linked", "This pair has been retracted.", ...now, saved);
+}
+
+/** @param {View} view @param {string[]} identifiers */
+function profiles(view, ...identifiers) {
+  return Promise.all(
+    identifiers.map(async (identifier) => {
+      const { profile_id, size } = await view.tenant.resolve(identifier);
+      const id = html("code", {}, profile_id);
+      return html("span", {}, view.link(identifier), " is in ", id, `, of ${count(size, "identifier")}.`);
+    }),
+  );
+}
