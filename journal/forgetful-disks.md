@@ -1,5 +1,8 @@
 # Forgetful disks
 
+This is how releases 0.1.0 and 0.2.0 did it. The marks, witnesses and change times below have since given way to
+[one rule](disk-rule.md); the roll call, the note and reopening remain.
+
 ## The problem
 
 Raft assumes that a disk keeps its promises. Let only A and B hold a write, stop A, and bring B back empty or old: B and

@@ -30,6 +30,7 @@ final class Applier implements AppliedState {
     private final NodeContext context;
     private final GroupStore store;
     private final Replica replica;
+    private final Freshness freshness;
 
     private @Nullable StateMachine machine;
     private @Nullable CheckpointLoad loading;
@@ -45,7 +46,8 @@ final class Applier implements AppliedState {
     private boolean stepScheduled;
     private boolean appliesUncommitted;
 
-    Applier(NodeContext context, GroupStore store, Replica replica) {
+    Applier(NodeContext context, GroupStore store, Replica replica, Freshness freshness) {
+        this.freshness = freshness;
         this.context = context;
         this.store = store;
         this.replica = replica;
@@ -135,6 +137,11 @@ final class Applier implements AppliedState {
         return machine == null || (index < targetIndex() && !isReading);
     }
 
+    /** Whether old entries, and not the newest, are what it has to apply. */
+    private boolean isFarBehind() {
+        return freshness.stalenessMillis() > 2 * context.settings().silenceMillis();
+    }
+
     private long targetIndex() {
         return appliesUncommitted ? store.log().lastIndex() : store.commitIndex();
     }
@@ -152,7 +159,7 @@ final class Applier implements AppliedState {
             if (loadSome()) {
                 wake();
             }
-        } else if (replica.isFarBehind() && loaded.hasBacklog()) {
+        } else if (isFarBehind() && loaded.hasBacklog()) {
             stepScheduled = true;
             context.loop().schedule(1, this::step);
         } else {

@@ -7,11 +7,11 @@ import java.util.List;
 /**
  * Decides which replicas of a starting node load first. A group serves as soon as one replica has its state, since the
  * others can vote and store entries without theirs. So when all nodes start at once, each begins with the groups that
- * it led, and the cluster serves in a third of the time.
+ * it led, which is about a third of the work.
  */
 final class LoadOrder {
     /** Most urgent first. */
-    enum Need {
+    private enum Need {
         LIKELY_LEADER,
         POSSIBLE_LEADER,
         SPARE
@@ -23,11 +23,18 @@ final class LoadOrder {
     static boolean arrange(Collection<Replica> replicas) {
         List<Replica> loading = replicas.stream().filter(Replica::isLoading).toList();
         Need most = loading.stream()
-                .map(Replica::need)
+                .map(LoadOrder::needOf)
                 .min(Comparator.naturalOrder())
                 .orElse(Need.SPARE);
-        replicas.forEach(replica ->
-                replica.applied().holdBack(replica.isLoading() && replica.need().compareTo(most) > 0));
+        replicas.forEach(replica -> replica.applied()
+                .holdBack(replica.isLoading() && needOf(replica).compareTo(most) > 0));
         return loading.isEmpty() || (most == Need.SPARE && replicas.stream().anyMatch(Replica::isRaftLeader));
+    }
+
+    private static Need needOf(Replica replica) {
+        if (replica.hearsLeader()) {
+            return Need.SPARE;
+        }
+        return replica.leadsOrLedLast() ? Need.LIKELY_LEADER : Need.POSSIBLE_LEADER;
     }
 }

@@ -33,8 +33,6 @@ import org.slf4j.LoggerFactory;
 final class Replica implements RaftOwner, CheckpointOwner, RecoveryOwner {
     private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
 
-    private static final long CAUGHT_UP_MILLIS = 8_000;
-
     private final NodeContext context;
     private final GroupStore store;
     private final Applier applier;
@@ -57,7 +55,7 @@ final class Replica implements RaftOwner, CheckpointOwner, RecoveryOwner {
         this.context = context;
         this.store = store;
         this.freshness = new Freshness(context.loop());
-        this.applier = new Applier(context, store, this);
+        this.applier = new Applier(context, store, this, freshness);
         this.admission = new Admission(context, store, this);
         this.checkpoints = new Checkpoints(context, store, this);
         this.rescue = new Rescue(context, store, this, admission);
@@ -104,22 +102,16 @@ final class Replica implements RaftOwner, CheckpointOwner, RecoveryOwner {
         return !applier.isStranded() && applier.appliedIndex() < Math.min(answerFromIndex, store.commitIndex());
     }
 
-    /** Without a leader there is nobody to be behind. */
-    boolean isCaughtUp() {
-        return admission.isLonely() || group.stalenessMillis() < CAUGHT_UP_MILLIS;
+    boolean isLonely() {
+        return admission.isLonely();
     }
 
-    /** How much its group needs this replica's state just now. */
-    LoadOrder.Need need() {
-        if (admission.hearsLeader()) {
-            return LoadOrder.Need.SPARE;
-        }
-        return ledLast || isRaftLeader() ? LoadOrder.Need.LIKELY_LEADER : LoadOrder.Need.POSSIBLE_LEADER;
+    boolean hearsLeader() {
+        return admission.hearsLeader();
     }
 
-    /** Whether old entries, and not the newest, are what it has to apply. */
-    boolean isFarBehind() {
-        return freshness.stalenessMillis() > 2 * context.settings().silenceMillis();
+    boolean leadsOrLedLast() {
+        return ledLast || isRaftLeader();
     }
 
     void vouch() {
@@ -245,10 +237,6 @@ final class Replica implements RaftOwner, CheckpointOwner, RecoveryOwner {
         store.log().readRun(previous, last, context.store().io(), then, this::loseEntry);
     }
 
-    int id() {
-        return store.id();
-    }
-
     void askToHurry() {
         if (raft != null) {
             raft.askToHurry();
@@ -338,10 +326,6 @@ final class Replica implements RaftOwner, CheckpointOwner, RecoveryOwner {
         }
         leadership.rounds().releaseReaders();
         leadership.wake();
-    }
-
-    void reloadState() {
-        applier.reloadSoon();
     }
 
     void machineClosing() {

@@ -10,6 +10,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A replica as its users see it. No call here runs Raft or the state machine, so all are safe from any callback. */
 final class ReplicaGroup implements Group {
+    private static final long CAUGHT_UP_MILLIS = 8_000;
+
     private final Replica replica;
     private final GroupStore store;
     private final Freshness freshness;
@@ -66,7 +68,8 @@ final class ReplicaGroup implements Group {
 
     @Override
     public boolean isCaughtUp() {
-        return replica.isCaughtUp();
+        // Without a leader there is nobody to be behind.
+        return replica.isLonely() || stalenessMillis() < CAUGHT_UP_MILLIS;
     }
 
     @Override
@@ -103,7 +106,7 @@ final class ReplicaGroup implements Group {
 
     @Override
     public void reloadState() {
-        replica.reloadState();
+        replica.applied().reloadSoon();
     }
 
     @Override
