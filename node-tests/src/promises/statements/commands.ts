@@ -1,8 +1,11 @@
 import assert from "node:assert/strict";
 import { readFile, writeFile } from "node:fs/promises";
+import { connect } from "node:net";
 import { join } from "node:path";
+import { text } from "node:stream/consumers";
+import { setTimeout as sleep } from "node:timers/promises";
 import { gzipSync } from "node:zlib";
-import { send } from "../http.js";
+import { eventually, send } from "../http.js";
 import { type Exit, idgraph } from "../nodes/nodes.js";
 import type { Statements, User } from "./user.js";
 
@@ -81,6 +84,44 @@ export const commands: Statements = {
     assert.equal((await send(`${nodes.url(0)}/healthz`, null)).status, 0);
     await nodes.up();
     await user.resolve("login:kept");
+  },
+
+  async "a node that is told to stop fails its readiness, and answers its long polls and the write under way"(user) {
+    const { nodes } = user;
+    const { position } = await user.info();
+    const poll = send(`${nodes.url(0)}/v1/tenants/${user.tenant}/changes?after=${position}&wait=20`, nodes.key);
+    const body = JSON.stringify([{ ts: 1, identifiers: ["login:last"] }]);
+    const socket = connect(nodes.ports.http(0), "127.0.0.1");
+    const answer = text(socket);
+    socket.write(
+      `POST /v1/tenants/${user.tenant}/events HTTP/1.1\r\nHost: localhost\r\n` +
+        `Authorization: Bearer ${nodes.key}\r\nContent-Length: ${body.length}\r\n\r\n${body.slice(0, 5)}`,
+    );
+    await sleep(500);
+    const ended = nodes.end("SIGTERM", [0]);
+    await eventually("readiness to fail", async () => (await send(`${nodes.url(0)}/readyz`, null)).status !== 200);
+    const polled = await poll;
+    socket.write(body.slice(5));
+    const written = await answer;
+    await ended;
+    await nodes.up();
+    assert.deepEqual([polled.status, polled.text.trim()], [200, '{"changes":[]}']);
+    assert.match(written, /^HTTP\/1.1 200.*"applied"/s);
+    await user.resolve("login:last");
+  },
+
+  async "a timeout also ends the wait for a key that the node cannot check"(user) {
+    const { nodes } = user;
+    const key = (await user.newKey("read")).key.replace(/.$/, (last) => (last === "0" ? "1" : "0"));
+    const url = `${nodes.url(0)}/v1/tenants/${user.tenant}/resolve?identifier=login:a&timeout=10`;
+    await nodes.whilePaused(1, () =>
+      nodes.whilePaused(2, async () => {
+        const { status, began, ended } = await send(url, key);
+        assert.equal(status, 503);
+        assert.ok(ended - began < 500, `it took ${ended - began} ms`);
+      }),
+    );
+    await nodes.awaitHealth();
   },
 
   async "a node without a majority answers 503 with Retry-After"(user) {
