@@ -53,7 +53,7 @@ public final class Beat {
      * @param calmWritesPerSecond up to this rate everything is done at once
      */
     public record Settings(long longestMillis, long calmWritesPerSecond) {
-        public static final Settings DEFAULT = new Settings(16, 2_000);
+        public static final Settings DEFAULT = new Settings(10, 2_000);
         static final Settings OFF = new Settings(0, 1);
 
         public Settings {

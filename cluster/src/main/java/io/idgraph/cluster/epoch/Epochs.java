@@ -42,7 +42,7 @@ public final class Epochs {
     private static final int EVENTS_PER_SLICE = 1_500;
 
     private static final int DRAFTS_MAX = 3;
-    private static final int BEATS_PER_EPOCH = 5;
+    private static final int BEATS_PER_EPOCH = 7;
     /** One is committed while another runs. */
     private static final int PROPOSED_MAX = 2;
 
