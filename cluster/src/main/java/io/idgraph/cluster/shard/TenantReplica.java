@@ -8,9 +8,7 @@ import io.idgraph.cluster.state.Leap;
 import io.idgraph.cluster.state.SliceReplica;
 import io.idgraph.cluster.state.TenantRef;
 import io.idgraph.cluster.transfer.Snapshots;
-import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.result.Outcomes;
-import io.idgraph.graph.rules.BatchPrefetch;
 import io.idgraph.graph.slice.Slice;
 import io.idgraph.graph.state.Home;
 import io.idgraph.graph.table.Keys;
@@ -199,28 +197,6 @@ public final class TenantReplica implements WorkScheduler.Worker {
         isBehind = hasWork();
         waiters.recheck();
         return Math.max(1, done);
-    }
-
-    @Override
-    public long touch() {
-        HomeReplica home = ownership.active();
-        long ofHome = home == null ? 0 : home.rules().position() + (home.isWhole() ? 1 : 0);
-        return ofHome
-                + slice.records().keys().profile(0)
-                + (runner.isMidChange() ? 1 : 0)
-                + (waiters.isEmpty() ? 1 : 0);
-    }
-
-    @Override
-    public void prefetch(BatchPrefetch batches) {
-        Job job = jobs.next();
-        if (job != null && job.command().kind() == Command.Kind.EVENTS) {
-            try {
-                batches.add(slice.records(), EventBatch.of(job.command().body()));
-            } catch (RuntimeException _) {
-                // The command throws the same when it runs, and that is where it is dealt with.
-            }
-        }
     }
 
     /** Whether its last turn left work undone. */

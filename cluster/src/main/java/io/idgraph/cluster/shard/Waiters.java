@@ -34,12 +34,8 @@ final class Waiters {
         return waiter.met();
     }
 
-    boolean isEmpty() {
-        return waiting.isEmpty();
-    }
-
     void recheck() {
-        if (isEmpty()) {
+        if (waiting.isEmpty()) {
             return;
         }
         for (Waiter waiter : new ArrayList<>(waiting)) {

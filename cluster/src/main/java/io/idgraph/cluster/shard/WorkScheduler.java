@@ -1,9 +1,7 @@
 package io.idgraph.cluster.shard;
 
-import io.idgraph.graph.rules.BatchPrefetch;
 import io.idgraph.platform.Loop;
 import java.util.HashMap;
-import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.SequencedSet;
@@ -23,7 +21,6 @@ public final class WorkScheduler {
     private static final long MILLIS_OWED_MAX = 100;
     private static final long TURN_NANOS_MAX = 1_000_000;
     private static final int BUDGET_CUT_MAX = 8;
-    private static final int PREFETCHED_TENANTS = 24;
 
     private final Loop loop;
     private final long workPerTurn;
@@ -35,12 +32,6 @@ public final class WorkScheduler {
     private final SequencedSet<Worker> resting = new LinkedHashSet<>();
     /** When each tenant will have made up for its overruns. */
     private final Map<Worker, Long> paidUpAt = new HashMap<>();
-
-    private final BatchPrefetch batches = new BatchPrefetch();
-    private final Worker[] coming = new Worker[PREFETCHED_TENANTS];
-
-    @SuppressWarnings("UnusedVariable") // Keeps the compiler from dropping the loads.
-    private long touched;
 
     private long backlogBytes;
     /** Less than a turn's work while units cost more than usual, as when the tables are growing. */
@@ -100,26 +91,6 @@ public final class WorkScheduler {
         return work;
     }
 
-    /** Most of a small batch's time is cache misses, and those of several tenants can be waited for at once. */
-    private int prefetch(SequencedSet<Worker> workers) {
-        int count = 0;
-        for (Iterator<Worker> next = workers.iterator(); count < coming.length && next.hasNext(); ) {
-            coming[count++] = next.next();
-        }
-        if (count > 1) {
-            long sum = 0;
-            for (int i = 0; i < count; i++) {
-                sum += coming[i].touch();
-            }
-            touched = sum;
-            for (int i = 0; i < count; i++) {
-                coming[i].prefetch(batches);
-            }
-            batches.load();
-        }
-        return count;
-    }
-
     /** Returns how long the tenant must rest. */
     private long chargeOverrun(Worker worker, long work) {
         long millis = work / workPerTurn / OVERRUN_TURNS_PER_MILLI;
@@ -145,10 +116,7 @@ public final class WorkScheduler {
 
         void takeTurn() {
             long workLeft = budget;
-            for (int prefetched = 0; workLeft > 0 && !workers.isEmpty(); prefetched--) {
-                if (prefetched == 0) {
-                    prefetched = prefetch(workers);
-                }
+            while (workLeft > 0 && !workers.isEmpty()) {
                 workLeft -= run(workers.removeFirst());
             }
         }
@@ -172,10 +140,5 @@ public final class WorkScheduler {
 
         /** It must be woken when work comes. */
         boolean hasWork();
-
-        /** Reads a field of each object that its work will begin with, and does nothing else. The result means nothing. */
-        long touch();
-
-        void prefetch(BatchPrefetch batches);
     }
 }

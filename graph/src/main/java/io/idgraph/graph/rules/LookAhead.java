@@ -17,8 +17,6 @@ import org.jspecify.annotations.Nullable;
  * <p>It starts from each event's weakest identifier. If that is known, the event is most likely a repeat, which needs
  * nothing but the profile. If it is new, the rest of what the event needs is fetched too. While many links are being
  * held, so are the records of its pairs.
- *
- * <p>A few events have too few misses to pay for this. They are left to the {@link BatchPrefetch}.
  */
 final class LookAhead {
     private static final int EVENTS_MAX = Slice.TOUCH_KEYS;
@@ -85,10 +83,7 @@ final class LookAhead {
         }
         unsettled = wantedCount;
         wantedCount = 0;
-        if (unsettled <= BatchPrefetch.EVENTS_MAX) {
-            for (int i = 0; i < unsettled; i++) {
-                window[wantedBy[i]].likelyProfile = slice.anyCandidate(wanted[i]);
-            }
+        if (unsettled == 0) {
             return;
         }
         slice.touch(wanted, unsettled, handles);

@@ -208,11 +208,6 @@ public class Slice implements AutoCloseable {
         store.touch(Table.PROFILES, profileKeys, found);
     }
 
-    /** One of the key's {@link #candidates}, or {@link #NO_HANDLE}. Which one is not defined. */
-    public long anyCandidate(long indexKey) {
-        return store.index.get(indexKey);
-    }
-
     /** Loads what one table has under these keys into the processor's cache. */
     public void touch(Table table, long[] tableKeys, int count) {
         store.touch(table, tableKeys, count);

@@ -213,27 +213,6 @@ public final class RecordTable implements Records {
         remember(key, to >>> ALIGNMENT_BITS);
     }
 
-    /** Like {@link #touch} for each key in its own table. It uses up the keys, and the spare array. */
-    public static void touchInEach(RecordTable[] tables, long[] keys, int count, SlotTable[] spare) {
-        if (count == 0) {
-            return;
-        }
-        for (int i = 0; i < count; i++) {
-            spare[i] = tables[i].slots;
-        }
-        Prefetch prefetch = tables[0].memory.prefetch;
-        long[] cells = prefetch.addresses;
-        SlotTable.getFromEach(spare, keys, count, cells);
-        int found = 0;
-        for (int i = 0; i < count; i++) {
-            long value = cells[i];
-            tables[i].remember(keys[i], value);
-            cells[found] = value << ALIGNMENT_BITS;
-            found += value > ON_HEAP ? 1 : 0;
-        }
-        prefetch.loadRecords(found);
-    }
-
     private long valueOf(long key) {
         int at = recentIndex(key);
         if (recent[at] != key) {

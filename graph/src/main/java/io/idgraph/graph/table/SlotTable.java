@@ -130,24 +130,6 @@ public final class SlotTable {
         return end;
     }
 
-    /** Like {@link #get} for each key in its own table, but waits for all their cache misses at once. */
-    public static void getFromEach(SlotTable[] tables, long[] keys, int count, long[] values) {
-        if (count == 0) {
-            return;
-        }
-        Prefetch prefetch = tables[0].memory.prefetch;
-        int homes = 0;
-        for (int i = 0; i < count; i++) {
-            if (tables[i].size > 0) {
-                prefetch.addresses[homes++] = tables[i].segmentOf(keys[i]).homeAddress(keys[i]);
-            }
-        }
-        prefetch.loadTwoLines(homes);
-        for (int i = 0; i < count; i++) {
-            values[i] = tables[i].get(keys[i]);
-        }
-    }
-
     /** Like {@link #get} for each key, but waits for all their cache misses at once. */
     public void get(long[] keys, int count, long[] values) {
         if (size == 0) {
