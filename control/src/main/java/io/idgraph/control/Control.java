@@ -84,10 +84,11 @@ public final class Control {
         new TreeMap<>(seeds).forEach(platform.network()::learn);
         link = new ControlLink(loop, calls, copy, this.seeds);
         var meter = new LoadMeter(loop);
-        directory = new LocalDirectory(loop, meter, copy, link, this.seeds);
+        clock = new ClusterClock(loop);
+        directory = new LocalDirectory(loop, clock, meter, copy, link, this.seeds);
         heartbeats = new Heartbeats(loop, settings, copy, link, problems, meter);
         administration = new LocalAdministration(loop, copy, link, directory, heartbeats);
-        clock = new ClusterClock(loop);
+
         peers = new PeerWatch(platform, calls, copy, link, clock);
         readiness = new Readiness(loop, heartbeats, peers, clock);
         problems.addSource(clock::problems);

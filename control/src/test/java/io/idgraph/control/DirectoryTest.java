@@ -10,6 +10,9 @@ import io.idgraph.control.api.KeyHash;
 import io.idgraph.control.api.KeyScope;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.rpc.Failure;
+import io.idgraph.rpc.Futures;
+import io.idgraph.rpc.ServiceException;
+import io.idgraph.simulated.Machine;
 import io.idgraph.simulated.NetworkConditions;
 import io.idgraph.simulated.World;
 import java.util.List;
@@ -140,6 +143,24 @@ class DirectoryTest {
         assertThat(cluster.ask("n5", Administration::tenants)).isEqualTo(tenants);
         assertThat(keyAt("n5", KEY).tenant()).isEqualTo("shop");
         assertThat(cluster.ensureTenant("n5", "later", 1).id()).isEqualTo(302);
+    }
+
+    @Test
+    void aControlLeaderThatIsBehindRefusesAtOnce() {
+        String leader = cluster.ask("n0", Administration::cluster).controlLeader();
+        world.machines().forEach(machine -> machine.setTaskMicros(machine.name().equals(leader) ? 1 : 20_000));
+        var admin = cluster.control(leader).administration();
+
+        List<CompletableFuture<Failure>> outcomes = IntStream.range(0, 1_100)
+                .mapToObj(i -> admin.createKey("nobody", KeyHash.of("key" + i), KeyScope.READ, "")
+                        .handle((_, thrown) -> ServiceException.of(thrown).failure()))
+                .toList();
+        world.await(Futures.all(outcomes), BareCluster.CALL_MILLIS);
+
+        assertThat(outcomes.stream().map(CompletableFuture::join).distinct())
+                .containsExactly(Failure.UNKNOWN_TENANT, Failure.OVERLOADED);
+        world.machines().forEach(machine -> machine.setTaskMicros(Machine.USUAL_TASK_MICROS));
+        createKey();
     }
 
     private void createKey() {

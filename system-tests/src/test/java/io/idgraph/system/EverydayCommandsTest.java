@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.idgraph.cli.terminal.Exit;
+import io.idgraph.client.Keys;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -157,5 +158,25 @@ class EverydayCommandsTest {
 
     private static Run run(String command) {
         return Run.onSharedCluster(command.split(" ", -1));
+    }
+
+    @Test
+    void keysForEveryTenantAreManagedByCommandAndByTheClient() throws IOException {
+        Keys keys = SharedCluster.cluster().client().keys();
+        Keys.Key made = keys.create("resolve", "from Java");
+        String id = Run.onSharedCluster("keys", "create", "--all-tenants", "--scope", "metrics", "--name", "scraper")
+                .json()
+                .get("key_id")
+                .asText();
+
+        assertThat(keys.list()).extracting(Keys.Key::name).contains("from Java", "scraper");
+        keys.revoke(id);
+        Run.onSharedCluster("keys", "revoke", "--all-tenants", made.keyId()).succeeded();
+
+        assertThat(Run.onSharedCluster("keys", "list", "--all-tenants")
+                        .succeeded()
+                        .out())
+                .doesNotContain(id, made.keyId());
+        assertThat(Run.onSharedCluster("keys", "list").err()).contains("either --tenant or --all-tenants");
     }
 }

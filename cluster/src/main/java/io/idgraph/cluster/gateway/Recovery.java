@@ -120,7 +120,7 @@ record Recovery(
         /** The last entry repeats the policy beyond a leap, so nothing that the old tenant gave out comes again. */
         CompletableFuture<RecoveryProgress> finish() {
             Policy policy = Objects.requireNonNullElse(end.policy(), Policy.DEFAULT);
-            long position = Leap.firstPositionAfter(end.position(), recovery.loop.wallMillis());
+            long position = Leap.firstPositionAfter(end.position(), recovery.directory.nowMillis());
             var last = new HistoryRecord(
                     tenant.id(), position, 1, LogEntry.encode(policy, false).reader());
             return send(List.of(last)).thenCompose(this::takeOver);

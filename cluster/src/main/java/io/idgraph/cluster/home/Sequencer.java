@@ -253,7 +253,8 @@ public final class Sequencer {
 
     /** Logs where the current rules begin. Nothing else is ordered for a tenant of an earlier release until then. */
     private CompletableFuture<?> upgrade() {
-        var change = new ByteWriter().add(PolicyChange.upgrade(context.loop().wallMillis())::writeTo);
+        var change =
+                new ByteWriter().add(PolicyChange.upgrade(context.directory().nowMillis())::writeTo);
         return shard.propose(Command.of(Command.Kind.POLICY, tenant.ref(), change));
     }
 

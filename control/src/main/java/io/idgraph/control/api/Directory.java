@@ -6,6 +6,9 @@ import org.jspecify.annotations.Nullable;
 
 /** What the data path needs from the control group, served from this node's copy so that it outlasts an outage. */
 public interface Directory {
+    /** See {@link NodeHealth#nowMillis}. */
+    long nowMillis();
+
     /** Rises with every change. */
     long version();
 

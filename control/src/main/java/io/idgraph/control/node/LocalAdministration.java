@@ -90,8 +90,10 @@ public final class LocalAdministration implements Administration {
 
     @Override
     public CompletableFuture<KeyEntry> createKey(String tenant, KeyHash hash, KeyScope scope, String name) {
-        var key = new KeyEntry(hash, tenant, scope, loop.wallMillis(), name);
-        return link.askLeader(Ask.CREATE_KEY, key::writeTo, deadline()).thenApply(_ -> key);
+        return Futures.attempt(() -> {
+            var key = new KeyEntry(hash, tenant, scope, directory.nowMillis(), name);
+            return link.askLeader(Ask.CREATE_KEY, key::writeTo, deadline()).thenApply(_ -> key);
+        });
     }
 
     @Override

@@ -20,15 +20,23 @@ public final class LocalDirectory implements Directory {
     private final CatalogCopy copy;
     private final ControlLink link;
     private final List<String> seeds;
+    private final ClusterClock clock;
     private final LoadMeter meter;
     private final TenantCreations creations;
 
-    public LocalDirectory(Loop loop, LoadMeter meter, CatalogCopy copy, ControlLink link, List<String> seeds) {
+    public LocalDirectory(
+            Loop loop, ClusterClock clock, LoadMeter meter, CatalogCopy copy, ControlLink link, List<String> seeds) {
         this.copy = copy;
         this.link = link;
         this.seeds = seeds;
+        this.clock = clock;
         this.meter = meter;
         creations = new TenantCreations(loop, link, copy);
+    }
+
+    @Override
+    public long nowMillis() {
+        return clock.nowMillis();
     }
 
     @Override
