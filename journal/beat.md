@@ -2,7 +2,7 @@
 
 ## Problem
 
-With every message and sync done at once, a node on field traffic synced 360 times a second and woke for every packet.
+With every message and sync done at once, a node on field traffic synced about 350 times a second and woke for every packet.
 On small machines each of those costs as much as dozens of events. But a write must still be acknowledged within 250 ms
 at p99, a request waits for the slowest of its 650 tenants, and a lone write must not wait at all.
 
@@ -69,7 +69,8 @@ Timed inside the homes at 180,000 events a second, with a beat of 16 ms, an epoc
 - **A helper drafts only while epochs overlap.** It adds two hops of a few hundred KB. In single runs at 270,000 the ack p50 was 259 ms
   without helpers and 289 to 327 with them.
 - **A tenant's writes may wait 400 ms before more are refused, not 150.** A large tenant's writes always wait for one epoch, so
-  the old limit refused a million events in 45 s on a cluster that had CPU to spare. That is also what refused requests in 0.2.0 with no node down.
+  the old limit left almost no slack: with it, new nodes refused a million events in their first 45 s at 135,000 a second. Nodes
+  whose code is not compiled yet still refuse some.
 
 ## Retries need a budget too
 

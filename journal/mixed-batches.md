@@ -14,7 +14,7 @@ switched in running nodes, in turn. *Local* is six nodes on one machine that was
 
 | Option | Why or why not |
 |---|---|
-| Only the HTTP call, with a call for each tenant behind it | Built first, and still there as the way for whatever is declined. 620 messages for 1,000 events |
+| Only the HTTP call, with a call for each tenant behind it | Timed by sending every part the way that declined ones go. 620 messages for 1,000 events |
 | A mixed batch with a receipt in each tenant | Not built. The receipt's maps are several cache misses for each tenant and replica |
 | A mixed batch with no receipt, since links may be repeated | Not built. A resent batch would be logged twice, and its results would be those of the second copy |
 | A mixed batch with one receipt in the shard | **Chosen.** 84 to 95 messages for 1,000 events |
