@@ -51,6 +51,7 @@ public final class Node {
     private final ReplicaHost replicas;
     private final Memory memory = new Memory();
     private final Shards shards;
+    private final Capacity capacity;
     private final Gateway gateway;
 
     /** Call it on the loop. The seeds map node IDs to peer addresses; a founder's are the three founders. */
@@ -78,7 +79,7 @@ public final class Node {
         var meter = new ReadMeter(loop);
         var questions = new SliceQuestions(
                 shards, calls, groups, meter, settings.shards().localQuestionBytes());
-        var capacity = new Capacity(context, shards, calls, groups, replicas, self.memoryBytes());
+        capacity = new Capacity(context, shards, calls, groups, replicas, self.memoryBytes());
         var helpers =
                 new Helpers(loop, calls, control.directory(), settings.shards().busyEpochBytes());
         var homes = new LeaderContext(
@@ -161,6 +162,10 @@ public final class Node {
 
     public long graphBytes() {
         return shards.bytes();
+    }
+
+    public long graphBytesMax() {
+        return capacity.tableBytesMax();
     }
 
     public List<ShardLoad> loads() {

@@ -1,6 +1,7 @@
 package io.idgraph.server;
 
 import io.idgraph.cluster.Node;
+import io.idgraph.control.api.ClusterView;
 import io.idgraph.platform.InternalErrors;
 import io.idgraph.platform.Problem;
 import io.idgraph.platform.system.CertificateCheck;
@@ -8,7 +9,9 @@ import io.idgraph.replication.Group;
 import io.idgraph.replication.Replicas;
 import io.idgraph.server.api.Metrics;
 import io.idgraph.server.http.HttpListener;
+import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /** What a node reports of its own state. */
 final class NodeGauges {
@@ -30,10 +33,23 @@ final class NodeGauges {
                 "Replicas here that know no leader",
                 () -> count(replicas, group -> group.leader() == null));
         metrics.gauge(
+                "idgraph.replicas.behind",
+                "Replicas here that are more than a few seconds behind their leader",
+                () -> count(replicas, group -> !group.isCaughtUp()));
+        metrics.gauge(
+                "idgraph.nodes.down",
+                "Nodes of the cluster that were down at this node's last heartbeat",
+                () -> nodesDown(node.administration().cachedCluster()).size());
+        metrics.gauge(
+                "idgraph.shards.degraded",
+                "Shards of the cluster with a replica on such a node",
+                () -> degradedShards(node.administration().cachedCluster()));
+        metrics.gauge(
                 "idgraph.internal.errors",
                 "Unexpected exceptions since the start; the log has each",
                 InternalErrors::count);
         metrics.gauge("idgraph.graph.bytes", "Memory held by tenants' graphs", node::graphBytes);
+        metrics.gauge("idgraph.graph.limit.bytes", "The most that they may hold", node::graphBytesMax);
         metrics.gauge("idgraph.http.connections", "Open client connections", listener::connectionCount);
         metrics.gauge("idgraph.http.in.flight.bytes", "Memory held by requests and answers", listener::inFlightBytes);
     }
@@ -43,6 +59,20 @@ final class NodeGauges {
                 "idgraph.certificate.expiry.timestamp.seconds",
                 "When this node's certificate ends, or its authority's if that is sooner",
                 () -> certificate.expiry().getEpochSecond());
+    }
+
+    private static Set<String> nodesDown(ClusterView cluster) {
+        return cluster.nodes().stream()
+                .filter(node -> node.state() == ClusterView.State.DOWN)
+                .map(ClusterView.Node::id)
+                .collect(Collectors.toSet());
+    }
+
+    private static long degradedShards(ClusterView cluster) {
+        Set<String> down = nodesDown(cluster);
+        return cluster.shards().stream()
+                .filter(shard -> shard.replicas().stream().anyMatch(down::contains))
+                .count();
     }
 
     private static long count(Replicas replicas, Predicate<Group> test) {

@@ -167,6 +167,7 @@ public final class NodeProcess implements AutoCloseable {
                 "idgraph.lookups.waited",
                 "Lookups with at_least that needed another node or a wait",
                 node::lookupsWaited);
+        metrics.gauge("idgraph.disk.free.bytes", "Free space for the data directory", platformDisk::freeBytes);
         metrics.counter("idgraph.disk.syncs", "Syncs of the log and other files", platformDisk::syncs);
         loop.execute(() -> node.reportProblems(network::problems));
         if (options.https() || !options.peer().getAddress().isLoopbackAddress()) {

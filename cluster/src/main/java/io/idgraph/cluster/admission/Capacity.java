@@ -93,6 +93,10 @@ public final class Capacity {
         return diskStops ? 0 : room;
     }
 
+    public long tableBytesMax() {
+        return tableBytesMax;
+    }
+
     /** Whether the tenant's home should {@link #ask} before it sends more. */
     public boolean isLow(int shard, int tenant) {
         return room(shard, tenant, true) < lowBytes;

@@ -52,6 +52,7 @@ public final class Metrics {
         new ProcessorMetrics().bindTo(registry);
         new UptimeMetrics().bindTo(registry);
         new FileDescriptorMetrics().bindTo(registry);
+        ProcessMeters.bindTo(registry);
     }
 
     /** The value is read on the loop. */

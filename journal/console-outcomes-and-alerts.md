@@ -1,0 +1,31 @@
+# What the console and the alerts may claim
+
+## An action's outcome is read, not inferred
+
+The console sends each action under one event ID, so that pressing again after a lost answer is safe. The second answer is
+only `duplicate`, which the console showed in green, even when the release had been held or the retraction had left the
+profile whole.
+
+| Option | Verdict |
+|---|---|
+| Keep each event's first result and repeat it | Changes the stored format for one page, and is stale if somebody acted in between |
+| A new ID for each attempt | A late retraction could undo a newer link |
+| Read the graph after every action | Chosen. Two to four reads, and a first answer gains the resulting profiles too |
+
+A held pair's stored reason is that of its last try, so it says `blocked` after an unblock. The console compares it with the
+list of blocks. It reads one page of those, so past 1,000 blocks it keeps the stored reason. *Rejoin all* repeats the command
+line's steps in JavaScript, since the server has no such call; one would remove the copy.
+
+## Unknown is not zero
+
+Sizes and leaders reach a node through the control group's leader. Without one the API gives 0 bytes and no leaders. The first
+fix hid only the sizes. A screenshot then showed "Not up: 3 of 3 nodes", served by a node that was up, so states and leaders
+are now unknown too.
+
+## A lost node in the metrics
+
+Every gauge described its own node, so with one node dead the other two looked normal. `Group.isSettled` looked like the
+signal, but it stays true while a voter is merely silent. The gauges use the roster that already comes with each heartbeat's
+reply, so they cost no message. They freeze when the control group has no leader; `NoLeader` and `Stuck` cover that.
+
+The busiest tenants have no metric, because no label names a tenant.
