@@ -25,7 +25,8 @@ class AlertMetricsTest {
                 .results()
                 .map(MatchResult::group)
                 .toList();
-        try (LocalCluster cluster = LocalCluster.onFreePorts(directory, 3).nodeOptions(_ -> List.of("--open-metrics"))) {
+        try (LocalCluster cluster =
+                LocalCluster.onFreePorts(directory, 3).nodeOptions(_ -> List.of("--open-metrics"))) {
             cluster.awaitServing(cluster.up(3));
             awaitMetrics(cluster, "idgraph_nodes_down 0.0", "idgraph_shards_degraded 0.0");
 
