@@ -9,6 +9,7 @@ import io.idgraph.testkit.field.FieldBench;
 import io.idgraph.testkit.field.FieldFigures;
 import io.idgraph.testkit.field.FieldLoad;
 import io.idgraph.testkit.field.Tally;
+import io.idgraph.testkit.field.WaitLog;
 import io.idgraph.testkit.history.Violations;
 import io.idgraph.testkit.http.Json;
 import io.idgraph.testkit.traffic.FieldTraffic;
@@ -17,6 +18,7 @@ import io.idgraph.testkit.traffic.Population;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -68,6 +70,15 @@ final class FieldOptions {
     private @Nullable Path saveTo;
 
     @Option(
+            names = "--waits",
+            paramLabel = "FILE",
+            description = "List every lookup and write in a CSV file, with when it began and how long it took.")
+    private @Nullable Path waitsTo;
+
+    @Option(names = "--timeout", paramLabel = "MS", description = "Writes carry this timeout.")
+    private @Nullable Integer timeoutMillis;
+
+    @Option(
             names = "--merge",
             arity = "1..*",
             paramLabel = "FILE",
@@ -103,7 +114,10 @@ final class FieldOptions {
                 return true;
             }
             var violations = new Violations();
-            Tally tally = bench.run(load, traffic.round(), violations);
+            Tally tally;
+            try (Writer csv = waitsTo == null ? null : Files.newBufferedWriter(waitsTo)) {
+                tally = bench.run(load, traffic.round(), violations, csv == null ? WaitLog.NONE : WaitLog.to(csv));
+            }
             if (!violations.isEmpty()) {
                 violations.toString().lines().forEach(terminal::remark);
             }
@@ -122,11 +136,12 @@ final class FieldOptions {
                 events >= 0 && lookups >= 0 && seconds >= 0 && warmUpSeconds >= 0 && spread >= 0,
                 "a rate or a count cannot be negative");
         require(events + lookups > 0, "field traffic needs a --rate or a --lookup-rate above 0");
+        require(timeoutMillis == null || timeoutMillis > 0, "--timeout must be above 0");
         require(!(anyNode && javaClient), "the Java client chooses its own nodes, so --any-node does not apply");
         FieldLoad.Way way =
                 javaClient ? FieldLoad.Way.JAVA_CLIENT : anyNode ? FieldLoad.Way.ANY_NODE : FieldLoad.Way.ROUTED;
         return new FieldLoad(
-                new FieldLoad.Writes(events, shape),
+                new FieldLoad.Writes(events, shape, timeoutMillis == null ? null : Duration.ofMillis(timeoutMillis)),
                 new FieldLoad.Lookups(lookups, !defaultLookups, way),
                 new FieldLoad.Schedule(
                         traffic.share().index(),

@@ -99,17 +99,24 @@ final class Collector {
         String tenant = events.getFirst().tenant();
         boolean mixed = shape == Shape.MIXED;
         URI node = mixed || attempt > 0 ? run.router().anyNode() : run.router().forWrites(tenant);
+        Request request = mixed ? Request.eventsOfManyTenants(body.array()) : Request.events(tenant, body.array());
+        Duration timeout = run.load().writes().timeout();
+        long sent = System.nanoTime();
         api.send(
                 node,
-                mixed ? Request.eventsOfManyTenants(body.array()) : Request.events(tenant, body.array()),
-                response -> timetable.guarded(() -> answered(events, due, attempt, response)));
+                timeout == null ? request : request.within(timeout),
+                response -> timetable.guarded(() -> {
+                    int saved = answered(events, due, attempt, response);
+                    run.waits().add("write", sent, saved, events.size() - saved, node);
+                }));
     }
 
-    private void answered(List<Event> events, long due, int attempt, Response response) {
+    /** Returns how many were saved. */
+    private int answered(List<Event> events, long due, int attempt, Response response) {
         if (response.asksForRetry()) {
             run.tally().troubled("write", response);
             retry(events, due, attempt);
-            return;
+            return 0;
         }
         long now = System.nanoTime();
         List<Result> results = response.isOk() ? resultsOf(response) : List.of();
@@ -136,6 +143,7 @@ final class Collector {
         if (!again.isEmpty()) {
             retry(again, due, attempt);
         }
+        return saved.size();
     }
 
     private void acknowledged(Event event, Result result, long now) {

@@ -66,6 +66,10 @@ public final class FieldBench {
 
     /** Sends this driver's share of one round of traffic, to tenants that have had their backfill. */
     public Tally run(FieldLoad load, int round, Violations violations) throws IOException {
+        return run(load, round, violations, WaitLog.NONE);
+    }
+
+    public Tally run(FieldLoad load, int round, Violations violations, WaitLog waits) throws IOException {
         FieldLoad.Schedule schedule = load.schedule();
         var traffic = new FieldTraffic(population, round, schedule.driver());
         var positions = new ConcurrentHashMap<String, Run.Positions>();
@@ -78,7 +82,7 @@ public final class FieldBench {
         var tally = new Tally();
         try (AsyncApi forWrites = api.async(CONNECTIONS_PER_NODE);
                 AsyncApi forLookups = api.async(CONNECTIONS_PER_NODE)) {
-            var run = new Run(load, traffic, Window.of(schedule), router, positions, tally, violations);
+            var run = new Run(load, traffic, Window.of(schedule), router, positions, tally, waits, violations);
             var lookups = new LookupSender(
                     run, forLookups, load.lookups().way() == FieldLoad.Way.JAVA_CLIENT ? javaClient() : null);
             var senders = List.of(new Collector(run, forWrites, lookups::lookUpFresh).start(), lookups.start());

@@ -26,8 +26,13 @@ public record FieldLoad(Writes writes, Lookups lookups, Schedule schedule) {
         JAVA_CLIENT
     }
 
-    /** The events. */
-    public record Writes(double perSecond, Shape shape) {}
+    /** The events. Each request carries {@code timeout}, if there is one. */
+    public record Writes(
+            double perSecond, Shape shape, @Nullable Duration timeout) {
+        public Writes(double perSecond, Shape shape) {
+            this(perSecond, shape, null);
+        }
+    }
 
     /**
      * The single lookups.

@@ -31,6 +31,10 @@ final class LookupSender {
         String tenant() {
             return visit.visitor().tenant().name();
         }
+
+        String kind() {
+            return timedAs == Wait.FRESH_LOOKUP ? "fresh_lookup" : "lookup";
+        }
     }
 
     /** The size is 0 for an unknown cookie. */
@@ -142,6 +146,7 @@ final class LookupSender {
         if (run.window().times(now)) {
             run.tally().add(Count.LOOKUPS, 1);
         }
+        run.waits().add(lookup.kind(), lookup.due(), 1, 0, lookup.tenant());
         end(lookup, now - lookup.due());
     }
 
@@ -168,6 +173,7 @@ final class LookupSender {
         if (run.window().times(lookup.due())) {
             run.tally().add(Count.LOOKUPS_FAILED, 1);
         }
+        run.waits().add(lookup.kind(), lookup.due(), 0, 1, lookup.tenant());
         end(lookup, Run.RETRY_FOR.toNanos());
     }
 

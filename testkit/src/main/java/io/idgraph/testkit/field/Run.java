@@ -15,6 +15,7 @@ record Run(
         Router router,
         Map<String, Positions> positions,
         Tally tally,
+        WaitLog waits,
         Violations violations) {
     /** How long after it was due a request is still sent again. */
     static final Duration RETRY_FOR = Duration.ofSeconds(10);

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.idgraph.testkit.history.Read;
 import io.idgraph.testkit.model.Policy;
 import java.net.URLEncoder;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 
@@ -45,6 +46,11 @@ public record Request(String method, String target, byte[] body) {
     /** Each event names its tenant. */
     public static Request eventsOfManyTenants(byte[] jsonLines) {
         return new Request("POST", "/v1/events", jsonLines);
+    }
+
+    /** Only for a request that has no parameters yet. */
+    public Request within(Duration timeout) {
+        return new Request(method, target + "?timeout=" + timeout.toMillis(), body);
     }
 
     public static Request resolve(String tenant, String identifier, boolean members, long atLeast) {

@@ -12,6 +12,7 @@ import io.idgraph.testkit.http.Api;
 import io.idgraph.testkit.model.Event;
 import io.idgraph.testkit.traffic.Population;
 import java.io.IOException;
+import java.io.StringWriter;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -52,12 +53,16 @@ class FieldBenchTest {
     }
 
     private Tally run(Shape shape, int driver, int drivers) throws IOException {
+        return run(shape, driver, drivers, WaitLog.NONE);
+    }
+
+    private Tally run(Shape shape, int driver, int drivers, WaitLog waits) throws IOException {
         double perSecond = 1000.0 / TIMED.toMillis();
         var load = new FieldLoad(
                 new FieldLoad.Writes(EVENTS * perSecond, shape),
                 new FieldLoad.Lookups(LOOKUPS * perSecond, true, FieldLoad.Way.ROUTED),
                 new FieldLoad.Schedule(driver, drivers, null, Duration.ZERO, TIMED));
-        return bench.run(load, 0, violations);
+        return bench.run(load, 0, violations, waits);
     }
 
     @ParameterizedTest
@@ -77,6 +82,24 @@ class FieldBenchTest {
         Tally tally = run(Shape.MIXED, 0, 1);
         assertThat(cluster.saved() - backfilled).isEqualTo(EVENTS);
         assertThat(tally.troubles()).containsEntry("event: overloaded", (long) EVENTS);
+    }
+
+    @Test
+    void theLogOfWaitsHasEveryLookupAndEveryAttemptToWrite() throws IOException {
+        cluster.asksForEachEventTwice = true;
+        var csv = new StringWriter();
+        run(Shape.MIXED, 0, 1, WaitLog.to(csv));
+        List<String> lines = csv.toString().lines().toList();
+        assertThat(lines)
+                .filteredOn(line -> line.matches("lookup,\\d{13},\\d+,1,0,t[01]"))
+                .hasSize(LOOKUPS);
+        int each = EVENTS / WINDOWS;
+        assertThat(lines)
+                .filteredOn(line -> line.endsWith(",0," + each + "," + cluster.url()))
+                .hasSize(WINDOWS);
+        assertThat(lines)
+                .filteredOn(line -> line.endsWith("," + each + ",0," + cluster.url()))
+                .hasSize(WINDOWS);
     }
 
     @Test
