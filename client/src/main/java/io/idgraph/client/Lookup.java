@@ -21,8 +21,9 @@ final class Lookup {
     private final Deadline deadline;
     private final CompletableFuture<Optional<Profile>> result = new CompletableFuture<>();
     private final List<LookupQueue> tried = new ArrayList<>(2);
+    private final List<LookupQueue> unanswered = new ArrayList<>(2);
     private volatile boolean isRepeat;
-    private int unanswered;
+    private volatile boolean wasSlow;
     private Duration pause;
     private @Nullable Future<?> timer;
     private @Nullable IdgraphException lastFailure;
@@ -61,7 +62,7 @@ final class Lookup {
     }
 
     /** Overlapping lookups can return out of order, and a client must never see a tenant go back. */
-    void answered(Optional<Profile> profile, long asOf, @Nullable Long atLeastSent) {
+    void answered(LookupQueue by, Optional<Profile> profile, long asOf, @Nullable Long atLeastSent) {
         if (isOver()) {
             return;
         }
@@ -69,35 +70,36 @@ final class Lookup {
             result.complete(profile);
         } else {
             isRepeat = true;
-            startOver();
+            startOver(by);
         }
     }
 
     /** The node gave up only because this client told it to. */
-    void tenantWasSlow(IdgraphException failure) {
+    void wasSlow(LookupQueue in, IdgraphException failure) {
+        wasSlow = true;
         lookups.tenantWasSlow(tenant);
         synchronized (this) {
-            unanswered--;
+            unanswered.remove(in);
             lastFailure = failure;
         }
         ask(false);
     }
 
-    void failed(IdgraphException failure, @Nullable Long atLeastSent, Duration retryAfter) {
+    void failed(LookupQueue by, IdgraphException failure, @Nullable Long atLeastSent, Duration retryAfter) {
         if (session.dropIfAhead(failure, atLeastSent, options)) {
             isRepeat = false;
-            startOver();
+            startOver(by);
         } else if (!failure.isTemporary() || !lookups.policy().allowsRetries()) {
             result.completeExceptionally(failure);
         } else if (!isOver()) {
-            retry(failure, retryAfter);
+            retry(by, failure, retryAfter);
         }
     }
 
-    private void retry(IdgraphException failure, Duration retryAfter) {
+    private void retry(LookupQueue by, IdgraphException failure, Duration retryAfter) {
         boolean isOverload = failure.status() == 429;
         synchronized (this) {
-            unanswered--;
+            unanswered.remove(by);
             lastFailure = failure;
             if (isOverload && !retryAfter.isZero()) {
                 wakeAfter(retryAfter);
@@ -113,9 +115,9 @@ final class Lookup {
         }
     }
 
-    private void startOver() {
+    private void startOver(LookupQueue by) {
         synchronized (this) {
-            unanswered--;
+            unanswered.remove(by);
             tried.clear();
         }
         ask(false);
@@ -130,35 +132,54 @@ final class Lookup {
             result.completeExceptionally(timedOut());
             return;
         }
-        List<LookupQueue> choices = lookups.queuesFor(tenant, identifier);
+        List<LookupQueue> choices = lookups.queuesFor(tenant, identifier, lane());
         LookupQueue chosen;
         synchronized (this) {
             if (onTimer) {
-                if (unanswered == 0) {
+                if (unanswered.isEmpty()) {
                     tried.clear();
                 }
                 wakeAfter(pause);
                 pause = Collections.min(List.of(pause.multipliedBy(2), PAUSE_MAX));
             }
-            chosen = choose(choices);
+            chosen = choose(choices, onTimer);
             if (chosen == null) {
                 return;
             }
             tried.add(chosen);
-            unanswered++;
+            unanswered.add(chosen);
         }
         chosen.add(this);
     }
 
-    /** A second copy never goes where answers are late already, since under overload it would only add to that. */
-    private @Nullable LookupQueue choose(List<LookupQueue> choices) {
+    /** A slow tenant's default lookups all wait for the same leader. With a position, each has its own fate. */
+    private Lane lane() {
+        if (wasSlow) {
+            return Lane.PATIENT;
+        }
+        if (!lookups.isSlow(tenant)) {
+            return Lane.QUICK;
+        }
+        return asked().atLeast() == null ? Lane.PATIENT : Lane.SUSPECT;
+    }
+
+    /**
+     * An extra copy never goes where answers are late already, since under overload it would only add to that. One that
+     * has come back is always replaced, since the others may be with a node that is dead.
+     */
+    private @Nullable LookupQueue choose(List<LookupQueue> choices, boolean onTimer) {
         choices.removeAll(tried);
+        choices.removeAll(unanswered);
         for (LookupQueue queue : choices) {
             if (!queue.isLate()) {
                 return queue;
             }
         }
-        return unanswered == 0 && !choices.isEmpty() ? choices.get(0) : null;
+        return onTimer && !unanswered.isEmpty()
+                ? null
+                : choices.stream()
+                        .reduce((best, next) -> next.isLessLateThan(best) ? next : best)
+                        .orElse(null);
     }
 
     private synchronized void wakeAfter(Duration delay) {

@@ -39,7 +39,7 @@ final class LookupQueue {
 
     private final Lookups lookups;
     private final URI node;
-    private final boolean patient;
+    private final Lane lane;
     private final Deque<Lookup> waiting = new ArrayDeque<>();
     /** For each request in flight, when it will count as late. */
     private final Deque<Deadline> inFlight = new ArrayDeque<>();
@@ -47,16 +47,24 @@ final class LookupQueue {
     private Deadline nextStart = Deadline.in(Duration.ZERO);
     private boolean startIsTimed;
 
-    /** Unless {@code patient}, it has the node give up on a slow tenant soon, so that the others need not wait. */
-    LookupQueue(Lookups lookups, URI node, boolean patient) {
+    LookupQueue(Lookups lookups, URI node, Lane lane) {
         this.lookups = lookups;
         this.node = node;
-        this.patient = patient;
+        this.lane = lane;
     }
 
     /** It is judged by requests, which outlast lookups that were cancelled or ran out of time. */
     synchronized boolean isLate() {
         return !inFlight.isEmpty() && inFlight.getFirst().hasPassed();
+    }
+
+    /** Whether this queue's oldest request left after the other's, or it has none. */
+    boolean isLessLateThan(LookupQueue other) {
+        return nanosUntilLate() > other.nanosUntilLate();
+    }
+
+    private synchronized long nanosUntilLate() {
+        return inFlight.isEmpty() ? Long.MAX_VALUE : inFlight.getFirst().nanosLeft();
     }
 
     void add(Lookup lookup) {
@@ -83,7 +91,7 @@ final class LookupQueue {
             inFlight.add(late);
         }
         List<Asked> asked = batch.stream().map(Lookup::asked).toList();
-        Request request = RESOLVE.with("timeout", patient ? null : Math.max(1, lateAfter.toMillis()))
+        Request request = RESOLVE.with("timeout", lane == Lane.PATIENT ? null : Math.max(1, lateAfter.toMillis()))
                 .withJson(Map.of("lookups", asked));
         long began = System.nanoTime();
         lookups.send(node, request).thenAccept(answer -> {
@@ -91,7 +99,7 @@ final class LookupQueue {
                 inFlight.remove(late);
             }
             sendIfRoom();
-            if (!patient && answer.failure() == null) {
+            if (lane == Lane.QUICK && answer.failure() == null) {
                 lookups.roundTripTook(System.nanoTime() - began);
             }
             deliver(batch, asked, answer);
@@ -137,7 +145,7 @@ final class LookupQueue {
         try {
             answers = read(answer, batch.size());
         } catch (IdgraphException failure) {
-            batch.forEach(lookup -> lookup.failed(failure, null, answer.retryAfter()));
+            batch.forEach(lookup -> lookup.failed(this, failure, null, answer.retryAfter()));
             return;
         }
         for (int i = 0; i < batch.size(); i++) {
@@ -163,15 +171,16 @@ final class LookupQueue {
     private void deliver(Lookup lookup, Asked asked, @Nullable Found found, @Nullable Long asOf) {
         if (found != null && found.error() != null) {
             IdgraphException failure = IdgraphException.ofPart(found.error(), found.message());
-            if (!patient && failure.blamesNode()) {
-                lookup.tenantWasSlow(failure);
+            if (lane != Lane.PATIENT && failure.blamesNode()) {
+                lookup.wasSlow(this, failure);
             } else {
-                lookup.failed(failure, asked.atLeast(), Duration.ZERO);
+                lookup.failed(this, failure, asked.atLeast(), Duration.ZERO);
             }
         } else if (asOf == null) {
-            lookup.failed(IdgraphException.unreadable(new IOException("no as_of")), null, Duration.ZERO);
+            lookup.failed(this, IdgraphException.unreadable(new IOException("no as_of")), null, Duration.ZERO);
         } else {
             lookup.answered(
+                    this,
                     Optional.ofNullable(found)
                             .map(it -> new Profile(it.profileId(), it.version(), asOf, it.size(), List.of(), null)),
                     asOf,

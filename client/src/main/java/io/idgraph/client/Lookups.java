@@ -9,7 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 
-/** What a client's single lookups share: two queues for each node, and a sense of how long an answer usually takes. */
+/** What a client's single lookups share: a queue for each lane to each node, and a sense of how long an answer usually takes. */
 final class Lookups {
     /** No identifier is this long, and a much longer one could get a shared request refused. */
     static final int SHARED_LENGTH_MAX = 4_096;
@@ -18,13 +18,13 @@ final class Lookups {
     private static final int ROUND_TRIPS_AVERAGED = 16;
     private static final Duration SLOW_TENANT_MEMORY = Duration.ofSeconds(1);
 
-    private record Queues(LookupQueue quick, LookupQueue patient) {}
+    private record Way(URI node, Lane lane) {}
 
     private final Http http;
     private final Router router;
     private final RetryPolicy policy;
     private final Duration hedgeAfter;
-    private final Map<URI, Queues> queues = new ConcurrentHashMap<>();
+    private final Map<Way, LookupQueue> queues = new ConcurrentHashMap<>();
     private final Map<String, Deadline> slowTenants = new ConcurrentHashMap<>();
     private final AtomicLong usualNanos = new AtomicLong();
 
@@ -49,22 +49,25 @@ final class Lookups {
         usualNanos.updateAndGet(usual -> usual + (sample - usual) / ROUND_TRIPS_AVERAGED);
     }
 
-    /** The best first. The last is another way to the first node, for a client that knows only one. */
-    List<LookupQueue> queuesFor(String tenant, String identifier) {
+    /** For a while after a node gave up on one of its lookups. */
+    boolean isSlow(String tenant) {
         Deadline slowUntil = slowTenants.get(tenant);
-        boolean isSlow = slowUntil != null && !slowUntil.hasPassed();
+        return slowUntil != null && !slowUntil.hasPassed();
+    }
+
+    /** The best first. The last is another way to the first node, for a client that knows only one. */
+    List<LookupQueue> queuesFor(String tenant, String identifier, Lane lane) {
         List<URI> nodes = router.nodesFor(tenant, identifier);
         List<LookupQueue> choices = new ArrayList<>();
         for (URI node : nodes) {
-            choices.add(isSlow ? queuesOf(node).patient() : queuesOf(node).quick());
+            choices.add(queueOf(node, lane));
         }
-        if (!isSlow && nodes.size() == 1) {
-            choices.add(queuesOf(nodes.get(0)).patient());
+        if (lane != Lane.PATIENT && nodes.size() == 1) {
+            choices.add(queueOf(nodes.get(0), Lane.PATIENT));
         }
         return choices;
     }
 
-    /** For a while its lookups travel apart from other tenants', and may wait, as for an election. */
     void tenantWasSlow(String tenant) {
         slowTenants.put(tenant, Deadline.in(SLOW_TENANT_MEMORY));
     }
@@ -76,8 +79,7 @@ final class Lookups {
         });
     }
 
-    private Queues queuesOf(URI node) {
-        return queues.computeIfAbsent(
-                node, url -> new Queues(new LookupQueue(this, url, false), new LookupQueue(this, url, true)));
+    private LookupQueue queueOf(URI node, Lane lane) {
+        return queues.computeIfAbsent(new Way(node, lane), unused -> new LookupQueue(this, node, lane));
     }
 }

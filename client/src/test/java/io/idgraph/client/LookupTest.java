@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Semaphore;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -98,6 +99,29 @@ class LookupTest {
                         .tenant("shop")
                         .resolve("cookie:a", LookupOptions.DEFAULT))
                 .isPresent();
+    }
+
+    @Test
+    void lookupsThatWaitHoldUpNoOtherOfTheirTenant() throws InterruptedException {
+        var waiting = new Semaphore(0);
+        first.behaviour = call -> {
+            if (!call.body().contains("cookie:stuck")) {
+                return found(call, 5);
+            }
+            if (call.target().contains("timeout")) {
+                return Reply.ok("{'profiles':[{'error':'unavailable'}]}");
+            }
+            waiting.release();
+            return Reply.never();
+        };
+        Tenant shop = first.client().hedgeAfter(NEVER).timeout(NEVER).build().tenant("shop");
+        LookupOptions any = LookupOptions.DEFAULT.withAtLeast(0);
+        for (int request = 0; request < 2; request++) {
+            shop.resolveAsync("cookie:stuck", any);
+            waiting.acquire();
+        }
+
+        assertThat(shop.resolve("cookie:a", any)).isPresent();
     }
 
     @Test

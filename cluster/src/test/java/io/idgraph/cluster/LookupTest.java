@@ -81,6 +81,33 @@ class LookupTest {
     }
 
     @Test
+    void anUndeliveredEpochHoldsUpOnlyTheIdentifiersThatItAffects() {
+        TenantEntry tenant = cluster.put("shop", 4);
+        linkPeople(tenant);
+        warmUp(tenant);
+        int home = cluster.call("n0", service -> service.describe(tenant)).home();
+        cluster.starve(_ -> true, group -> group != home);
+        Event[] newcomers = IntStream.range(0, 40)
+                .mapToObj(person -> link(2, "login:new" + person))
+                .toArray(Event[]::new);
+        long position = cluster.write("n0", tenant, newcomers).position(newcomers.length - 1);
+
+        for (int person = 0; person < 20; person++) {
+            Resolution found = cluster.world.await(lookUp("n1", tenant, "login:" + person, position), 200);
+            assertThat(found.asOf()).isEqualTo(position);
+            assertThat(found.profiles()).doesNotContainNull();
+        }
+        var affected = IntStream.range(0, newcomers.length)
+                .mapToObj(person -> lookUp("n1", tenant, "login:new" + person, position))
+                .toList();
+        cluster.world.runFor(200);
+        assertThat(affected).anyMatch(lookup -> !lookup.isDone());
+        cluster.world.network().setFilter(_ -> true);
+        affected.forEach(lookup ->
+                assertThat(cluster.world.await(lookup, 5_000).profiles()).doesNotContainNull());
+    }
+
+    @Test
     void oneMessageRenewsAllOfANodesTenantsAndUnreadOnesCostNone() {
         List<TenantEntry> tenants =
                 IntStream.range(0, 5).mapToObj(n -> cluster.put("shop" + n, 4)).toList();

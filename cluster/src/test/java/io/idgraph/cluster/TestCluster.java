@@ -39,6 +39,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** Three whole nodes in a simulated world, with calls that wait for their answer. */
@@ -101,8 +102,12 @@ public final class TestCluster {
 
     /** The node hears nothing more of these groups. */
     void starve(String node, IntPredicate groups) {
+        starve(node::equals, groups);
+    }
+
+    void starve(Predicate<String> starved, IntPredicate groups) {
         world.network()
-                .setFilter(sent -> !sent.to().equals(node)
+                .setFilter(sent -> !starved.test(sent.to())
                         || sent.lane() != Network.Lane.REPLICATION
                         || !groups.test(Envelope.decode(sent.bytes()).group()));
     }

@@ -79,10 +79,14 @@ final class SharedViews {
 
     private void write(Fetch fetch, ByteWriter out) {
         out.zigzag(Publication.placedEpochOf(known));
-        out.optional(fetch.mayBeEarly ? fetch.keys : null, (keys, to) -> {
-            to.varint(keys.size());
-            keys.forEach((long key) -> to.i64(key));
-        });
+        out.optional(fetch.mayBeEarly ? fetch.keys.toLongArray() : null, SharedViews::writeKeys);
+    }
+
+    static void writeKeys(long[] keys, ByteWriter out) {
+        out.varint(keys.length);
+        for (long key : keys) {
+            out.i64(key);
+        }
     }
 
     private Reply read(ByteReader in) {

@@ -170,7 +170,11 @@ final class TenantReader {
 
     private <R> CompletableFuture<R> askHome(Query<R> query, long atLeast, long deadline) {
         Publication known = views.furthest();
-        HomeRouter.Body body = (out, _) -> query.writeTo(out.zigzag(atLeast).zigzag(Publication.placedEpochOf(known)));
+        long[] asked = known == null || atLeast == IdentityService.LATEST ? null : query.identifierKeys(keys);
+        HomeRouter.Body body = (out, _) -> {
+            out.zigzag(atLeast).zigzag(Publication.placedEpochOf(known));
+            query.writeTo(out.optional(asked, SharedViews::writeKeys));
+        };
         return router.call(tenant, Method.READ, body, atLeast, !query.canBeLong(), deadline)
                 .thenCompose(reply -> {
                     boolean isWhole = reply.bool();
@@ -180,7 +184,8 @@ final class TenantReader {
                     }
                     Publication publication = Publication.read(reply, known);
                     views.add(publication);
-                    return askSlices(query, ReadPoint.awaiting(publication), deadline);
+                    Publication forThisRead = asked == null ? publication : Publication.read(reply, publication);
+                    return askSlices(query, ReadPoint.awaiting(forThisRead), deadline);
                 });
     }
 

@@ -71,17 +71,25 @@ public final class HomeReads {
         });
     }
 
-    /** The reply says whether the tenant is whole. If so the result of the query follows, and if not a publication. */
+    /**
+     * The reply says whether the tenant is whole. If so the result of the query follows. If not a publication does,
+     * and for a reader that sent keys, a view that is good only for those.
+     */
     private CompletableFuture<ByteWriter> read(ByteReader in) {
         var address = Address.read(in);
         long atLeast = in.zigzag();
         long placedEpochKnown = in.zigzag();
+        long[] keys = in.optional(HomeReads::readKeys);
         return whenReadable(address, atLeast, (tenant, home) -> {
             var reply = new ByteWriter().bool(home.isWhole());
             if (home.isWhole()) {
                 return answerInPlace(tenant, home, Query.read(in), reply);
             }
-            home.publish(oldestViewFor(home, atLeast)).writeTo(reply, placedEpochKnown);
+            View view = oldestViewFor(home, atLeast);
+            home.publish(view).writeTo(reply, placedEpochKnown);
+            if (keys != null) {
+                home.publish(home.recent().relaxedFor(keys, view)).writeTo(reply, view.placedEpoch());
+            }
             return CompletableFuture.completedFuture(reply);
         });
     }

@@ -5,6 +5,7 @@ import io.idgraph.graph.epoch.WriteSetIndex;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.NavigableMap;
@@ -57,6 +58,23 @@ public final class RecentEpochs {
         return undelivered.isEmpty()
                 ? null
                 : undelivered.getFirst().before().at(undelivered.getLast().endPosition());
+    }
+
+    /**
+     * The given view, which is the present one or an {@link #olderView}, less its need for the epochs just before it
+     * that affect none of these identifiers. So a slice that has no leader to take those epochs can still answer.
+     */
+    public View relaxedFor(long[] identifierKeys, View view) {
+        View relaxed = view;
+        for (Trace trace : traces.reversed()) {
+            if (trace.before().epoch() < view.epoch()) {
+                if (Arrays.stream(identifierKeys).anyMatch(trace.footprint()::mayAffect)) {
+                    break;
+                }
+                relaxed = trace.before().at(view.position());
+            }
+        }
+        return relaxed;
     }
 
     int size() {

@@ -31,7 +31,8 @@ import java.util.stream.IntStream;
 /** One driver of field traffic, from making the tenants to reading back. */
 public final class FieldBench {
     private static final int CALLS_AT_ONCE = 16;
-    private static final int CONNECTIONS_PER_NODE = 128;
+    private static final int WRITE_CONNECTIONS_PER_NODE = 1024;
+    private static final int LOOKUP_CONNECTIONS_PER_NODE = 128;
     private static final Duration PROGRESS_PERIOD = Duration.ofSeconds(10);
 
     /** A spread tenant has this many slices for each node's worth of its traffic, and at least this many. */
@@ -80,8 +81,8 @@ public final class FieldBench {
             router.learn(tenant.name(), info);
         });
         var tally = new Tally();
-        try (AsyncApi forWrites = api.async(CONNECTIONS_PER_NODE);
-                AsyncApi forLookups = api.async(CONNECTIONS_PER_NODE)) {
+        try (AsyncApi forWrites = api.async(WRITE_CONNECTIONS_PER_NODE);
+                AsyncApi forLookups = api.async(LOOKUP_CONNECTIONS_PER_NODE)) {
             var run = new Run(load, traffic, Window.of(schedule), router, positions, tally, waits, violations);
             var lookups = new LookupSender(
                     run, forLookups, load.lookups().way() == FieldLoad.Way.JAVA_CLIENT ? javaClient() : null);
