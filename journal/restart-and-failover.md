@@ -48,7 +48,8 @@ every few seconds.
 ## What holds the loop
 
 We timed each task of the loop by its CPU time, during a backfill on a crowded machine. A checkpoint's steps averaged 1 ms, and a quarter
-took over 1.5 ms, since one step of a scan copied 4,096 records. Steps are now 512 records and half a millisecond. Checkpoint frames, old
+took over 1.5 ms, since one step of a scan copied 4,096 records. Steps are now 512 records and half a millisecond: they average
+0.66 ms, and 91 of 18,331 took over 1.5 ms. A few took 10 ms, and a few steps of applying 20 ms; we did not find out why. Checkpoint frames, old
 entries and blocks of history are read or written on other threads. A replica that is far behind takes the next megabyte of its log only
 when the last has run; before, it filled the node's backlog, and each further entry then ran in one piece.
 
