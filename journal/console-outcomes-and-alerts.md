@@ -29,3 +29,17 @@ signal, but it stays true while a voter is merely silent. The gauges use the ros
 reply, so they cost no message. They freeze when the control group has no leader; `NoLeader` and `Stuck` cover that.
 
 The busiest tenants have no metric, because no label names a tenant.
+
+## Which alerts have met a real fault
+
+Prometheus 2.42 ran the shipped rules once, with their own delays, over four local clusters of three 1 GiB nodes.
+
+| Fault | Fired, and nothing else did |
+|---|---|
+| One node killed | `Unreachable`, `NodeDown`, `ReplicasMissing` |
+| Two killed, with a lookup each second | `NoLeader`, `NotReady`, `Stuck` (`stalled_shard`), `Problem` (`cut_off`), `RequestsFailing` |
+| Graphs filled to 92% of the limit | `MemoryNearlyFull` |
+| A file system of 1 GiB filled to its last 30 MB | `DiskNearlyFull`, `DiskUnwritable` |
+
+`ReplicasBehind` and `InternalError` have fired only on `promtool`'s invented series. The systemd unit has passed
+`systemd-analyze verify`, and has not been run.
