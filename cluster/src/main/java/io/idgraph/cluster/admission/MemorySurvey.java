@@ -11,7 +11,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectAVLTreeMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 
 /**
- * The room that one node has left, for each tenant. A tenant must leave an eighth of its own size free, both of the
+ * The room that one node has left, for each tenant. A tenant must leave an eighth or more of its own size free, both of the
  * node's memory and of its heap. So the largest is refused first, and its neighbours can still grow.
  *
  * @param ofSmall the room of a tenant too small to be listed
@@ -20,6 +20,7 @@ record MemorySurvey(Room ofSmall, Int2ObjectMap<Room> ofLarge) {
     static final MemorySurvey AMPLE = new MemorySurvey(Room.AMPLE, new Int2ObjectAVLTreeMap<>());
 
     private static final int LEAVE_ONE_IN = 8;
+    private static final long LEAVE_BYTES_WANTED = 128 << 20;
     private static final int LARGE_ABOVE_ONE_IN = 128;
     private static final int RESERVE_ONE_IN = 32;
     private static final long RESERVE_BYTES_MIN = 16 << 20;
@@ -43,7 +44,7 @@ record MemorySurvey(Room ofSmall, Int2ObjectMap<Room> ofLarge) {
         for (var tenant : bytes.int2LongEntrySet()) {
             if (tenant.getLongValue() > Math.min(bytesMax, heapBytesMax) / LARGE_ABOVE_ONE_IN) {
                 var own = new Use(tenant.getLongValue(), heapBytesOf(tenant.getIntKey(), shards));
-                long room = Math.min(free - own.cost() / LEAVE_ONE_IN, heapFree - own.heapBytes / LEAVE_ONE_IN);
+                long room = Math.min(free - toLeave(own.cost()), heapFree - toLeave(own.heapBytes));
                 large.put(tenant.getIntKey(), withReserve(room, reserve));
             }
         }
@@ -77,6 +78,11 @@ record MemorySurvey(Room ofSmall, Int2ObjectMap<Room> ofLarge) {
 
     long leastForLinks() {
         return ofLarge.values().stream().reduce(ofSmall, Room::least).forLinks();
+    }
+
+    /** On a small node an eighth would be less than the writes under way can take. */
+    private static long toLeave(long ownBytes) {
+        return Math.clamp(LEAVE_BYTES_WANTED, ownBytes / LEAVE_ONE_IN, 2 * ownBytes / LEAVE_ONE_IN);
     }
 
     private static Room withReserve(long room, long reserve) {

@@ -1,5 +1,7 @@
 package io.idgraph.testkit.storms;
 
+import java.util.SortedMap;
+import java.util.TreeMap;
 import io.idgraph.testkit.http.Api;
 import io.idgraph.testkit.http.Connection;
 import io.idgraph.testkit.http.Request;
@@ -27,6 +29,12 @@ final class Crowd {
 
     Crowd(Api api) {
         this.api = api;
+    }
+
+    SortedMap<Integer, Long> statuses() {
+        var counts = new TreeMap<Integer, Long>();
+        statuses.forEach((status, count) -> counts.put(status, count.sum()));
+        return counts;
     }
 
     long answers(IntPredicate status) {

@@ -27,7 +27,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 
 /**
- * One tenant makes the worst legal requests, with each kind of key, and ignores every refusal. It may get 413 and 429.
+ * One tenant makes the worst legal requests, with each kind of key, and ignores every refusal. It may get 413 and 429,
+ * and 410 for history that its own writes have pushed out.
  * Its neighbours and the probes must get no error at all.
  */
 final class Greed {
@@ -35,7 +36,7 @@ final class Greed {
     private static final int GIANT_MAX = 250_000;
     private static final int LONGEST_LINKS_PER_REQUEST = 7_000;
     private static final int DEMANDS_AT_ONCE = 4;
-    private static final Set<Integer> ALLOWED = Set.of(200, 413, 429);
+    private static final Set<Integer> ALLOWED = Set.of(200, 410, 413, 429);
     private static final Duration PROBE_PERIOD = Duration.ofMillis(100);
 
     private final Scene scene;
@@ -77,12 +78,11 @@ final class Greed {
         act("together", () -> together(List.of(reads, crowds, writes)));
 
         scene.report(Figure.atLeast("answered", crowd.answers(status -> status == Response.OK), 1));
-        scene.report(Figure.of("refused", crowd.answers(status -> status != Response.OK && ALLOWED.contains(status))));
-        scene.report(Figure.of("unavailable", crowd.answers(status -> status == Response.UNAVAILABLE)));
         scene.report(Figure.atMost(
                 "other_answers",
                 crowd.answers(status -> !ALLOWED.contains(status) && status != Response.UNAVAILABLE),
                 0));
+        crowd.statuses().forEach((status, count) -> scene.report(Figure.of("status_" + status, count)));
         scene.report(Figure.atMost("failed_probes", failedProbes.get(), 0));
     }
 
