@@ -20,6 +20,8 @@ An event of 16 identifiers has 120 pairs, and a held or retracted pair stores bo
 `Capacity` had subtracted a figure that already held the heap, so large profiles counted as nothing. It also let unlinks use 85%
 whoever sent them, and knew of a crowding tenant only on its home's leader. Now every tenant must leave an eighth of its own size free, on every replica.
 "No more than it leaves free", the rule for requests in flight, would have cost a lone tenant half its cluster. The eighth costs it 11%, where it was 6%.
+On 1 GiB nodes an eighth is only 55 MB, and in two of thirteen runs of the storm, neighbours were turned away in its last part. We did not
+catch the message, and took it for want of room: a tenant now leaves up to a quarter, to reach 128 MiB.
 On 4 GiB nodes, links that would build 40 profiles of 250,000 are now refused during the 13th to 15th, with the nodes at 1.4 GiB.
 
 ## Answers
@@ -64,10 +66,16 @@ What the neighbours still feel is the collector. Large bodies and replies outliv
 G1's shorter pauses did not help, and that machine was too noisy to say why. Sampling the loop whenever it had used 12 ms without polling found 2 s in
 all on three nodes, much of it their start. The longest step after that was 76 ms, in an epoch.
 
+On quiet cores the goal of 100 ms is still missed in three parts of four; `docs/storms.md` has the figures. A node there made about ten full collections in a
+run, the longest of 160 to 260 ms. Next would be bodies and replies in pooled memory off the heap.
+
 ## Overload from all tenants
 
 On three nodes of one core each, on that machine, field traffic saved 103,000 events a second when offered 120,000, and 105,000 when offered 240,000. But the lookups' p99 went
 from 17 ms to 190–290, some of it the driver's own lateness. Each gateway lets a key have 16 MiB of bodies under way, and every young collection copied what they had become, for 25 to 58 ms.
+
+Three quiet runs, with three nodes on three cores, said the same. The best rates were 169,000, 189,000 and 195,000. Offered 400,000, they saved 63%, 83% and 97% of that, with a
+lookup p99 of 900, 356 and 304 ms. The driver itself was 900, 262 and 250 ms late, so these are upper bounds.
 
 A window that shrinks when requests are slow would shorten that. It is not built: in a request of 700 tenants one slow tenant makes every request slow, and the window would then refuse
 the other 699. It needs a sign that tells a slow cluster from a slow tenant, such as the median tenant's wait.

@@ -80,7 +80,11 @@ public final class Api implements Application {
             return CompletableFuture.completedFuture(
                     admit(match.route(), new Call(request, match.parameters(), null, null)));
         }
-        return authenticator.identify(key, request).thenApply(caller -> admit(match, request, caller));
+        CompletableFuture<Caller> caller = authenticator.identify(key, request);
+        if (!caller.isDone() && access != Access.SEGMENT) {
+            caller = request.within(new Call(request, match.parameters(), null, null).timeoutMillis(), caller);
+        }
+        return caller.thenApply(identified -> admit(match, request, identified));
     }
 
     @Override
@@ -142,14 +146,14 @@ public final class Api implements Application {
                 hasKey,
                 hasKey ? route.kind().work : Work.OTHER,
                 maxBodyBytes,
-                () -> serve(route, call, account));
+                () -> serve(route, call));
     }
 
-    private CompletableFuture<Response> serve(Route route, Call call, String account) {
+    private CompletableFuture<Response> serve(Route route, Call call) {
         Route.Handler handler = route.handler();
         return switch (route.kind()) {
-            case LOOKUP -> readShares.lookup(call.request(), account, () -> handler.serve(call));
-            case READ -> readShares.read(call.request(), account, () -> handler.serve(call));
+            case LOOKUP -> readShares.lookup(call, () -> handler.serve(call));
+            case READ -> readShares.read(call, () -> handler.serve(call));
             case PROBE, EVENTS, OTHER -> handler.serve(call);
         };
     }

@@ -63,9 +63,7 @@ record FeedCalls(Tenants tenants, ReadShares shares) {
     private CompletableFuture<HistoryPage<Change>> poll(Call call, long after, int limit, long seen, long waitMillis) {
         IdentityService service = tenants.service();
         return shares.step(
-                        call.request(),
-                        call.tenant(),
-                        () -> tenants.onLoop(call, waitMillis, tenant -> service.changes(tenant, after, limit)))
+                        call, () -> tenants.onLoop(call, waitMillis, tenant -> service.changes(tenant, after, limit)))
                 .thenCompose(page -> {
                     long left = waitMillis - call.request().ageMillis();
                     if (!page.isEmpty() || left <= 0) {

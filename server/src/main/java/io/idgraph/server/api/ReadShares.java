@@ -30,18 +30,18 @@ final class ReadShares {
     private final Turns lookups = turns(LOOKUPS_MAX);
     private final Turns otherReads = turns(OTHER_READS_MAX);
 
-    CompletableFuture<Response> lookup(Request request, String account, Supplier<CompletableFuture<Response>> read) {
-        int weight = 1 + request.body().length() / BODY_BYTES_PER_LOOKUP;
-        return ifRoom(request, inTurn(lookups, weight, request, account, read));
+    CompletableFuture<Response> lookup(Call call, Supplier<CompletableFuture<Response>> read) {
+        int weight = 1 + call.request().body().length() / BODY_BYTES_PER_LOOKUP;
+        return ifRoom(call.request(), inTurn(lookups, weight, call, read));
     }
 
-    CompletableFuture<Response> read(Request request, String account, Supplier<CompletableFuture<Response>> read) {
-        return ifRoom(request, step(request, account, read));
+    CompletableFuture<Response> read(Call call, Supplier<CompletableFuture<Response>> read) {
+        return ifRoom(call.request(), step(call, read));
     }
 
     /** One of several steps of a read that waits in between. */
-    <T> CompletableFuture<T> step(Request request, String account, Supplier<CompletableFuture<T>> read) {
-        return inTurn(otherReads, 1, request, account, read);
+    <T> CompletableFuture<T> step(Call call, Supplier<CompletableFuture<T>> read) {
+        return inTurn(otherReads, 1, call, read);
     }
 
     /** The same answer, or a 429. */
@@ -57,38 +57,57 @@ final class ReadShares {
     }
 
     private static <T> CompletableFuture<T> inTurn(
-            Turns turns, int weight, Request request, String account, Supplier<CompletableFuture<T>> read) {
-        CompletableFuture<T> first = once(turns, weight, request, account, read);
+            Turns turns, int weight, Call call, Supplier<CompletableFuture<T>> read) {
+        CompletableFuture<T> first = once(turns, weight, call, read);
         return first.state() == Future.State.SUCCESS
                 ? first
-                : persist(first, request, request.ageMillis(), () -> once(turns, weight, request, account, read));
+                : persist(first, call, call.request().ageMillis(), () -> once(turns, weight, call, read));
     }
 
     private static <T> CompletableFuture<T> once(
-            Turns turns, int weight, Request request, String account, Supplier<CompletableFuture<T>> read) {
-        if (!turns.isFree(account)) {
-            return request.onOwnThread(turns.await(account, weight))
+            Turns turns, int weight, Call call, Supplier<CompletableFuture<T>> read) {
+        if (!turns.isFree(call.account())) {
+            return awaitTurn(turns, weight, call)
                     .thenCompose(turn -> Futures.attempt(read).whenComplete((_, _) -> turns.end(turn)));
         }
         CompletableFuture<T> result = Futures.attempt(read);
         if (result.isDone()) {
             return result;
         }
-        Turns.Turn turn = turns.begin(account, weight);
+        Turns.Turn turn = turns.begin(call.account(), weight);
         return result.whenComplete((_, _) -> turns.end(turn));
     }
 
+    private static CompletableFuture<Turns.Turn> awaitTurn(Turns turns, int weight, Call call) {
+        long limitMillis = limitMillis(call);
+        CompletableFuture<Turns.Turn> granted = turns.await(call.account(), weight);
+        CompletableFuture<Turns.Turn> own = call.request().onOwnThread(granted);
+        return limitMillis == Long.MAX_VALUE
+                ? own
+                : call.request().within(limitMillis, own).whenComplete((_, late) -> {
+                    if (late != null) {
+                        var _ = granted.thenAccept(turns::end);
+                    }
+                });
+    }
+
     private static <T> CompletableFuture<T> persist(
-            CompletableFuture<T> last, Request request, long startMillis, Supplier<CompletableFuture<T>> again) {
+            CompletableFuture<T> last, Call call, long startMillis, Supplier<CompletableFuture<T>> again) {
         return last.exceptionallyCompose(thrown -> {
-            long spent = request.ageMillis() - startMillis;
-            if (!wasPutOff(thrown) || spent > Turns.WAIT_MILLIS_MAX) {
+            long age = call.request().ageMillis();
+            long pause = Math.clamp((age - startMillis) / 2, PAUSE_MILLIS_MIN, PAUSE_MILLIS_MAX);
+            if (!wasPutOff(thrown) || age - startMillis > Turns.WAIT_MILLIS_MAX || age + pause > limitMillis(call)) {
                 return last;
             }
-            long pause = Math.clamp(spent / 2, PAUSE_MILLIS_MIN, PAUSE_MILLIS_MAX);
-            return request.sleep(ThreadLocalRandom.current().nextLong(pause / 2, pause))
-                    .thenCompose(_ -> persist(again.get(), request, startMillis, again));
+            return call.request()
+                    .sleep(ThreadLocalRandom.current().nextLong(pause / 2, pause))
+                    .thenCompose(_ -> persist(again.get(), call, startMillis, again));
         });
+    }
+
+    /** Without a {@code timeout} the waits here end by themselves, and a long poll may be of any age. */
+    private static long limitMillis(Call call) {
+        return call.text("timeout") == null ? Long.MAX_VALUE : call.timeoutMillis();
     }
 
     private static boolean wasPutOff(Throwable thrown) {

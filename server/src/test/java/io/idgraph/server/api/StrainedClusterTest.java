@@ -151,6 +151,14 @@ class StrainedClusterTest {
     }
 
     @Test
+    void aCallsOwnTimeoutEndsTheWaitForItsKey() {
+        returns.put("key", new CompletableFuture<KeyEntry>());
+        new TestClient(url, "idg_" + "0".repeat(48))
+                .get("/v1/tenants/t/resolve?identifier=a:b&timeout=50")
+                .fails(503, "unavailable");
+    }
+
+    @Test
     void findingTheKeyCountsTowardsTheTimeLimit() {
         String key = "idg_" + "0".repeat(48);
         var entry = new KeyEntry(KeyHash.of(key), "t", KeyScope.ADMIN, 0, "");

@@ -1,7 +1,5 @@
 package io.idgraph.testkit.storms;
 
-import java.util.SortedMap;
-import java.util.TreeMap;
 import io.idgraph.testkit.http.Api;
 import io.idgraph.testkit.http.Connection;
 import io.idgraph.testkit.http.Request;
@@ -11,6 +9,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executors;
