@@ -92,6 +92,7 @@ public final class Control {
         peers = new PeerWatch(platform, calls, copy, link, clock);
         readiness = new Readiness(loop, heartbeats, peers, clock);
         problems.addSource(clock::problems);
+        problems.addSource(() -> coordinator == null ? List.of() : coordinator.problems());
         problems.addSource(readiness::problems);
         calls.serve(Method.CONTROL, this::answer);
     }

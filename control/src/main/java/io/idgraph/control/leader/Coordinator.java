@@ -13,6 +13,7 @@ import io.idgraph.control.placement.Observations;
 import io.idgraph.control.placement.Plan;
 import io.idgraph.control.placement.Planner;
 import io.idgraph.platform.Loop;
+import io.idgraph.platform.Problem;
 import io.idgraph.replication.Group;
 import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.Futures;
@@ -53,6 +54,7 @@ public final class Coordinator {
     private boolean hurried;
     private boolean stopped;
     private long nextBalance;
+    private List<Problem> problems = List.of();
     private int requests;
     private Roster roster = Roster.NONE;
     private long nextRoster = Long.MIN_VALUE;
@@ -71,6 +73,10 @@ public final class Coordinator {
 
     public boolean isLeading() {
         return !stopped && group.isLeader();
+    }
+
+    public List<Problem> problems() {
+        return isLeading() ? problems : List.of();
     }
 
     void stop() {
@@ -190,6 +196,7 @@ public final class Coordinator {
     private List<Change> balance(Observations outline, long now) {
         nextBalance = now + settings.balanceMillis();
         handovers.clear();
+        problems = Planner.problems(catalog, outline, settings);
         boolean measuresEffort = loop.cpuNanos() > 0;
         if (measuresEffort && balances.standsFor(catalog.version(), outline, now) && balances.standsForLoads(outline)) {
             return List.of();

@@ -3,6 +3,7 @@ package io.idgraph.control.placement;
 import io.idgraph.control.api.ControlSettings;
 import io.idgraph.control.catalog.Catalog;
 import io.idgraph.control.catalog.Change;
+import io.idgraph.platform.Problem;
 import java.util.List;
 
 /**
@@ -25,6 +26,13 @@ public final class Planner {
             layout.cells.values().forEach(cell -> new TenantPlacement(layout, cell).meetPartitions());
         }
         return layout.changes;
+    }
+
+    /** The repairs that wait for an operator. */
+    public static List<Problem> problems(Catalog catalog, Observations seen, ControlSettings settings) {
+        boolean anyLeaving = catalog.nodes().stream()
+                .anyMatch(node -> !node.isRetired() && (!node.isActive() || seen.healthOf(node.id()) == Health.GONE));
+        return anyLeaving ? new ReplicaRepair(new Layout(catalog, seen, settings)).shortages() : List.of();
     }
 
     /** If nothing needs repair, what follows from sizes and loads. */

@@ -3,6 +3,8 @@ package io.idgraph.control.placement;
 import io.idgraph.control.catalog.Change;
 import io.idgraph.control.catalog.NodeEntry.Standing;
 import io.idgraph.control.catalog.ShardEntry;
+import io.idgraph.platform.Problem;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -26,6 +28,24 @@ final class ReplicaRepair {
         open.forEach(this::separateZones);
         open.forEach(this::returnToCell);
         retireEmptyNodes(open);
+    }
+
+    List<Problem> shortages() {
+        List<Problem> problems = new ArrayList<>();
+        for (Host host : layout.hosts.stream().filter(host -> !host.isMember()).toList()) {
+            List<Integer> stuck = host.shards.stream()
+                    .filter(shard -> shard.takesTenants()
+                            && withRoomFor(shard, layout.availableHosts).isEmpty())
+                    .map(PlannedShard::id)
+                    .toList();
+            if (!stuck.isEmpty()) {
+                problems.add(new Problem(
+                        "no_room",
+                        "%s is %s, and no other node has room for its replicas of the shards %s. Add a node"
+                                .formatted(host.id(), host.entry.isActive() ? "gone" : "draining", stuck)));
+            }
+        }
+        return problems;
     }
 
     /** A move cannot end if its target has gone silent, nor if it would drop a live replica and keep a silent one. */

@@ -110,9 +110,14 @@ class PlannerTest {
                 .forEach(tenant -> cluster.tenantBytes.put(tenant.entry().name(), 0.8 * GIB));
         cluster.health.put("n0", Health.GONE);
         assertThat(cluster.repair()).isEmpty();
+        assertThat(Planner.problems(cluster.catalog, cluster.observe(), cluster.settings)
+                        .toString())
+                .contains("n0 is gone", "Add a node");
 
         cluster.addNodes(1, 1).settle();
         assertThat(cluster.bytesByNode()).doesNotContainKey("n0");
+        assertThat(Planner.problems(cluster.catalog, cluster.observe(), cluster.settings))
+                .isEmpty();
     }
 
     @Test
