@@ -47,3 +47,12 @@ still reorder a link and an unlink, and a reading may be 250 ms out.
 Requiring a control leader, all peers or all local replicas would each let one dead machine stop a rollout. A node is ready if it hears
 from anybody, and reaches some leader. Hearing is counted from all messages and not from pings, which would queue behind large appends on a
 busy node and make it refuse everything. The price is that a node alone is not ready, so an orchestrator must not start nodes one by one.
+
+## Stopping
+
+A stopping node keeps each open connection until it has answered on it once more, with `Connection: close`. Closing idle ones would be quicker, but races
+with the client's next request. The price is that a client with a large pool draws the stop out, to about 8 seconds in our runs.
+
+In simulated time a rolling restart raises the longest wait from 7 ms to 63. Two runs of `RollingRestartBenchmark` on three real nodes had no error in about
+200,000 requests each. Their waits settle nothing, since the machine's 32 cores had a load of 35 to 90: the longest write took 207 and 489 ms when calm, and 1.5 and
+1.6 s during the restarts. We suspect the new process's cold code, and have not shown it.
