@@ -1,6 +1,7 @@
 import assert from "node:assert/strict";
 import { writeFile } from "node:fs/promises";
 import { join } from "node:path";
+import { Readable } from "node:stream";
 import type { TestContext } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import type { LogEntry, PolicyChange } from "./api.js";
@@ -213,7 +214,7 @@ export class Trial {
     const findings = verdict.findings.map(({ topic, text }) => `${topic} ${text}\n`);
     await writeFile(join(this.nodes.directory, "findings.txt"), findings);
     for (const { tenant, log, exchanges } of histories) {
-      const lines = [...log, ...exchanges].map((line) => `${JSON.stringify(line)}\n`);
+      const lines = Readable.from([...log, ...exchanges]).map((line) => `${JSON.stringify(line)}\n`);
       await writeFile(join(this.nodes.directory, `${tenant}.jsonl`), lines);
     }
     const origin = new Date(performance.timeOrigin).toISOString();
