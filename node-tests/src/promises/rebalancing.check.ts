@@ -21,7 +21,7 @@ async function nextMove(nodes: Nodes): Promise<void> {
   await sleep(below(700));
 }
 
-test("five to seven small nodes through faults while they rebalance", async (context) => {
+test("five to eight small nodes through faults while they rebalance", async (context) => {
   const nodes = await Nodes.start(1, 5, ["--memory=128m", "--rebuild-after=15"]);
   const trial = await Trial.begin(context, nodes, 100);
   const { home: crowded } = await nodes.ask<TenantInfo>("/v1/tenants/ballast", { method: "PUT", body: {} });
@@ -60,8 +60,9 @@ test("five to seven small nodes through faults while they rebalance", async (con
   await trial.step("write checkpoints", async () =>
     forceCheckpoints(nodes, await tenantOn(nodes, (await nodes.tenant(giant)).home, "spare")),
   );
-  await trial.step("add two nodes and kill all", async () => {
-    await nodes.up(7);
+  // A drain waits for room, and by then the data needs seven of these nodes.
+  await trial.step("add three nodes and kill all", async () => {
+    await nodes.up(8);
     await restart(nodes, nodes.all());
   });
   await trial.step("wipe a leader", async () => loseDisk(nodes, await nodes.leaderOf(giant), "empty"));

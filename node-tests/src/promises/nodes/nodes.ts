@@ -10,6 +10,7 @@ import { below, times } from "../random.js";
 import { Ports } from "./ports.js";
 
 const LAUNCHER = fileURLToPath(new URL("../../../../idgraph", import.meta.url));
+const COMMAND_TIMEOUT_MS = 240_000;
 
 export interface Exit {
   code: number;
@@ -22,7 +23,7 @@ export function idgraph(args: string[], variables: Record<string, string> = {}):
   const inherited = Object.entries(process.env).filter(([name]) => !/^IDGRAPH_(URL|KEY|DIR|TENANT|CA)/.test(name));
   const env = { ...Object.fromEntries(inherited), ...variables };
   return new Promise((resolve) => {
-    execFile(LAUNCHER, args, { env }, (error, stdout, stderr) =>
+    execFile(LAUNCHER, args, { env, timeout: COMMAND_TIMEOUT_MS }, (error, stdout, stderr) =>
       resolve({ code: error ? Number(error.code ?? -1) : 0, stdout, stderr }),
     );
   });
