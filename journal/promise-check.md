@@ -184,3 +184,71 @@ Afterwards `./idgraph simulate planted` caught 14 of its 14 bugs at the same com
 
 The check's clients use only the cluster's admin key under faults. It puts back one backup at a time, always of a stopped
 cluster, and accepts a loss only where a spread tenant's shards agree.
+
+## Release 0.3.0
+
+The check knew one tenant a request, the cluster's admin key, and lookups with members. Nearly every new path lay outside
+that. It was extended from the documents; the product's source was not read, but for stack samples of one failure. The model's
+new rules (hashes, `unconfirmed`) are the exception: their author wrote them, and they were then read against the rules' text.
+
+| New | How it is judged |
+|---|---|
+| `POST /v1/events`, `POST /v1/resolve` | Each call is recorded once for each tenant, with that tenant's part of the answer, so all the old verdicts apply |
+| `retry` | An `overloaded` event counts as never sent. Whatever the answer, a batch's events must first enter the log in order and as a prefix |
+| Lookups without members | Routed and not, for a position just acknowledged, an old one, or one ahead. A 409 is wrong for any position that somebody had been told of |
+| Keys, `timeout` | Calls use keys for every tenant at random, and a tenth have from 1 ms to 1.5 s |
+| Rolling restarts; one tenant's trouble | The verdict `serving` |
+| The disk rule | The part `disks`. Its snapshot is of the moment when the third node left, which 0.2.0 could not detect |
+| The beat | The part `field`, which strikes only once every node has saved 8,000 batches in a second. The beat itself cannot be seen from outside |
+
+`field` saves about 3 million events. That is too many for the model, at about half a millisecond each, so ten
+tenants are modelled and 300 are *tallied*: each event is numbered and sent once, and its answer is held against the log.
+
+Three planted bugs were built into real nodes together, and the first two steps of `disks` showed each:
+
+| Bug | Seen as |
+|---|---|
+| A rebooted replica does not save that it is unproven | It answered without its witness; 335 findings under Saved |
+| Only moved members get new copies | Old sizes and versions under Prefix, before the loss |
+| `as_of` leaves out `at_least` | An answer as of 29 to a lookup for at least 87 |
+
+### Findings
+
+No run on the unaltered system lost an acknowledged event or gave a wrong profile.
+
+| Finding | Outcome |
+|---|---|
+| After all nodes restarted under field traffic, none finished reading 80 MB of log in 190 seconds. Each tenant of each waiting request retried by itself, and that filled the loops until the load stopped | Fixed. The step then took 24 seconds |
+| Through a node that did not lead the home, 15 of 20 lookups beyond the end of a spread tenant's log waited out their time and gave 503, not 409 | Fixed |
+| `timeout` did not cover the wait for a key. Just after a restart, a call with 2 ms was answered after 4.3 seconds | Fixed, and now a statement |
+| Requests that reached a node in its first 1.3 seconds, under field traffic and at a machine load of 55, took up to 8.7 seconds | A [stated limit](../docs/guarantees.md#explicit). `timing` fails on it, and stayed as strict |
+| A drain that waits for room is not listed among the problems | No promise was broken. It is now listed |
+
+### Where the check was wrong
+
+Four of these changed the workload, and none changed an assertion about an answer.
+
+| Failure | Cause | Change |
+|---|---|---|
+| 410 from `log` after a restore | That is the new rule | It is now required for a lost position, and allowed only for one that is not in the log |
+| No new tenant landed on the wanted shard | New tenants now avoid busy shards | Spare tenants are made before the load |
+| The filler that forces checkpoints got 429 for 90 seconds | A nearly full node now weighs a request by its pairs. Smaller requests did not help | The filler has no pairs, and as many bytes |
+| One of two homes never moved | The new mixed writes made the ballast grow a third faster, so it was spread before its shard had shed both | Its pace is what it was |
+| A drain waited for ever | The data, now with lookup tables, filled the six nodes that were left to 70% | The cluster grows to eight nodes, not seven |
+| An admin key for every tenant got 404 for creating one, where 403 was expected | The manual says only that it may not | Either will do, if no tenant is made |
+
+### Tests that were changed in this release
+
+Every changed or deleted test was read against its earlier form. Most follow a changed rule or a removed mechanism. These were weaker:
+
+| Test | Weaker in that | Outcome |
+|---|---|---|
+| `ReplayTest` | It pinned only the first edition's bytes | It pins both |
+| `HttpListenerTest` | A hang-up was only a reset | It tries both kinds |
+| `IdgraphClientTest` | It passed if routes were never asked for, and tried no refusal | Both are asserted |
+| `ArchitectureTest` | All of `testkit` could use the Java client | Only the benchmark may |
+| The check's `judge/repair` and `statements/identifiers` | A login's hub rate, and values that links now leave out, went unchecked | Each has a statement |
+| `MemoryBudgetTest` | 92 bytes an identifier, not 85 | Stays: [seen times](seen-times.md) take the room, though nothing reads them yet |
+| `FailingDiskTest` | A proposal that no follower can store now waits, where it had to fail | Stays: the leader goes on serving reads, and the request has its own time limit |
+| The `kiosk` and `placeholder` storms | They run with `confirm_emails` off, so not under the default policy | Stays: their shoppers confirm nothing, and they expect everyone to end up whole |
+| `SharedValuesTest`, deleted | `import` no longer looks for a filler that recurs in a column that it reads | Stays: it now reads only known or named columns |
