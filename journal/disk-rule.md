@@ -21,9 +21,9 @@ together stop a shard until an operator vouches. We preferred a stop that says w
 
 | Instead | Why not |
 |---|---|
-| Let a running leader vouch | It may have been deposed without knowing. The simulator catches this at seed 56 |
-| Keep "unproven" in memory | The waiting run writes a note, which proves the next. Seed 23 |
-| Vote after two seconds without progress, as 0.2.0 did | The holder of the best log may just have paused. Seed 9 |
+| Let a running leader vouch | It may have been deposed without knowing. The simulator caught this within 104 seeds |
+| Keep "unproven" in memory | The waiting run writes a note, which proves the next. Caught within 127 |
+| Vote after two seconds without progress, as 0.2.0 did | The holder of the best log may just have paused. Caught within 657 |
 | Run Raft while catching up, and store a floor, as 0.2.0 did | An acknowledgment then counts, and a stored floor can name a log that no longer exists. Copying before Raft starts needs neither |
 | Remove a long-silent voter, to shorten the stops | Not built. Two voters are worse at surviving everything else |
 | Declare several restored snapshots with a call to the running cluster | By then it has served, and given IDs out again. `mark-restored` acts on the stopped node, by deleting the file that tells a directory from its copy |
