@@ -1,12 +1,19 @@
 package io.idgraph.server.http;
 
+import io.idgraph.platform.InternalErrors;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.handler.codec.ByteToMessageDecoder;
+import io.netty.handler.codec.DecoderException;
+import java.io.IOException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** What a client has sent and its connection has not yet used. */
 final class ConnectionInput {
+    private static final Logger LOG = LoggerFactory.getLogger(ConnectionInput.class);
+
     private final Channel channel;
     private ByteBuf bytes = Unpooled.EMPTY_BUFFER;
     private boolean paused;
@@ -15,6 +22,16 @@ final class ConnectionInput {
 
     ConnectionInput(Channel channel) {
         this.channel = channel;
+    }
+
+    /** A broken socket or bad TLS is the client's doing, and anything else is ours. */
+    static void report(Throwable cause) {
+        if (cause instanceof IOException || cause instanceof DecoderException) {
+            // The message is left out: a TLS error may quote what the client sent.
+            LOG.debug("Closing a client's connection after {}", cause.getClass().getName());
+        } else {
+            InternalErrors.report(cause);
+        }
     }
 
     ByteBuf bytes() {

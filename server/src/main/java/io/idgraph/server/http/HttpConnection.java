@@ -13,21 +13,16 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.channel.socket.ChannelInputShutdownReadComplete;
 import io.netty.channel.socket.DuplexChannel;
-import io.netty.handler.codec.DecoderException;
-import java.io.IOException;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * One client's requests, served strictly one after another, so pipelined events are saved and answered in order. A
  * request that need not wait for anything is answered within the read that brought it.
  */
 final class HttpConnection extends ChannelInboundHandlerAdapter implements ResponseWriter.Progress {
-    private static final Logger LOG = LoggerFactory.getLogger(HttpConnection.class);
     private static final long QUEUED_NANOS_MAX = 2_000_000_000;
 
     private enum State {
@@ -110,12 +105,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Respo
 
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-        if (cause instanceof IOException || cause instanceof DecoderException) {
-            // The message is left out: a TLS error may quote what the client sent.
-            LOG.debug("Closing a client's connection after {}", cause.getClass().getName());
-        } else {
-            InternalErrors.report(cause);
-        }
+        ConnectionInput.report(cause);
         channel.close();
     }
 
