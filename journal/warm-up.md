@@ -40,3 +40,39 @@ times Valkey. The second pass does 111,000 to 116,000.
 
 - That a few large methods, compiled again and again, were the cost. It is many small ones.
 - That code which runs once a request could stay unoptimised. Compiling it pays back within about two passes.
+
+## Again, on field traffic
+
+On small machines the compiler matters more than on a large one. It competes with the loop for two cores, and a cold cluster
+that is given its full rate at once refuses events for 15 to 25 seconds, always at the largest tenants' homes.
+
+Three clusters of six two-core machines each ran every variant on new nodes, in different orders, at 75,000 events a second.
+*Cold* is the first 12 seconds after a backfill, and *warm* is seconds 37 to 57. Figures are µs of node CPU an event, for each cluster.
+The driver was cold too, so the cold runs' waits mean nothing and are left out.
+
+| Variant | Cold | Warm | Warm lookup p99, ms | Kept |
+|---|---|---|---|---|
+| The options of 0.2.0, with an AOT cache | 74, 57, 58 | 45, 37, 39 | 23, 13, 21 | Yes |
+| No AOT cache | 83, 74, 80 | 44, 36, 40 | 35, 13, 20 | |
+| The JVM's own inlining and thresholds | 100, 90, 95 | 39, 35, 40 | 17, 11, 38 | No |
+| No huge pages for the heap and no compact headers, which also rules the cache out | 94, 79, 80 | 43, 38, 39 | 30, 16, 17 | Huge pages were dropped. Compact headers stay, to save heap |
+| `MaxTenuringThreshold` 1, and the heap touched at the start | 68, 61, 62 | 43, 36, 38 | 26, 15, 9 | No: within the noise |
+| G1, with a goal of 5 ms | 79, 68, 66 | 49, 42, 45 | 30, 16, 17 | No |
+| ZGC, without a cache | none, 96, 116 | 46, 44, 46 | 26, 29, 48 | No |
+| Shenandoah, without a cache | 117, 106, 107 | 48, 43, 46 | 21, 14, 63 | No |
+
+Three of the runs with ZGC and Shenandoah had their backfill cut off by a time limit, which the check of the answers reported.
+
+- **The AOT cache is in the archive.** It saves 11 to 28% while cold and nothing later. It holds classes and profiles but no
+  code, so the compiler has all its work still to do. It does not make a node fast within seconds.
+- **A checkout's build does not make it.** Training takes 100 CPU-seconds, and would be paid after every edit. `idgraph train` does it on request.
+- **JDK 25.0.3 does not check a cache against the jars.** With a jar touched and `-XX:AOTMode=on` it still loaded the cached classes,
+  so an upgrade in place could run old code. The launcher therefore names the cache by a checksum of the jars.
+- **The JVM's own inlining** is the best of these when warm: on 18 machines it gave 30.5 µs at 270,000 events a second, where other runs
+  had 31 to 34. But the compiler then took 46% of all CPU in the first half minute at that rate, and events failed. Limits halfway
+  between, with the compiler's thread at a low priority, showed no gain in one run.
+- **Young pauses** are 10 to 30 ms every two seconds, which is about the 1% that decides the lookups' p99. We guessed that a concurrent
+  collector would win for that reason. Its threads and barriers cost as much wait as the pauses did. A young generation of 24 MiB still
+  paused for 5 ms, and one of 900 MiB gave a p99 of 10.8 ms beside 9.9 and 12.3, in single runs.
+
+Not timed by themselves: `Tier4InvocationThreshold`, `CICompilerCount`, and the options that bound memory.
