@@ -150,7 +150,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Respo
         if (input.bytes().isReadable() || input.isHalfClosed()) {
             flush.run();
         } else {
-            worker.flushSoon(flush);
+            worker.flushSoon(() -> whenWritable(flush));
         }
     }
 

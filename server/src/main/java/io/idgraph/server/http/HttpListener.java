@@ -38,6 +38,8 @@ public final class HttpListener implements AutoCloseable {
                 .option(ChannelOption.SO_REUSEADDR, true)
                 .childOption(ChannelOption.ALLOW_HALF_CLOSURE, true)
                 .childOption(ChannelOption.SO_KEEPALIVE, true)
+                // Between two bursts of one write, Netty would take a half-closed socket out of epoll for good.
+                .childOption(ChannelOption.WRITE_SPIN_COUNT, Integer.MAX_VALUE)
                 .handler(new ChannelInboundHandlerAdapter() {
                     @Override
                     public void channelRead(ChannelHandlerContext context, Object accepted) {

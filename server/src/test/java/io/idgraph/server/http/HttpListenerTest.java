@@ -208,8 +208,12 @@ class HttpListenerTest implements Application {
             assertThat(client.read().body()).isEqualTo("b");
         }
         assertThat(client.readToEnd()).isEmpty();
-        assertThat(connect(PATIENT).send(post("/huge", "")).endOutput().readToEnd())
-                .hasSizeGreaterThan(32 << 20);
+        assertThat(connect(PATIENT)
+                        .send(post("/huge", ""))
+                        .endOutput()
+                        .readToEnd()
+                        .length())
+                .isGreaterThan(32 << 20);
         assertThat(connect(PATIENT).send(post("/long", "")).endOutput().readToEnd())
                 .endsWith("\r\n0\r\n\r\n");
         assertThat(connect(PATIENT)
