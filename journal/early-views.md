@@ -41,3 +41,8 @@ With overlap alone, flat out, it was 16 / 56. With early views at 350,000 a seco
 and passes twice through the leader's thread. That thread catches a draft up in one step of several milliseconds, and a
 lookup also waits for an epoch that is committed but has not begun, since it may yet prove void. We did not measure
 how much each of these adds.
+
+## Timed again
+
+Once a lookup needed only the home's round, early views took the p99 of default lookups in field traffic from 22–23 ms
+to 7.0–9.6. They stay. `lookup-cost.md` has the runs.
