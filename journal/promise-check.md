@@ -221,7 +221,7 @@ No run on the unaltered system lost an acknowledged event or gave a wrong profil
 | After all nodes restarted under field traffic, none finished reading 80 MB of log in 190 seconds. Each tenant of each waiting request retried by itself, and that filled the loops until the load stopped | Fixed. The step then took 24 seconds |
 | Through a node that did not lead the home, 15 of 20 lookups beyond the end of a spread tenant's log waited out their time and gave 503, not 409 | Fixed |
 | `timeout` did not cover the wait for a key. Just after a restart, a call with 2 ms was answered after 4.3 seconds | Fixed, and now a statement |
-| Requests that reached a node in its first 1.3 seconds, under field traffic and at a machine load of 55, took up to 8.7 seconds | A [stated limit](../docs/guarantees.md#explicit). `timing` fails on it, and stayed as strict |
+| Requests that reached a node in its first 1.3 seconds, under field traffic and at a machine load of 55, took up to 8.7 seconds. In another run one with a `timeout` of 2 ms took 1.08 seconds, 0.2 seconds after a start | A [stated limit](../docs/guarantees.md#explicit). `timing` fails on it, and stayed as strict |
 | A drain that waits for room is not listed among the problems | No promise was broken. It is now listed |
 
 ### Where the check was wrong
@@ -233,7 +233,7 @@ Four of these changed the workload, and none changed an assertion about an answe
 | 410 from `log` after a restore | That is the new rule | It is now required for a lost position, and allowed only for one that is not in the log |
 | No new tenant landed on the wanted shard | New tenants now avoid busy shards | Spare tenants are made before the load |
 | The filler that forces checkpoints got 429 for 90 seconds | A nearly full node now weighs a request by its pairs. Smaller requests did not help | The filler has no pairs, and as many bytes |
-| One of two homes never moved | The new mixed writes made the ballast grow a third faster, so it was spread before its shard had shed both | Its pace is what it was |
+| One of two homes never moved | The ballast was spread, which made room, before its shard had shed both. Nothing promises that move. The first guess, that the new mixed writes had sped the ballast up, was not enough: at its old pace the move came with 9 of the 90 seconds left | The same ballast arrives at 40% of that pace |
 | A drain waited for ever | The data, now with lookup tables, filled the six nodes that were left to 70% | The cluster grows to eight nodes, not seven |
 | An admin key for every tenant got 404 for creating one, where 403 was expected | The manual says only that it may not | Either will do, if no tenant is made |
 

@@ -38,8 +38,8 @@ test("five to eight small nodes through faults while they rebalance", async (con
     await clients.insist({ kind: "events", events: times(20, ballast(1200).events).flat() });
   }
   const widening = await trial.addTenant(spread, { partitions: 2 }, villages(true));
-  // Any faster, and it is spread before its shard has shed both of the others.
-  await trial.addTenant("ballast", {}, ballast(62_000), 140);
+  // A shard sheds a tenant about every 15 seconds, so it must be crowded for twice that before the ballast is spread.
+  await trial.addTenant("ballast", {}, ballast(62_000), 350);
 
   await trial.step("kill the crowded shard's leader during a move", async () => {
     await nextMove(nodes);
