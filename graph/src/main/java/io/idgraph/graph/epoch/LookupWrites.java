@@ -20,6 +20,7 @@ import io.idgraph.graph.table.Keys;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongMaps;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -36,7 +37,9 @@ import org.jspecify.annotations.Nullable;
  * a copy or has changed profiles, unless it went from one giant to another: those are not listed.
  */
 final class LookupWrites {
-    private static final int PROFILES_PER_STEP = 64;
+    // A step is charged as a few hundred plain mutations, and an entry costs several of those.
+    private static final int PROFILES_PER_STEP = 16;
+    private static final int MEMBERS_PER_STEP = 128;
 
     private final Home home;
     private final Keys keys;
@@ -58,12 +61,14 @@ final class LookupWrites {
     /** Steps for an epoch of events that has run. Copies come last, so that they replace any pointer. */
     List<Runnable> afterEvents(EpochPlan plan, ScratchSlice scratch) {
         long[] reshaped = scratch.reshapedProfileKeys();
-        Long2LongMap newHandles = scratch.newHandles();
+        boolean anyGiant = scratch.anyJoinedGiant();
+        boolean needsPointers =
+                anyGiant || Arrays.stream(reshaped).anyMatch(key -> scratch.profileSizeAt(key) > copiedSizeMax);
+        Long2LongMap newHandles = needsPointers ? scratch.newHandles() : Long2LongMaps.EMPTY_MAP;
         long positionBefore = home.position() - plan.events();
         ProfileReader reader = new ProfileReader();
         LongFunction<@Nullable Profile> written = key -> reader.peek(scratch, key) ? reader.unpack(unpacked) : null;
-        boolean anyGiant = newHandles.values().longStream().anyMatch(Slice::isGiant);
-        if (anyGiant || Arrays.stream(reshaped).anyMatch(key -> scratch.profileSizeAt(key) > copiedSizeMax)) {
+        if (needsPointers) {
             LongOpenHashSet copiedAges = new LongOpenHashSet();
             addSteps(reshaped, key -> noteOrPoint(key, written.apply(key), newHandles, copiedAges));
             Long2ObjectMap<ByteReader> before = profilesIn(plan.readSet);
@@ -102,9 +107,9 @@ final class LookupWrites {
         reader.peek(home.giants(), key);
         Profile giant = reader.unpack(new Profile(keys));
         // Replicas differ in their holes, but not in the order of their members.
-        for (int first = 0; first < giant.members().slots(); first += ScratchSlice.MUTATIONS_PER_STEP) {
+        for (int first = 0; first < giant.members().slots(); first += MEMBERS_PER_STEP) {
             int from = first;
-            int to = Math.min(giant.members().slots(), first + ScratchSlice.MUTATIONS_PER_STEP);
+            int to = Math.min(giant.members().slots(), first + MEMBERS_PER_STEP);
             steps.add(() -> putAll(giant, from, to, new Pointer(keys.handleOf(key))));
         }
     }

@@ -6,6 +6,7 @@ import io.idgraph.wire.ByteWriter;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.function.LongFunction;
+import java.util.stream.IntStream;
 
 /**
  * An epoch's additions to and removals from the index, in order. When the same members keep changing profiles, the
@@ -34,6 +35,10 @@ final class IndexChanges {
         if (++recentRemovals > Math.max(FEW_REMOVALS, changes.size() / 3) && recentRuns > 1) {
             cancelOut();
         }
+    }
+
+    boolean addsToGiant() {
+        return IntStream.range(0, size()).anyMatch(i -> !isRemoval(i) && Slice.isGiant(handle(i)));
     }
 
     /** For each key with an addition, one of the handles that it was given. */

@@ -128,6 +128,10 @@ public final class ScratchSlice extends Slice {
         return profiles.size(profileKey);
     }
 
+    public boolean anyJoinedGiant() {
+        return indexChanges.addsToGiant();
+    }
+
     /** The identifier keys that were added to the index or moved in it, each with a handle that it was given. */
     public Long2LongMap newHandles() {
         return indexChanges.additions();
