@@ -69,6 +69,18 @@ all on three nodes, much of it their start. The longest step after that was 76 m
 On quiet cores the goal of 100 ms is still missed in three parts of four; `docs/storms.md` has the figures. A node there made about ten full collections in a
 run, the longest of 160 to 260 ms. Next would be bodies and replies in pooled memory off the heap.
 
+Collectors that hardly pause were then tried, to see whether the pauses are the whole cause. One shard, eight cores for each run, three runs at a time on a machine at a
+load of 20 to 35:
+
+| Collector | Neighbours' write p99 in the four parts, ms | Largest node, MiB |
+|---|---|---|
+| Serial, three runs | 313–352, 81–103, 341–412, 366–526 | 930–946 |
+| G1, aiming at 10 ms | 440, 68, 1,406, 3,540 | 906 |
+| Shenandoah | 416, 280, 544, 1,057 | 1,164 |
+| ZGC | 337, 61, 238, 547 | 1,548 |
+
+None meets the goal, and two pass the node's memory. Since ZGC misses it too, blaming the pauses alone was a wrong guess. No neighbour was turned away in any of the six.
+
 ## Overload from all tenants
 
 On three nodes of one core each, on that machine, field traffic saved 103,000 events a second when offered 120,000, and 105,000 when offered 240,000. But the lookups' p99 went
