@@ -237,6 +237,26 @@ Four of these changed the workload, and none changed an assertion about an answe
 | A drain waited for ever | The data, now with lookup tables, filled the six nodes that were left to 70% | The cluster grows to eight nodes, not seven |
 | An admin key for every tenant got 404 for creating one, where 403 was expected | The manual says only that it may not | Either will do, if no tenant is made |
 
+### The result
+
+The whole check ran once on `06ba8c6f`, which differs only in documents from `cda286a3`, the commit with the release's last
+change to the product. Four parts ran at a time, for 7 minutes 32 seconds, on 32 shared cores at a load of 15 to 30.
+
+**All 184 tests passed,** with `serving` and `timing`. They include 60 steps of faults and 50 groups of statements.
+
+| Judged | Count |
+|---|---|
+| Calls, once for each modelled tenant in them; of those, with no answer | 438,955; 72,692 |
+| Log entries run through the model, without automatic repairs; tallied ones | 791,633; 2,655,193 |
+| Events with `retry`, as `overloaded`; as `unavailable` | 2,918; 10,571 |
+| Answers with `at_least`; of those, 404s | 121,619; 7,719 |
+| `position_ahead`; reads after a lost position | 4,755; 215 |
+| Calls that had to be served during a rolling restart or another tenant's outage | 20,893 |
+
+`losses` and `disks` count a kept prefix once for each branch. This is one run, and the late answers just after a start were
+not fixed: on a busier machine `timing` can fail again. Nor does it reach cells, an upgrade, or the longer beat of a node
+with many peers.
+
 ### Tests that were changed in this release
 
 Every changed or deleted test was read against its earlier form. Most follow a changed rule or a removed mechanism. These were weaker:
