@@ -49,3 +49,13 @@ operator what waits and why, took the room.
 
 Rolling disks back during moves also turned up two faults elsewhere. A sequencer from an earlier term could start a move beside
 the new one, and drop a write set that was still owed. And a read could alternate for ever between two replicas that refused it.
+
+## The last sweep
+
+Of 20,000 fresh seeds on the final code, from 100,001 on, none lost a write or gave a wrong answer, and one failed. In seed 107,957 a
+shard's first leader lost its disk 50 ms after its election, and a slow founder lost power before it had synced any record of the
+shard. To the others those are two empty disks, so the shard waits for `accept-loss`. It is not fixed: the founder would have to
+prove that it never had a record, which its disk cannot do.
+
+The same run caught 31 of 32 planted bugs. The one that lets a cut-off replica answer for ever was not caught. Our guess is that a
+node that has lost its peers now refuses first, so the simulator needs a fault that cuts a replica off from its own shard alone.
