@@ -40,6 +40,16 @@ One more run of 0.2.0 did not finish within its time limit, and was repeated aft
 These machines' network runs on their own cores, and the waits break down once about 1.3 of the two are busy. Their hosts took about 6% of
 their time, and a page's first touch cost 2 seconds a GiB.
 
+## Where the release ended
+
+[Performance](../docs/performance.md) has the figures: 35 to 40 µs at 270,000 events a second, beside Valkey's 43 to 45, and the waits missed.
+The best run of all was earlier, on quieter hosts and with the JVM's own inlining: 37.5 µs at 180,000, with an ack p99 of 209 ms and a lookup p99 of 8.1.
+It is the only run that kept both waits, and it was not repeated.
+
+Later runs were all worse, so an earlier commit (`71d5748`) was run again just before the last one, at 180,000. Its waits had become as bad
+(700 and 46 ms), so those are the hosts'. But it cost 43 µs where the last cost 49. The shorter beat explains about 6% of that 15%. Huge pages and the AOT
+cache made no difference in single runs, and the rest is unexplained.
+
 ## Requests that fail with no node down
 
 The driver counts every answer that asks for another attempt, by kind. Four causes showed.
