@@ -272,3 +272,7 @@ Every changed or deleted test was read against its earlier form. Most follow a c
 | `FailingDiskTest` | A proposal that no follower can store now waits, where it had to fail | Stays: the leader goes on serving reads, and the request has its own time limit |
 | The `kiosk` and `placeholder` storms | They run with `confirm_emails` off, so not under the default policy | Stays: their shoppers confirm nothing, and they expect everyone to end up whole |
 | `SharedValuesTest`, deleted | `import` no longer looks for a filler that recurs in a column that it reads | Stays: it now reads only known or named columns |
+
+A second reader went through the six changes that were made to the check after it had failed, and accepted five. The sixth let every key for all
+tenants get 404 where only the `admin` scope should, and now demands 403 of the others again. Two remarks stay open: the check allows 410 for any
+position that is not in the log, not only for those that a restore lost, and no test covers a drain that waits for room.

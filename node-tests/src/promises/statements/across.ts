@@ -196,10 +196,14 @@ export const across: Statements = {
         scopes.map((scope) => (allowed.includes(scope) ? 200 : 403)),
       );
     });
-    await each(keys, async ({ key }) => {
-      assert.ok([403, 404].includes((await user.call("~/v1/tenants/unmade", { method: "PUT", body: {} }, key)).status));
-      await user.fails(404, "~/v1/tenants/unmade");
-    });
+    const creations = await Promise.all(
+      keys.map(async ({ key }) => (await user.call("~/v1/tenants/unmade", { method: "PUT", body: {} }, key)).status),
+    );
+    assert.deepEqual(
+      creations,
+      scopes.map((scope) => (scope === "admin" ? 404 : 403)),
+    );
+    await user.fails(404, "~/v1/tenants/unmade");
     const listed = JSON.stringify(await user.ok("~/v1/keys"));
     await each(keys, async ({ key, key_id }) => {
       assert.ok(listed.includes(key_id) && !listed.includes(key));
