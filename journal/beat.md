@@ -84,3 +84,8 @@ retries through a second, and opens when one of them is answered. The same readi
 Timed again on one tenant of 12 partitions, with full batches on 64 connections: 161,000 to 209,000 events a second with
 them and 176,000 to 192,000 without. That is no gain, but the busiest node used only 0.8 cores, so it was not the traffic that
 they are for. They stay until they have been timed on a home whose network is the limit.
+
+## How far these figures can be trusted
+
+The waits depend heavily on the hosts. An hour before the runs in `docs/performance.md`, commit `71d5748` had an ack p99 of 249 to 382 ms and a lookup p99 of 10 to 12 ms at
+180,000. Run again beside those runs, it had 700 and 46. The 3 ms and one for each peer is an estimate of a beat's cost, and was not tuned.

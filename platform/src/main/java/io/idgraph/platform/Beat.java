@@ -19,7 +19,7 @@ public final class Beat {
     /** The period is longest at this many times the calm rate. */
     private static final int FULL_AT_TIMES_CALM = 4;
 
-    /** A beat costs a sync and a frame for each peer. With this and a millisecond a peer, that is a tenth of the work. */
+    /** A beat costs a sync and a frame for each peer, so it may last this long and a millisecond for each peer. */
     private static final long MILLIS_FOR_SYNC = 3;
 
     /** Such a message fills its packets by itself. */
