@@ -197,6 +197,25 @@
   </build>
 
   <profiles>
+    <!-- Tests tagged "long" would take the usual run past ten minutes on two cores. They run by name, or with -Plong. -->
+    <profile>
+      <id>short</id>
+      <activation>
+        <property>
+          <name>!test</name>
+        </property>
+      </activation>
+      <properties>
+        <excludedGroups>long</excludedGroups>
+      </properties>
+    </profile>
+    <profile>
+      <id>long</id>
+      <properties>
+        <excludedGroups/>
+        <groups>long</groups>
+      </properties>
+    </profile>
     <!-- The alternatives that the journal compares. They are no part of the product. -->
     <profile>
       <id>experiments</id>

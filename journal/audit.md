@@ -63,6 +63,30 @@ Replication believes a damaged message that still decodes. In a trial that also 
 runs ended with replicas that differed, had stopped or had stalled. Damage to log and checkpoint files is tested only as
 a disk would do it, not behind a correct checksum.
 
+## Forgetting, history, backups and lanes
+
+This code was read once by somebody who had not written it, and its decoders were then fuzzed.
+
+| Found by reading | Shown by | Now |
+|---|---|---|
+| A key was checked only at a request's head, and a body may take minutes. A deleted tenant's key made itself an admin key of the next tenant of that name | `AccessTest` | It is checked again if the body took over a millisecond. A request can still wait a few seconds in a queue after that |
+| A restore repeated the IDs of a deleted one, and a backup had an erased value | `BackupTest` | See [backups](backups.md) |
+| A backup's new name was not synced | No test can see it | It is |
+
+Binding a key to its tenant's number, in place of its name, would also have kept it from the successor. But recovery changes the number,
+and a revoked key would still have worked.
+
+| Input | Damaged inputs | Found |
+|---|---|---|
+| Backup frames behind a correct checksum, restored on three simulated nodes | 3,750 | Nothing |
+| Restore tickets | 50,000 | Nothing |
+| A backup file, in the client | Every cut and flipped bit of one small file | Nothing |
+| History's records and index, behind the checksums | 400,000 | Nothing |
+| Batches with erasures, expiries and origins | 1 million | A malformed stand-in passed the check and threw in the rules. A peer's batch may now have none |
+| Commands and checkpoints of lanes, tidying and purges | 150,000 | Two endless loops: a batch with more events than it said, and one with a length that led backwards. Both now throw, which sets the tenant aside. Only a faulty node could commit either |
+| Erasures, the new policy fields and `POST /v1/changes`, on real nodes | 480 | Nothing |
+| Credential files | 2,625 | Nothing |
+
 ## A column that merges strangers
 
 `idgraph import` took `country` for an identifier type and printed a warning. The difficulty is that

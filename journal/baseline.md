@@ -13,4 +13,4 @@ checked and correct:
 | Backfill, events per server CPU-second, with the JIT compiler still at work | 34,000 |
 | Resident bytes per copy of an identifier | 74 |
 
-[Performance](../docs/performance.md) has it beside today's code on a quiet machine, and [speed](speed.md) says what changed.
+[Speed](speed.md) says what changed, and [Performance](../docs/performance.md) has today's figures.

@@ -56,3 +56,25 @@ call in flight. Routes used to ask it for a view of the cluster, and now get lea
 Three real nodes with 10,000 idle tenants used 4.9 to 5.6% of a core each. A third of that was the homes' ticks, and a quarter each two surveys of memory.
 Skipping them while a shard has not changed left 2.0 to 3.1%, with the control leader's plans the largest part. Skipping those while nothing has
 changed left 1.3 to 1.9%. The machine was shared and busy, and the last reading came later after the start than the one before, when less was being compiled.
+
+## On paper and in the simulator
+
+Run a test with `./idgraph test -pl control -am -Dtest=NAME -Dsurefire.failIfNoSpecifiedTests=false`.
+
+`FullSizePlanTest` is the planner alone, with every wish coming true at once: 2,400 tenants of Zipf sizes grow in 40 steps to
+3 billion identifiers of 90 bytes, under 3 million events a second.
+
+| Machines, 4 GiB a core | Fullest node's memory | Spread tenants | Slices of the largest | Largest cell | Replica moves |
+|---|---|---|---|---|---|
+| 200 × 2 cores | 59% | 11 | 36 | 43 nodes | 280 |
+| 400 × 1 core | 60% | 21 | 65 | 66 nodes | 709 |
+| 1,000 × 1 core | 55% | 21 | 70 | 71 nodes | 1,315 |
+
+In `LoadBalanceTest`, also on paper, those tenants on 18 machines get 18 shards, each led by another node. Five moves take the
+busiest node from 1.37 times the average work to 1.13.
+
+With 1,000 simulated nodes and real replication (`ManyNodesTest` with `-Dnodes=1000 -Dtenants=10000`), the control leader gets
+530 messages a second, and no other node talks to more than 8 peers. 10,000 tenants asked of all nodes within a second cost it
+3,700 messages and 144 MB. That run counts messages, not CPU time.
+
+[Scaling](../docs/scaling.md) has the figures from real machines.

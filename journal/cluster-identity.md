@@ -56,3 +56,9 @@ with the client's next request. The price is that a client with a large pool dra
 In simulated time a rolling restart raises the longest wait from 7 ms to 63. Two runs of `RollingRestartBenchmark` on three real nodes had no error in about
 200,000 requests each. Their waits settle nothing, since the machine's 32 cores had a load of 35 to 90: the longest write took 207 and 489 ms when calm, and 1.5 and
 1.6 s during the restarts. We suspect the new process's cold code, and have not shown it.
+
+To time a rolling restart on real nodes:
+
+```sh
+./idgraph test -pl system-tests -am -Dtest=RollingRestartBenchmark -Dsurefire.failIfNoSpecifiedTests=false
+```

@@ -41,5 +41,9 @@ Prometheus 2.42 ran the shipped rules once, with their own delays, over four loc
 | Graphs filled to 92% of the limit | `MemoryNearlyFull` |
 | A file system of 1 GiB filled to its last 30 MB | `DiskNearlyFull`, `DiskUnwritable` |
 
-`ReplicasBehind` and `InternalError` have fired only on `promtool`'s invented series. The systemd unit has passed
-`systemd-analyze verify`, and has not been run.
+`AlertsTest` now does this for all 13 in about 40 seconds, with the delays removed. Two faults took some finding. A disk that takes
+no writes is a file-size limit of 0, set on the running process, which needs no privilege and also makes that node's replicas lag. An
+internal error is a restored backup whose one profile is nonsense under a sound checksum, which also sets the tenant aside. The disk's
+threshold is moved to 2 GiB under the free space, since a small file system needs root.
+
+The systemd unit passes `systemd-analyze verify` in CI, and has not been run.

@@ -54,8 +54,13 @@ the new one, and drop a write set that was still owed. And a read could alternat
 
 Of 20,000 fresh seeds on the final code, from 100,001 on, none lost a write or gave a wrong answer, and one failed. In seed 107,957 a
 shard's first leader lost its disk 50 ms after its election, and a slow founder lost power before it had synced any record of the
-shard. To the others those are two empty disks, so the shard waits for `accept-loss`. It is not fixed: the founder would have to
-prove that it never had a record, which its disk cannot do.
+shard. To the others those are two empty disks, so the shard waits for `accept-loss`. We first thought that the founder would have to
+prove that it never had a record, which its disk cannot do. The replay showed more: it had answered the first roll call before its catalog named the
+shard, as an empty disk, and the shard had opened without it. Now a node ignores a roll call in term 0 until it has been told of the group. It then
+founds it, or answers as empty if its disk really is another. Opening waits for the slowest founder's next heartbeat.
+
+A reopening took its leap from its own machine's clock, so one slow clock could repeat an earlier leap's positions. It now goes by the cluster's.
+Waiting for the clocks to agree was tried first, and seed 392, with three different clocks, then never reopened. In a dispute the middle clock counts.
 
 The same run caught 31 of 32 planted bugs. The one that lets a cut-off replica answer for ever was not caught. Our guess is that a
 node that has lost its peers now refuses first, so the simulator needs a fault that cuts a replica off from its own shard alone.

@@ -40,10 +40,46 @@ One more run of 0.2.0 did not finish within its time limit, and was repeated aft
 These machines' network runs on their own cores, and the waits break down once about 1.3 of the two are busy. Their hosts took about 6% of
 their time, and a page's first touch cost 2 seconds a GiB.
 
-## Where the release ended
+## Against the aims
 
-[Performance](../docs/performance.md) has the figures: 35 to 40 µs at 270,000 events a second, beside Valkey's 43 to 45, and the waits missed.
-The best run of all was earlier, on quieter hosts and with the JVM's own inlining: 37.5 µs at 180,000, with an ack p99 of 209 ms and a lookup p99 of 8.1.
+[Performance](../docs/performance.md) has the runs, and [lingering](linger.md#what-ten-minutes-showed) what the long ones showed.
+
+| Target | Result | |
+|---|---|---|
+| On 18 small machines, half of Valkey's CPU at 270,000 events a second | 1.11, 0.87 and 0.88 of it over ten minutes, and overloaded. About 0.75 in windows of seconds | Missed |
+| There, a p99 of 250 ms to acknowledge and 10 ms to look up | 10 s, and 63 to 248 ms | Missed |
+| Those waits at twice Valkey's highest rate | Neither system kept both in the last runs. Valkey saved 329,000 a second where idgraph saved 225,000 | Missed |
+| On one machine, a third of Valkey's CPU | 1.2 to 1.8 times it, and 1.0 to 1.1 at 80,000 events a second | Missed |
+| Full batches on new nodes at half of Valkey's CPU, and a backfill at a third | 1.2 to 1.6 times it, and 0.72 to 0.78 | Missed |
+| Over 64 connections, a lookup at 1.5 times a Valkey `GET`, and a default one at 2 times | 1.7 to 2.2 times, and 2.8 to 3.6 | Missed |
+| A request for each tenant at two thirds of 0.2.0's CPU | 0.57, 0.64 and 0.43 | Met |
+| One event a request at two thirds of 0.2.0's CPU | 0.55, 0.94 and 0.51 | Met in the two runs in which 0.2.0 kept up |
+| Under 125 bytes for a copy of an identifier | 78 on one shard, and 107 on four | Met |
+| A lone write no slower than in 0.2.0 | 0.92, 0.39 and 1.01 times its median | Met, or level |
+
+## Before requests lingered
+
+Commit `8a4142a9`, with an AOT cache, timed for 15 to 25 seconds.
+
+| | Events a second | CPU, µs an event | Ack p99, ms | Lookup p99, ms |
+|---|---|---|---|---|
+| idgraph | 270,000 | 35, 37, 40 | 2,600, 10,000, 10,400 | 174, 1,323, 1,179 |
+| Valkey | 270,000 | 43, 43, 45 | 432, 583, 477 | 28, 35, 31 |
+| idgraph | 180,000 | 52, 48, 49 | 1,304, 785, 429 | 102, 40, 20 |
+| Valkey, one run, not alternated | 180,000 | 54 | 194 | 23 |
+| Release 0.2.0, not alternated, with `--shape tenant` | 135,000 | 88, 87, 89 | 5,600, 3,700, 4,500 | 174, 166, 176 |
+
+At 270,000 the cluster is overloaded: events are refused and sent again, and in two of the runs 1% and 3% were given up after 10 seconds. A fourth
+run did not drain within its time limit. The first run also had `-XX:+UseTransparentHugePages`.
+
+| Lookups, at 110,000 events a second, one run each | Option | CPU, µs an event | Lookup p50, ms | Lookup p99 |
+|---|---|---|---|---|
+| Routed, with `at_least` | | 68 | 3.0 | 26 |
+| Through the Java client | `--java-client` | 68 | 3.8 | 18 |
+| Default | `--default-lookups` | 76 | 12 | 75 |
+| Through any node | `--any-node` | 80 | 6.8 | 65 |
+
+The best run of that code was earlier, on quieter hosts and with the JVM's own inlining: 37.5 µs at 180,000, with an ack p99 of 209 ms and a lookup p99 of 8.1.
 It is the only run that kept both waits, and it was not repeated.
 
 Later runs were all worse, so an earlier commit (`71d5748`) was run again just before the last one, at 180,000. Its waits had become as bad

@@ -1,5 +1,7 @@
 # Where a tenant's log and changes are kept
 
+This was the design up to 0.2.0. [history-files.md](history-files.md) has what replaced it.
+
 ## Problem
 
 `log` must keep each shard's newest million events, on whichever replica leads. At about 60 bytes an event, and as much

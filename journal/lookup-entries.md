@@ -80,5 +80,22 @@ Seventeen weaker rules were planted, and the simulator caught fifteen within 500
 missed a home that publishes in the middle of an epoch, and a cut-off replica that gives its publications as fresh.
 `LookupTest` covers the second; nothing covers the first.
 
-Identifiers never vanish yet, so a missing entry is true from position 0. Removal will need a start for it, in
-`LocalLookups.inSlices` and `EntryFinder`, and will have to delete entries in `LookupWrites`.
+Identifiers did not vanish then, so a missing entry was true from position 0. [Removal](removal.md) gave it a start.
+
+## The 140 bytes were not the table
+
+A spread backfill of 15 million identifiers grew the processes by 128 to 140 bytes for each copy, and we blamed the lookup
+table. The tables held 105. The rest was the heap: 567 MB of old generation, of which about 35 MB was alive. Epochs in flight
+outlive a small young generation, and the collector lets the heap grow to its limit before it looks there.
+
+`HeapWatch` now collects when a load has added 512 MiB to the tables and the heap has grown too. Its first version asked
+only that the tables had grown more than the heap. That gave 104 bytes, but field traffic on new nodes set it off as well,
+and was stopped for 275 ms to free 43 MB. A node whose heap starts at its full size, as on a machine of 8 GiB, is not
+affected: there the garbage is a constant of under 1 GiB, given back when the tables need the room.
+
+## What the table costs a write
+
+In a profile of that backfill, deriving the entries took 4% of a node, applying them 8%, and listing their pages for
+checkpoints 8%. The last was a fault. A step asked for 26 pages whatever they held, and passed twice over a whole segment
+to find them; on a young table it took 16% of a node that was otherwise answering lookups. A step now asks by the pages' real
+size and passes once, and every table's scan tests five keys with one word each. We did not time that by itself.

@@ -16,7 +16,7 @@ On two cores the second was not the limit. At 270,000 events and 36,000 lookups 
 0.52 of a core, and the machines' own networking took about as much again. Bodies over 256 KiB are parsed on another thread, and the
 loop's work comes in turns of about a millisecond. What lookups feel most is the collector, which would stop a second loop too.
 
-Several loops in one process are not built.
+Several loops in one process [came later](large-machines.md).
 
 ## Admission
 

@@ -95,3 +95,12 @@ records on two slices for a while, which exports and walks would have to allow f
 - Once replicas catch drafts up themselves, write sets with the same effect are no longer enough: they must be the same
   bytes. A replica restored in mid-epoch had forgotten which profiles had only new marks, and so could write to a
   different set of slices. `EpochTest` now compares a restored replica's bytes with an unbroken one's.
+
+## An early write set must stay out of the log
+
+Deliveries overlap, so a write set can reach a slice before the one that it follows. It waited for a second, and was then proposed anyway, since every replica would refuse it.
+But a replica discards the chunks that it has of another write set before it refuses. In one of 20,160 simulated runs (seed 4725495), write set 39 had about 65 chunks, and each round's
+40 landed inside the next round's 39. The tenant took no write for the 15 simulated minutes that we watched, through changes of leader. Nothing was lost.
+
+The leader now refuses it without proposing. Switched on in the stuck run, that freed the tenant in 2.6 s. A real write set has several chunks only above 2 MiB.
+No test pins this order of events: only sweeps of the simulator cover it.

@@ -276,3 +276,96 @@ Every changed or deleted test was read against its earlier form. Most follow a c
 A second reader went through the six changes that were made to the check after it had failed, and accepted five. The sixth let every key for all
 tenants get 404 where only the `admin` scope should, and now demands 403 of the others again. Two remarks stay open: the check allows 410 for any
 position that is not in the log, not only for those that a restore lost, and no test covers a drain that waits for room.
+
+## Forgetting, history, restores, lanes and loops
+
+These came later in release 0.3.0, and the check knew none of them. It was extended from the manual and from the rules' reference
+model. The product's source was read only to explain two results, both named below. The model agreed with the system on erasure,
+suppression and expiry from the first comparison.
+
+| New | How it is judged |
+|---|---|
+| Erasure, suppression, expiry | By the model: statuses, `ignored`, gone IDs, `removed`, `redirects` and `former_ids`. The log hides erased values, so each entry is replayed with the identifiers that were sent under its ID |
+| Sweeps | No horizon is later than the policy allows, and at the end nothing is left below the last one |
+| Purges, deletion | A marked value must be found in the nodes' files first, and in none once `purged_to` has passed it or its tenant is gone |
+| Restores | The copy is replayed from its original's log up to the position in the file. Its clients send the original's events again, and ask for its positions and IDs |
+| A deleted name that is used again | The same, with nothing inherited |
+| Mirrors | One follows all tenants with `POST /v1/changes`. Every page must be complete up to its `as_of` |
+| `linked`, `held`, effective entries, `revert` | Against the pairs whose state the model changed |
+| Lanes | Some 14 million repeats are too many to read back. The log is read whole between the acknowledged requests and sampled inside each, and every pair's last mark is checked |
+| Lingering | Each fault waits until every node saves over 80 requests a second, for 36 tenants or more each |
+| 410 | Allowed only between the end of what a loss kept and the next entry, and never for a page's own `as_of`. Before, any position that the log lacked would do |
+
+Five of the simulator's planted bugs were built into real nodes:
+
+| Bug | Seen as |
+|---|---|
+| A floor ends when its identifier returns | The short form: 12 findings under Once, 1,025 under Prefix |
+| A person's ID passes to a cookie | The short form: 50 under Stable |
+| A link ignores the horizon | The short form: 67 under Once, 392 under Prefix |
+| A purge skips the slices | **Not by the short form,** probably because on three nodes of one loop the home's scrub covers every slice too. `loops` found the value in the files |
+| A lane drops its later drafts | `lanes`: a hole in the log |
+
+### Findings
+
+No run lost an acknowledged event, gave a wrong profile, or showed an erased value.
+
+| Finding | Outcome |
+|---|---|
+| During a rolling restart, a tenant that read little got `overloaded` from `POST /v1/resolve` in one part and from `POST /v1/changes` in another. One slow read had been charged in full, and only the calls for one tenant asked again (from the source) | Fixed |
+| A restored tenant answers 410 for an ID that its original gave out after the backup. The manual had 410 only for erasure and expiry | Documented. The ID will never lead anywhere, so no promise is broken |
+| `idgraph up -- --loops=2` fails, since a node's loops want the next node's port | The check starts such nodes itself |
+
+### Where the check was wrong
+
+| Failure | Cause | Change |
+|---|---|---|
+| The marked value was in no file, before any erasure | Plain ASCII is packed. Without this guard every purge would have passed | The value has an accent |
+| `lanes` passed, but no lane had written a file | The repeats' times were below a horizon, so they were not settled and opened no lanes. The source did not show this; changing the times did | They are recent, and a step demands the lanes' files |
+| 13 "redeliveries" split profiles | The unlinks of one `revert` share an `id` | A redelivery has the same `id` and identifiers, as in the rules |
+| 410 for an ID that the model did not know | The finding above | 404 or 410 will do, but only for an ID of the lost stretch. **This is looser than before** |
+| Three statements | `DELETE T` exists, and pages have `as_of` | `PATCH` must get the 405, and the exact `as_of` is asserted |
+
+A tenant's count of held pairs may now exceed the model's once it has a horizon, as the manual says. The search for empty pages had looked at the
+end of the text, so `as_of` would have switched it off for `changes` without a failure. Since collectors' requests linger, `field` no longer reaches the beat.
+
+### Tests that were changed with these features
+
+Every test that lost a line was read against its earlier form. These were weaker:
+
+| Test | Weaker in that | Outcome |
+|---|---|---|
+| `ModelComparison` | It passed over an identifier that had no stored seen time | It demands one again |
+| `HeapWatchTest` | Garbage is left alone beside 800 MiB of tables, not 2,000 | Stays: a bulk load is now collected on purpose |
+| `BackupTest` | Automatic repair is off, so no pending repair crosses a backup | Stays: the check judges repair across restores |
+| `SimulationTest` | Rare faults may be met in up to 240 seeds, not 60 | Stays: the first 60 still run, and every seed that runs must pass |
+
+The simulator's search after a purge gives a minute to a disk that was put back and to a replica that has just been removed. That follows the
+manual's [exceptions](../docs/forgetting.md#purges), and is less than "every current replica". Its healing now leaves one clock wrong at most.
+
+### The result with these parts
+
+The whole check ran once on `900d442c`, six parts at a time, for 7 minutes 15 seconds, on 32 shared cores at a load of 15 to 34.
+
+**All 271 tests passed,** with `serving` and `timing`. They include 86 steps and 56 groups of statements.
+
+| Judged | Count |
+|---|---|
+| Calls, once for each modelled tenant in them; of those, with no answer | 633,165; 103,330 |
+| Log entries that clients sent to modelled tenants; tallied ones; sampled repeats | 977,336; 4,123,165; 7,374 |
+| Results `erased`; `expired`; values logged by their hash | 7,184; 1,014; 34,902 |
+| Profiles that lost members to expiry; reads of gone IDs | 14,511; 1,033 |
+| Reads after a lost position; after a predecessor's | 182; 821 |
+| Reverted pairs | 496 |
+| Calls that had to be served | 29,098 |
+
+A kept prefix counts once for each branch or restore. This is one run. Its backups are small, so a fault seldom falls inside one; a restore is
+sent frame by frame, and the fault comes before the last. No purge or deletion is tried while lanes are open. The short form took 81 seconds on two cores.
+
+### After that run
+
+A second reader judged the changes that followed failures. Three were as strict or stricter, and one was looser but within the contract: a lost ID gets 404 or 410, as the manual now says.
+The held count was too loose, since any surplus passed once a horizon existed. It is now bounded by the holds that have lapsed. Equality after a last sweep is still not demanded.
+
+Running `forgetting` again for that change failed, on a step that had passed: [a deleted tenant stayed in one node's log](deleted-tenants.md#a-node-that-skips-the-deletion).
+The product was fixed and the step left as it was. The whole check then passed on `a743a35f`, 271 of 271 in one run.

@@ -54,3 +54,15 @@ entries and blocks of history are read or written on other threads. A replica th
 when the last has run; before, it filled the node's backlog, and each further entry then ran in one piece.
 
 Creating, renaming and deleting files still happen on the loop, as do reads of the history's scratch file.
+
+## `idgraph faults --failover` on release 0.2.0
+
+One run, with everything on 8 cores of a 32-core AMD EPYC at a load
+of about 17:
+
+| Fault | Shards | Peak events a second | Longest write | `at_least` p99 |
+|---|---|---|---|---|
+| Kill | 1 | 510,000 | 0.2 s | 28 ms |
+| Pause | 1 | 465,000 | 1.2 s | 7 ms |
+| Kill | 4 | 283,000 | 0.3 s | 14 ms |
+| Pause | 4 | 251,000 | 1.3 s | 11 ms |

@@ -4,7 +4,7 @@
 
 We meant to climb from 10 machines to 100, to full size and to 1,000. For release 0.1.0 no machines could be had, so that
 climb was made with processes on one busy 32-core machine. For 0.2.0 it was made on separate machines: 10 and 75 of one core,
-29 and 169 of two, and last 1,000 of one. The full-size run was meant to have 200, but the rest never started. `docs/scaling.md` has the figures.
+29 and 169 of two, and last 1,000 of one. The full-size run was meant to have 200, but the rest never started. [Their figures](scaling-0.2.0.md) have a page of their own, as does [the climb with cells](scaling-with-cells.md).
 
 ## Bottlenecks on one machine, in 0.1.0
 

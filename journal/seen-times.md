@@ -35,7 +35,7 @@ day after the upgrade, since no earlier event can have had a later time.
 
 ## Erasure needs no new index
 
-Decided, not yet built.
+This was the plan. [Removal](removal.md) says what was built: no index, but held pairs and IDs went another way.
 
 - **IDs.** An ID's record names its owner by key and age, and ages are never reused. If no member has that age, the ID is
   gone. The count of identifiers is also the next age today, and must become two numbers.

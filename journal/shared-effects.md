@@ -71,3 +71,23 @@ lookup on a follower needs, and the cluster side alone was 260 lines with a fail
 by the leader reached all three replicas.
 
 The wrong guess was that the rules dominate. They do only when batches are full.
+
+## What a backfill lost
+
+A one-shard backfill had become slower than in 0.2.0. Three alternating runs of 6 million identifiers on new nodes, on a host that
+slowed after the first two figures, in µs an event:
+
+| 0.2.0 | 0.2.0 with `--no-shared-effects` | With erasure and history files |
+|---|---|---|
+| 8.7, 15.5, 15.8 | 11.5, 18.4, 17.3 | 22.5, 24.5, 23.7 |
+
+So dropping shared effects cost 1.5 to 3 µs. One pair of profiles, at 19.1 and 26.0 µs, shows where the rest went:
+
+| Part | 0.2.0 without shared effects | Now |
+|---|---|---|
+| The rules. An address's SHA-256 is about 0.5 of the rise; seen times were not taken apart | 6.2 | 7.7 |
+| The disk's thread. Now 2.3 of it writes history files | 1.0 | 4.0 |
+| Encoding the log's history on the loop | Not taken apart | 0.8 |
+| The compilers | 5.0 | 6.3 |
+
+The parser is about 5% of a backfill, and no table operation is over 3%. Neither was changed.

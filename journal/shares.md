@@ -91,3 +91,38 @@ lookup p99 of 900, 356 and 304 ms. The driver itself was 900, 262 and 250 ms lat
 
 A window that shrinks when requests are slow would shorten that. It is not built: in a request of 700 tenants one slow tenant makes every request slow, and the window would then refuse
 the other 699. It needs a sign that tells a slow cluster from a slow tenant, such as the median tenant's wait.
+
+## The heap again: page faults
+
+On virtual machines a young pause took about 5 ms for each megabyte that the heap grew in it, and a fifth of that or less when the pages were resident. With
+6 MiB of survivor space every large body or reply was promoted, and each full collection gave the pages back. That, and not copying, made the pauses of 50 to 150 ms.
+It also explains why other collectors had not helped: they take new pages too. One run each on eight virtual cores, one shard:
+
+| Nodes | Neighbours' write p99 in the four parts, ms | Largest node, MiB |
+|---|---|---|
+| As before, with huge pages | 209, 148, 395, 294 | 946 |
+| G1, growing and shrinking | 300, 61, 471, 592 | 943 |
+| G1, 420 MiB fixed and touched at the start | 81, 18, 89, 108 | 837 |
+| ZGC, 1 GiB fixed and touched | 169, 38, 89, 202 | 1,476 |
+| Serial, three spaces of 50 MiB | 123, 41, 181, 153 | 989 |
+| The same, with the first two changes below | 117, 48, 105, 123 | 982 |
+| Serial, 107 MiB and two of 27, with the first three | 96, 24, 164, 82 | 966 |
+
+A fixed heap cannot also hold large profiles of up to half a gigabyte, so we kept Serial, with a sixth of a young generation of at least 128 MiB for each survivor space.
+The same options gave 210 to 630 ms an hour later, on hosts so busy that the calm p99 was 80 to 200. Pooled bodies off the heap were not built: a large write is copied
+into five or six arrays on its way, of which the body is only the first.
+
+A watchdog that sampled the loop whenever it was 6 ms late found these:
+
+| What held the loop | For | Now |
+|---|---|---|
+| The first write to each huge page of the tables | 10 to 28 ms | Another thread makes them resident 8 MiB ahead |
+| A reply of 10 MB, copied to a new buffer and sent whole | Up to 56 ms | Pieces of 256 KiB |
+| Replies of over 1 MiB, by their collections | | Each further byte costs its tenant six times the rest |
+| Surveying 250,000 changed profiles for the lookup table | 300 ms | Steps of 512 |
+| Turns of lookup entries, since neighbours' short turns kept restoring the budget | 3 to 4 ms | Only a full, quick turn raises it |
+| `explain` across a chain of 250,000, only to refuse it | 14 to 21 ms | It stops at the depth that it could list |
+| A giant written to a checkpoint, or given its index, in one step | 20 to 80 ms | Unchanged |
+| A giant's members, copied four times | About 2 ms a copy | Unchanged |
+
+In the `overload` storm the driver's own collections, of 40 to 250 ms, are most of what its neighbours measure. With ZGC the driver stalled for seconds, and with G1 it was no better.

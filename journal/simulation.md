@@ -37,3 +37,13 @@ side; switches in the product were ruled out, and lying disks alone cannot expre
   replaced by applying an older write set, which seed 20 caught.
 - Acknowledging before fsync had only ever been caught as a stall. After the changes to recovery it passed 3,000 seeds. A
   blackout in which only one disk has been syncing, and that node returns last, shows it as a lost write at seed 97.
+
+## Sweeps
+
+| Commit | Seeds | Failures |
+|---|---|---|
+| `f677c2b` | 20,000: 152 simulated hours, 422,532 faults, 18.4 million events, 6.9 million reads and 8,811 purges | One: a purge waited for a stalled shard on the same node |
+| `900d442c` | 20,160 | Three disks were put back from the middle of a scrub, and one [write set livelocked](overlapping-epochs.md#an-early-write-set-must-stay-out-of-the-log) |
+| `a743a35f` | 20,000 | None |
+
+Scrubbing whenever a replica starts unproven should close the case of the disks, at a scrub for each reboot. It is untried.

@@ -120,12 +120,32 @@ The refusals had only been simulated. On real nodes both were wrong.
   collector lets garbage fill the whole heap before it looks at the old generation, which by arithmetic even 4 GiB has no room for beside full
   tables. Small nodes now keep more back, and a node near its limit collects early.
 
+We then tried again, and have not repeated this on the final build of 0.3.0.  Three real nodes were sent links until they refused. Each refusal was a 429 at once that named the cause. With the disk full, an `unlink`, a `block`
+and lookups still worked, and the tenant had exactly the acknowledged identifiers.
+
+| Limit | At the refusal |
+|---|---|
+| `--memory=4g`, profiles of 250,000 | About 13 such profiles; the nodes had 1.4 GiB. Another tenant's links were still taken |
+| One `tmpfs` of 1,200 MiB for all three | 215 MiB were free. Links were taken again once it was enlarged |
+
+In `overload` on one shard, batches of 200 unlinks or blocks were never refused and took 20 ms at the median. Three of four like
+batches of links were refused, and the rest took 83 ms.
+
 ## Holds
 
 The 0.75 µs that a hold was compared with is a repeat in mixed traffic. `RulesBenchmark hub` now sends the same five million
 cookies to one hub and to a device each, so that only the hold differs. On 0.1.0 a first hold took 1.95 µs against 1.33 for a
 first link, and a repeated one 1.06 against 0.22. Editing the pair's record and the list of hubs in place gave 0.93, and fetching
-pair records ahead 0.81; the [other figures](../docs/storms.md#the-cost-of-a-hold) moved alike.
+pair records ahead 0.81; the other figures moved alike.
+
+`RulesBenchmark hub` times the rules alone, on five million cookies that go either to one hub or to a device each. These are
+medians of three passes, on the loaded machine:
+
+| | Held | Linked |
+|---|---|---|
+| First time, with a new cookie | 1.8 µs, 193 bytes | 1.4 µs, 162 bytes |
+| Again, with a later time | 0.81 µs | 0.24 µs |
+| Redelivered | 0.64 µs | 0.21 µs |
 
 The rest has no peak: a third finds and unpacks the two profiles, a quarter waits for memory, a quarter reads and writes the
 pair. A newer link must be tried against the limits again, so skipping the profiles would have served only redeliveries and
@@ -139,3 +159,22 @@ blocked ends, with a second copy of the rules. We did not build that.
 
 Under one-shard overload, an earlier build gave the neighbours 66 ms with the nodes on 6 cores and the driver on 10 others. We did not
 find out why the final run gave 182.
+
+## Earlier figures
+
+Before the work in [shares](shares.md) and [overload](overload.md), as one shard / spread, in ms at p99. These had quiet cores, or for `kiosk` a loaded machine.
+
+| Storm | Its own figure | Neighbours' writes | Neighbours' lookups |
+|---|---|---|---|
+| `ring`, `chain`, `stars`, `dense` | 14 to 32 / 25 to 38 | 13 to 15 | 6 to 8 |
+| `shatter` | 208 / 268 | 18 / 35 | 8 / 14 |
+| `shatter --members 250000` | 600 / 1,100 | 37 / 125 | 18 / 88 |
+| `blob` | 168,000 / 113,000 links a second | 43 / 38 | 20 / 19 |
+| `overload` | 71% / 81% accepted | 182 / 90 | 110 / 59 |
+| `greed`: reads | | 137 / 115 | 58 / 47 |
+| `greed`: writes | | 203 / 196 | 135 / 141 |
+| `greed`: together | | 386 / 201 | 115 / 139 |
+| `kiosk` | Whole in 0.5 / 0.8 s | 27 / 36 | 13 / 17 |
+
+Three things look worse now, and we do not know why: the neighbours of a spread `shatter` (85 and 92 ms, on like cores), the 6.4 s that `kiosk` and `placeholder`
+take to make everyone whole, and the spread cuts, which were run again only on a shared machine.

@@ -50,3 +50,15 @@ the lists of the next 32 members together gave the 5.7. What remains is the sear
 change feed must have.
 
 In the storm, at a load of 21, the dense cut's p99 was 33 ms on one shard and 41 ms spread.
+
+## Timed again, with and without
+
+`./idgraph storms dense` on 8 cores, three alternating runs. Without twins is the same build with `GiantLine.allowsTwinOf`
+always false. The figures are ms until a lookup sees the cut.
+
+| | With: p50 | p99 | Without: p50 | p99 |
+|---|---|---|---|---|
+| One shard (goal: a p99 of 50) | 20, 18, 23 | 37, 44, 39 | 26, 29, 169 | 94, 125, 4,211 |
+| Four shards (250) | 23, 22, 22 | 61, 36, 49 | 527, 353, 6,082 | 1,207, 783, 11,023 |
+
+With twins every run met its goal, and without them none did. They stay.

@@ -64,3 +64,40 @@ At 700,000 the busiest node used only 0.74 cores, so we suspect that the tunnels
 - With `timeout=200` and a median near 190 ms, that driver sends many events twice, which adds to the load.
 - At 100,000 a leader with a limited disk did not hand over in 11 s. The limit may let most syncs through quickly, which a median of nine would miss. Not checked.
 - A starting node takes writes before it is ready, and holds them for about a second.
+
+## A second round
+
+Overload has [its own entry](overload.md). Two of the open points above are closed.
+
+- **Leaders that changed with no fault.** The rule for slow disks and the balancer undid each other: a node gave its leaderships away, looked well
+  with no load, and was handed them again, 14 times in 90 s. A node that falls ill again is now on probation, for 30 s and doubling to 10 minutes.
+- **A starting node** answers events with 503, and the Java client moves on at once. The slowest write of a rolling restart went only from 1,501 to 1,284 ms, one
+  run each. We suspect cold code on a node that has just been given leaderships.
+
+A slow disk handed over in six tries of six at 100,000 events a second, so the earlier failure to do so did not recur.
+
+| Slowest write, ms | First cluster | Second, on busier hosts |
+|---|---|---|
+| Paused | 1,551, 1,295, 1,470 | 1,574, 2,026, 1,781 |
+| Cut off | 1,765, 1,607, 1,519 | 2,001, 1,591, 3,097 |
+| Disk limited | 547, 343, 403 | 836, 784, 6,572 |
+| Power lost | 1,381, 1,183, 1,724 | 2,372, 555, 1,574 |
+
+An election takes 1.0 to 1.4 s of the 1.5 allowed, so we tried a heartbeat of 200 ms. Two tests that depend on the timing failed, and we took it back unmeasured. It is
+the next thing to try. Earlier, at 70,000 events a second, lookups had a p99 of 10 to 13 ms after each fault, and the slowest writes took 474 to 1,612 ms.
+
+A restart just after a backfill took 23 s twice on a shared machine of six cores, which the JIT compiler saturated. We did not improve it.
+
+## Against the aims
+
+These are the medians of the runs in [Failures](../docs/failures.md), in ms.
+
+| Aim | Met | Missed |
+|---|---|---|
+| A lookup p99 of 25 after a fault | Paused, 22; a rolling restart, 18 | Power lost, 27; cut off, 31; a slow disk, 31 |
+| No write over 1,500 | Power lost, 1,478; a slow disk, 666. Each had a run above it | Paused, 1,563; cut off, 1,686 |
+| With `timeout=200`, none over 250 in any run | Paused, 241 | Power lost, 312; cut off, 266; a slow disk, 463 |
+| A rolling restart adds at most 100 to the slowest write | | 1,284 against 219 |
+| A lookup p99.9 of 25 through checkpoints | | 36 |
+| Under overload, 90% of the best rate | At first | 70% after four minutes |
+| Under overload, a lookup p99 of 25 | | 44 to 125 |

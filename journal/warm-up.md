@@ -76,3 +76,39 @@ Three of the runs with ZGC and Shenandoah had their backfill cut off by a time l
   paused for 5 ms, and one of 900 MiB gave a p99 of 10.8 ms beside 9.9 and 12.3, in single runs.
 
 Not timed by themselves: `Tier4InvocationThreshold`, `CICompilerCount`, and the options that bound memory.
+
+## Is the training run to blame?
+
+The JVM delays profiling, 250 times over, for any method that the recorded node ran but did not get to optimise. Ten seconds
+of one kind of traffic leave many such methods, so we guessed that the training was why the compiler stays busy for a minute.
+
+Three new nodes on 8 cores, the first 15 seconds at 40,000 events a second after a small backfill, one run each:
+
+| | µs an event |
+|---|---|
+| No cache | 77.4 |
+| The cache from 10 seconds of training | 62.8 |
+| The same with `AOTCompileEagerly` | 62.3 |
+| From 50 seconds of five kinds of traffic (`experiments/warm-up`) | 61.7 |
+| The same with `AOTCompileEagerly` | 61.7 |
+| The same with both delay factors at 10 | 61.4 |
+| Seconds 45 to 60 | 41.1 |
+| Later: the cache with its profiles switched off, and on | 81.2, 67.7 |
+
+So the profiles are used, and are nearly all of the cache's gain. But the guess was wrong, and nothing was changed. What is
+left is about 4 CPU-seconds a node in those 15, which no profile saves: the code has to be compiled. A cache that holds
+compiled code would, and JDK 25's does not. Without the optimising compiler a first backfill cost 38 µs an event, against 29.
+
+## What a young pause copies
+
+With field traffic a young collection came every 3 to 4 seconds and took 20 to 45 ms. Lookups are not the cause: each
+allocates 2.2 KB, which is 6% of the garbage. The table of ages showed 14 MB copied each time, of which 2 were new. The
+rest was copied up to nine times before it was promoted.
+
+| Six two-core machines, three rounds each, alternating | Mean pause, ms |
+|---|---|
+| As it was | 33 |
+| `MaxTenuringThreshold` 1 | 21 |
+| That and huge pages | 22 |
+
+The earlier trial of that option looked only at the p99, which the hosts' noise hid.

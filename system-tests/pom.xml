@@ -40,20 +40,11 @@
       <version>3.1.2</version>
       <scope>test</scope>
     </dependency>
+  <dependency>
+      <groupId>com.h2database</groupId>
+      <artifactId>h2</artifactId>
+      <version>2.3.232</version>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
-
-  <build>
-    <plugins>
-      <plugin>
-        <artifactId>maven-surefire-plugin</artifactId>
-        <configuration>
-          <!-- They would take the usual run past ten minutes on two cores. CI runs them by name. -->
-          <excludes>
-            <exclude>**/*$*</exclude>
-            <exclude>GreedTest, KafkaSourceTest, StormsTest, UpAndDownTest</exclude>
-          </excludes>
-        </configuration>
-      </plugin>
-    </plugins>
-  </build>
 </project>

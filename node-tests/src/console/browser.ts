@@ -68,7 +68,7 @@ export class Tab {
 
   /** The same, but the first answer is lost after the event was saved. */
   async actTwice(name: string): Promise<string> {
-    await this.page.route("**/events", (route) => route.fetch().then(() => route.abort()), { times: 1 });
+    await this.page.route(/\/(events|rejoin)\b/, (route) => route.fetch().then(() => route.abort()), { times: 1 });
     assert.match(await this.confirm(name), /did not answer/);
     const dialog = this.page.getByRole("dialog").last();
     await dialog.getByRole("button").last().click();

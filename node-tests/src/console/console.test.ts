@@ -1,4 +1,5 @@
 import assert from "node:assert/strict";
+import { readFile } from "node:fs/promises";
 import { after, before, type TestContext, test } from "node:test";
 import { Cluster } from "../cluster.js";
 import { launchChromium, Tab } from "./browser.js";
@@ -201,13 +202,46 @@ test("after an unblock its pairs give a true reason, and one action rejoins them
   await tab.act("Unblock device:tablet");
   const reasons = (await tab.rows("Held pairs of this identifier")).map((row) => row.includes("has been lifted"));
   assert.deepEqual(reasons, [true, true, true]);
-  assert.match(await tab.actTwice("Rejoin all device:tablet"), /^Linked 2 of 3 pairs/);
+  assert.match(await tab.actTwice("Rejoin all device:tablet"), /^Rejoined, but for 1 pair\s+Its profile has 4 /);
   assert.deepEqual(await tab.drawn(), ["cookie:c1", "device:tablet", "email:ada@example.com", "login:ada"]);
 
   await cluster.call(0, "POST", `${tenant}/events`, [block("second")]);
   await tab.open("Blocked");
   await tab.confirm("Unblock device:tablet");
   assert.match(await tab.act("Rejoin all device:tablet"), /Its profile has 4 identifiers/);
+});
+
+test("a person's data is downloaded, erased and suppressed, and then let back", async (context) => {
+  const { tenant, tab } = await withLinks(context, "admin", [...ADA, ["login:bob", "device:tablet"]]);
+  const { profile_id } = await resolve(tenant, "login:ada");
+  const linkAda = (ts: number) =>
+    cluster.call<{ results: { status: string }[] }>(0, "POST", `${tenant}/events`, [
+      { ts, identifiers: ["login:ada"] },
+    ]);
+  await tab.lookUp("login:ada");
+  await tab.navigate(() => tab.page.getByRole("link", { name: "Download or erase" }).click());
+  const [download] = await Promise.all([
+    tab.page.waitForEvent("download"),
+    tab.page.getByRole("button", { name: "Download" }).click(),
+  ]);
+  const subject = JSON.parse(await readFile(await download.path(), "utf8"));
+  assert.deepEqual([subject.identifiers.length, subject.links.length, subject.held.length], [4, 3, 1]);
+
+  await tab.page.getByLabel("Newer events").selectOption("suppress");
+  await tab.page.getByRole("button", { name: "Erase…" }).click();
+  await tab.sees("4 identifiers of the profile's 4 will go");
+  await tab.page.keyboard.press("Escape");
+  assert.equal((await resolve(tenant, "login:ada")).size, 4);
+  assert.match(await tab.actTwice("Erase…"), /^Erased\s+.*168 hours/);
+  assert.doesNotMatch(tab.page.url(), /ada/);
+  await assert.rejects(resolve(tenant, "cookie:c1"), /404/);
+  assert.equal((await linkAda(Date.now() + HOUR)).results[0]?.status, "erased");
+
+  await tab.page.getByLabel("Identifier to unsuppress").fill("login:ada");
+  assert.match(await tab.act("Unsuppress…"), /^Unsuppressed/);
+  assert.equal((await linkAda(Date.now() + 2 * HOUR)).results[0]?.status, "applied");
+  await tab.lookUp(profile_id);
+  await tab.sees("This profile was erased, or has expired");
 });
 
 test("a long list of held pairs has times and filters, and keeps its place after an action", async (context) => {
@@ -342,11 +376,26 @@ test("large and dense profiles stay legible, and long lists come in pages", asyn
   assert.equal(new Set(await tab.rows("Held pairs")).size, 130);
 });
 
+test("the cluster's admin deletes a tenant by typing its name", async (context) => {
+  await cluster.newTenant("doomed");
+  const tab = await Tab.signIn(context, browser, cluster.url(0), await cluster.adminKey());
+  await tab.page.goto(`${cluster.url(0)}/console/#overview?tenant=doomed`);
+  await tab.page
+    .getByLabel("Tenant", { exact: true })
+    .locator("option:checked", { hasText: "doomed" })
+    .waitFor({ state: "attached" });
+  await tab.enter("Type the tenant's name", "another");
+  await tab.sees("not this tenant's name");
+  await Promise.all([tab.page.waitForURL("**/console/"), tab.enter("Type the tenant's name", "doomed")]);
+  const { tenants: left } = await cluster.call<{ tenants: string[] }>(2, "GET", "/v1/tenants");
+  assert.ok(!left.includes("doomed"));
+});
+
 test("the cluster's admin picks a tenant, and sees nodes pause and go down", async (context) => {
   const { tenant } = await cluster.newTenant("zoo");
   await cluster.call(0, "POST", `${tenant}/events`, [{ ts: 1, identifiers: ["login:keeper"] }]);
   const tab = await Tab.signIn(context, browser, cluster.url(0), await cluster.adminKey());
-  await tab.navigate(() => tab.page.getByLabel("Tenant").selectOption("zoo"));
+  await tab.navigate(() => tab.page.getByLabel("Tenant", { exact: true }).selectOption("zoo"));
   await tab.lookUp("login:keeper");
   assert.deepEqual(await tab.drawn(), ["login:keeper"]);
 

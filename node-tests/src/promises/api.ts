@@ -1,6 +1,6 @@
 /** The shapes of what the HTTP API takes and gives. */
 
-export type Op = "link" | "unlink" | "release" | "retry" | "block" | "unblock";
+export type Op = "link" | "unlink" | "release" | "retry" | "block" | "unblock" | "erase" | "unsuppress";
 
 export interface Event {
   op: Op;
@@ -8,6 +8,8 @@ export interface Event {
   ts?: number;
   identifiers: string[];
   confirmed?: boolean;
+  scope?: "profile" | "identifier";
+  suppress?: boolean;
 }
 
 export interface Policy {
@@ -19,12 +21,27 @@ export interface Policy {
   partitions: number;
   confirm_emails: boolean;
   hashed_emails: boolean;
+  expire_after_days: Record<string, number>;
+  purge_after_hours: number;
 }
 
-export type PolicyChange = Partial<Omit<Policy, "limits">> & { limits?: Record<string, number | null> };
-export type EventEntry = Event & { position: number; ts: number };
-export type PolicyEntry = Policy & { position: number; op: "policy" };
-export type LogEntry = EventEntry | PolicyEntry;
+type Tables = "limits" | "expire_after_days";
+export type PolicyChange = Partial<Omit<Policy, Tables> & Record<Tables, Record<string, number | null>>>;
+
+interface Entry {
+  position: number;
+  received_at: number;
+  key_id: string | null;
+}
+
+export type EventEntry = Entry & Event & { ts: number; received?: boolean; linked?: string[][]; held?: string[][] };
+export type ExpiryEntry = Entry & { op: "expire"; type: string; ts: number; identifiers: string[] };
+export type PolicyEntry = Entry & Policy & { op: "policy" };
+export type LogEntry = EventEntry | ExpiryEntry | PolicyEntry;
+
+export function isEvent(entry: LogEntry): entry is EventEntry {
+  return entry.op !== "policy" && entry.op !== "expire";
+}
 
 export interface HeldPair {
   pair: string[];
@@ -47,6 +64,12 @@ export interface Profile {
   size: number;
   identifiers?: string[];
   redirected_from?: string;
+  former_ids?: string[];
+}
+
+export interface Key {
+  key: string;
+  key_id: string;
 }
 
 export interface Lookup {
@@ -68,10 +91,12 @@ export interface Change<Id = string> {
   to: Id[];
   moved: Record<string, Id>;
   removed?: string[];
+  redirects?: Record<string, Id | null>;
 }
 
 export interface TenantInfo extends Policy {
   position: number;
+  purged_to: number;
   identifiers: number;
   profiles: number;
   held: number;

@@ -6,17 +6,18 @@ import type { TestContext } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import type { LogEntry, PolicyChange } from "./api.js";
 import { judge } from "./judge/judge.js";
-import { judgeLoss, type Loss } from "./judge/loss.js";
+import { judgeLoss, judgeSuccession, type Loss } from "./judge/loss.js";
 import { judgeService, type Service } from "./judge/manners.js";
-import { TOPICS, Verdict } from "./judge/verdict.js";
+import { TOPICS, type Topic, Verdict } from "./judge/verdict.js";
 import type { Nodes } from "./nodes/nodes.js";
-import { chance } from "./random.js";
+import { below, chance } from "./random.js";
 import { Access } from "./record/access.js";
 import { Clients } from "./record/clients.js";
 import type { History } from "./record/history.js";
 import { Loops } from "./record/loops.js";
-import { readMixed, type Sender, writeMixed } from "./record/mixed.js";
+import { followMixed, readMixed, type Sender, writeMixed } from "./record/mixed.js";
 import { Tally } from "./record/tally.js";
+import { Torrent } from "./record/torrent.js";
 import type { Traffic } from "./record/traffic.js";
 
 /** A run in which any of these never happened has not tested it. */
@@ -29,6 +30,10 @@ const MUST_OCCUR = [
     "at_least answers with status 200",
     "at_least answers with status 404",
   ],
+];
+export const EVERY_REMOVAL = [
+  ...["erased", "expired", "shrunk", "ended", "gone IDs", "values logged by their hash"],
+  "profiles that lost members to expiry",
 ];
 export const EVERY_HOLD_AND_REPAIR = [
   ...[
@@ -48,9 +53,10 @@ export class Trial {
   private readonly tenants: Clients[] = [];
   private readonly losses: Loss[] = [];
   private readonly tallies: Tally[] = [];
+  private readonly torrents: Torrent[] = [];
   private readonly services: Service[] = [];
   private readonly mixedCalls = new Loops();
-  private readonly nodes: Nodes;
+  readonly nodes: Nodes;
   private internalErrors = 0;
   private hasFailed = false;
 
@@ -73,6 +79,10 @@ export class Trial {
   async addTenant(name: string, change: PolicyChange, traffic: Traffic, gapMs = this.gapMs): Promise<Clients> {
     const clients = new Clients(this.access, name, traffic, gapMs);
     await clients.insist({ kind: "policy", change });
+    return this.add(clients);
+  }
+
+  add(clients: Clients): Clients {
     this.tenants.push(clients);
     clients.start();
     this.startMixedCalls();
@@ -84,6 +94,19 @@ export class Trial {
     const tally = new Tally(name);
     this.tallies.push(tally);
     return tally;
+  }
+
+  async addTorrent(clients: Clients): Promise<Torrent> {
+    await clients.insist({ kind: "events", events: Torrent.firstLinks() });
+    const torrent = new Torrent(this.nodes, clients.tenant);
+    clients.readLog = () => torrent.readRestOfLog();
+    this.torrents.push(torrent);
+    return torrent;
+  }
+
+  /** Each of the running tenants, with this probability. */
+  some(probability: number): Clients[] {
+    return this.tenants.filter(({ isStopped }) => !isStopped && chance(probability));
   }
 
   /** No call that begins meanwhile may fail, if it is for one of these tenants and goes through a node that is spared. */
@@ -136,7 +159,13 @@ export class Trial {
   /** Stops the clients, and reads everything back. */
   async settle(): Promise<History[]> {
     await this.stop();
-    return Promise.all(this.tenants.map((clients) => clients.history()));
+    const histories = await Promise.all(this.tenants.map((clients) => clients.history()));
+    histories.forEach((history, index) => {
+      const predecessor = this.tenants[index]?.predecessor;
+      const tenant = predecessor && histories[this.tenants.indexOf(predecessor.tenant)];
+      history.predecessor = tenant && { ...predecessor, tenant };
+    });
+    return histories;
   }
 
   /** Lets the settled clients write on, and settles them again. The caller must then make the cluster lose those writes. */
@@ -158,7 +187,7 @@ export class Trial {
     this.startMixedCalls();
   }
 
-  async conclude(alsoMustOccur: string[]): Promise<History[]> {
+  async conclude(alsoMustOccur: string[], topics: readonly Topic[] = TOPICS): Promise<History[]> {
     const hadFailed = this.hasFailed;
     this.hasFailed = true;
     const histories = await this.settle();
@@ -166,10 +195,15 @@ export class Trial {
     for (const tally of this.tallies) {
       tally.judge(await this.nodes.readAll<LogEntry>(tally.tenant, "log"), verdict);
     }
+    for (const torrent of this.torrents) {
+      await torrent.judge(verdict);
+    }
     await this.nodes.down();
     const branches = [...this.losses.map(({ lost }) => lost), ...histories];
-    for (const history of branches) {
-      judge(history, this.nodes.pauses, verdict);
+    for (const [index, history] of branches.entries()) {
+      const losses = this.losses.slice(0, index).filter(({ lost }) => lost.tenant === history.tenant);
+      judge(history, this.nodes.pauses, verdict, losses);
+      judgeSuccession(history, histories, verdict);
       judgeService(history, this.services, verdict);
     }
     this.losses.forEach((loss, index) => {
@@ -177,7 +211,7 @@ export class Trial {
     });
     this.hasFailed = hadFailed;
     this.test.diagnostic([...verdict.counts].map(([what, count]) => `${what}: ${count}`).join(", "));
-    for (const topic of TOPICS) {
+    for (const topic of topics) {
       const found = verdict.findings.filter((finding) => finding.topic === topic).map(({ text }) => text);
       await this.check(topic, {}, () => assert.ok(!found.length, `${found.length}:\n${found.slice(0, 8).join("\n")}`));
     }
@@ -195,9 +229,13 @@ export class Trial {
     await Promise.all(this.tenants.map((clients) => clients.stop()));
   }
 
-  /** On every node, a writer and a reader whose calls are for several tenants at once. */
+  /** On every node, a writer and a reader whose calls are for several tenants at once; and one mirror of them all. */
   private startMixedCalls(): void {
     const some = () => this.tenants.filter(({ isStopped, gapMs }) => !isStopped && chance((0.7 * this.gapMs) / gapMs));
+    this.mixedCalls.start("mirror", 2 * this.gapMs, async () => {
+      const followed = this.some(1).filter(({ isRead }) => isRead);
+      await (followed.length > 0 && followMixed(this.access, below(this.nodes.size), followed));
+    });
     for (const node of this.nodes.all()) {
       this.mixedCalls.start(`writer ${node}`, 6 * this.gapMs, () => writeMixed(this.access, node, some()));
       this.mixedCalls.start(`reader ${node}`, 2 * this.gapMs, () =>
@@ -213,9 +251,9 @@ export class Trial {
   private async keep(histories: History[], verdict: Verdict): Promise<void> {
     const findings = verdict.findings.map(({ topic, text }) => `${topic} ${text}\n`);
     await writeFile(join(this.nodes.directory, "findings.txt"), findings);
-    for (const { tenant, log, exchanges } of histories) {
-      const lines = Readable.from([...log, ...exchanges]).map((line) => `${JSON.stringify(line)}\n`);
-      await writeFile(join(this.nodes.directory, `${tenant}.jsonl`), lines);
+    for (const [index, { tenant, log, changes, exchanges }] of histories.entries()) {
+      const lines = Readable.from([...log, ...changes, ...exchanges]).map((line) => `${JSON.stringify(line)}\n`);
+      await writeFile(join(this.nodes.directory, `${index}-${tenant}.jsonl`), lines);
     }
     const origin = new Date(performance.timeOrigin).toISOString();
     this.test.diagnostic(`Records and node logs are in ${this.nodes.directory}. Times count from ${origin}.`);

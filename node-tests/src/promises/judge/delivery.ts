@@ -1,9 +1,11 @@
 import { isDeepStrictEqual } from "node:util";
-import type { Event, LogEntry } from "../api.js";
+import { type Event, isEvent, type LogEntry } from "../api.js";
 import { normalise, strongestFirst } from "../model/identifiers.js";
 import { changed, DEFAULT_POLICY, policyOf } from "../model/policy.js";
-import { type Exchange, type History, isValid, positionOf, resultsOf, type Write } from "../record/history.js";
+import { type Exchange, type History, isValid, pageOf, positionOf, resultsOf, type Write } from "../record/history.js";
+import { isOfTorrent } from "../record/torrent.js";
 import { PLACEHOLDER, SERIAL } from "../record/traffic.js";
+import { isForgotten } from "./forgetting.js";
 import { describeCall, isPassingTrouble } from "./manners.js";
 import { isAutomatic } from "./repair.js";
 import type { Verdict } from "./verdict.js";
@@ -33,7 +35,7 @@ export function judgeDelivery(history: History, verdict: Verdict): void {
   history.log.forEach((entry, index) => {
     const isInOrder = entry.position > (history.log[index - 1]?.position ?? 0);
     verdict.require("prefix", isInOrder, () => `the log goes back at ${entry.position}`);
-    if (entry.op !== "policy" && !isAutomatic(entry)) {
+    if (isEvent(entry) && !isAutomatic(entry) && !history.reverts.some(({ byKey }) => byKey === entry.key_id)) {
       const left = deliveriesLeft.get(keyOf(entry));
       verdict.require(
         "explicit",
@@ -47,16 +49,17 @@ export function judgeDelivery(history: History, verdict: Verdict): void {
   });
   judgePolicies(history, verdict);
   judgePolicyOrder(history, verdict);
-  judgePages(history, verdict);
 }
 
-function keyOf({ op, id, ts, identifiers, confirmed = false }: Event): string {
+function keyOf({ op, id, ts, identifiers, confirmed = false, scope, suppress }: Event): string {
   const kept = identifiers.filter((identifier) => identifier !== PLACEHOLDER);
   return JSON.stringify([
     op,
     id,
-    ["link", "unlink", "release"].includes(op) ? ts : null,
+    ["link", "unlink", "release", "erase"].includes(op) ? ts : null,
     confirmed,
+    scope,
+    suppress,
     strongestFirst(kept.map(normalise)),
   ]);
 }
@@ -77,10 +80,15 @@ function judgeResults(exchange: Exchange, write: Write, entries: Map<number, Log
       retries++;
     } else {
       const entry = entries.get(position ?? 0);
-      verdict.same("saved", `the entry at ${position}`, entry && entry.op !== "policy" && keyOf(entry), keyOf(event));
+      verdict.same("saved", `the entry at ${position}`, entry && isEvent(entry) && keyOf(entry), keyOf(event));
       verdict.require("prefix", retries === 0 && (position ?? 0) > previous, () => `${what}, out of order`);
       const left = event.identifiers.includes(PLACEHOLDER) ? [{ identifier: PLACEHOLDER, reason: "placeholder" }] : [];
-      verdict.same("explicit", `ignored in ${event.id}`, ignored, left);
+      verdict.same(
+        "explicit",
+        `ignored in ${event.id}`,
+        ignored.filter((each) => !isForgotten(each)),
+        left,
+      );
       previous = position ?? 0;
     }
   });
@@ -130,15 +138,23 @@ function judgePolicyOrder({ log, exchanges }: History, verdict: Verdict): void {
 }
 
 /** A page that was read during the faults must be the same stretch of what is read at the end. */
-function judgePages({ exchanges, log, changes }: History, verdict: Verdict): void {
-  for (const { question, reply } of exchanges) {
-    if ((question.kind === "log" || question.kind === "changes") && reply.status === 200) {
-      const answer = JSON.parse(reply.text);
-      const page: { position: number }[] = answer.events ?? answer.changes;
+export function judgePages({ exchanges, log, changes }: History, verdict: Verdict): void {
+  for (const exchange of exchanges) {
+    const [{ question }, page] = [exchange, pageOf(exchange)];
+    if ("after" in question && page) {
       const whole: { position: number }[] = question.kind === "log" ? log : changes;
-      const last = page.at(-1)?.position ?? 0;
+      const last = Math.max(page.items.at(-1)?.position ?? 0, page.asOf ?? 0);
       const stretch = whole.filter(({ position }) => position > question.after && position <= last);
-      verdict.same("prefix", `${question.kind} after ${question.after}`, page, stretch);
+      verdict.same(
+        "prefix",
+        `${question.kind} after ${question.after}`,
+        page.items.filter((item) => !isOfTorrent(item)),
+        stretch,
+      );
+      if (question.kind === "changes") {
+        const isResumable = (page.asOf ?? -1) >= Math.max(last, question.after);
+        verdict.require("history", isResumable, () => `${describeCall(exchange)} ends at ${last}, as of ${page.asOf}`);
+      }
     }
   }
 }

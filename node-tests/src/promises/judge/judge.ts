@@ -1,7 +1,12 @@
-import type { HeldPair, Result } from "../api.js";
+import type { Change, HeldPair, LogEntry, Result } from "../api.js";
+import { keyOf } from "../model/identifiers.js";
 import { Model, type Outcome } from "../model/model.js";
+import { policyOf } from "../model/policy.js";
 import { type History, positionOf, resultsOf } from "../record/history.js";
-import { judgeDelivery } from "./delivery.js";
+import { judgeDelivery, judgePages } from "./delivery.js";
+import { EntryJudge } from "./entries.js";
+import { ForgettingJudge, unveil } from "./forgetting.js";
+import { idsOf, judgeGone, type Loss } from "./loss.js";
 import { judgeManners, type Pauses } from "./manners.js";
 import { judgeOrder } from "./order.js";
 import { ReadJudge } from "./reads.js";
@@ -10,19 +15,38 @@ import type { Verdict } from "./verdict.js";
 
 const GIANT_MEMBERS = 1024;
 
-export function judge(history: History, pauses: Pauses, verdict: Verdict): void {
+/** The losses are those that the tenant went through before this history ended. */
+export function judge(history: History, pauses: Pauses, verdict: Verdict, losses: Loss[] = []): void {
   verdict.tenant = history.tenant;
   judgeManners(history, pauses, verdict);
-  judgeDelivery(history, verdict);
+  judgeDelivery({ ...history, log: unveil(history) }, verdict);
+  judgePages(history, verdict);
   judgeOrder(history, verdict);
-  replay(history, verdict);
+  judgeGone(history, losses, verdict);
+  replay(history, losses, verdict);
+}
+
+/** With those of the tenants that it was restored from, up to their backups. */
+function wholeFeeds(history: History, upTo = Infinity): { log: LogEntry[]; changes: Change[] } {
+  const { predecessor } = history;
+  const earlier = predecessor ? wholeFeeds(predecessor.tenant, predecessor.position) : { log: [], changes: [] };
+  const isKept = ({ position }: { position: number }) => position <= upTo;
+  return {
+    log: [...earlier.log, ...unveil(history)].filter(isKept),
+    changes: [...earlier.changes, ...history.changes].filter(isKept),
+  };
 }
 
 /** Runs the log through the model, and stops at each position to compare all that was said about it. */
-function replay({ exchanges, log, changes, held }: History, verdict: Verdict): void {
+function replay(history: History, losses: Loss[], verdict: Verdict): void {
+  const { exchanges, held, predecessor } = history;
+  const { log, changes } = wholeFeeds(history);
   const model = new Model();
-  const reads = new ReadJudge(model, verdict);
+  const branches = [...losses.map(({ lost }) => lost), ...(predecessor?.position ? [predecessor.tenant] : [])];
+  const reads = new ReadJudge(model, verdict, new Set(branches.flatMap(idsOf)));
   const repair = new RepairJudge(model, verdict);
+  const forgetting = new ForgettingJudge(model, verdict);
+  const entries = new EntryJudge(history, verdict);
   const resultsAt = byPosition(
     exchanges.flatMap((exchange) =>
       resultsOf(exchange).map((result) => ({ ...result, scope: exchange.question.scope })),
@@ -41,15 +65,30 @@ function replay({ exchanges, log, changes, held }: History, verdict: Verdict): v
     const [entry] = entriesAt.get(position) ?? [];
     let effect: Outcome["changes"] = [];
     if (entry?.op === "policy") {
+      if (predecessor && position === history.log[0]?.position) {
+        const expected = { ...policyOf(model.policy), partitions: entry.partitions };
+        verdict.same("saved", "the first policy", policyOf(entry), expected);
+      }
       model.policy = entry;
+      forgetting.policy(entry);
       repair.dropWhatIsNoLongerDue();
+    } else if (entry?.op === "expire") {
+      const outcome = model.expire(entry);
+      effect = outcome.changes;
+      repair.after(entry, outcome);
+      forgetting.expiry(entry, outcome);
     } else if (entry) {
       const outcome = model.apply(entry);
       effect = outcome.changes;
       repair.after(entry, outcome);
+      forgetting.event(entry, outcome, resultsAt.get(position) ?? []);
+      if (position > (predecessor?.position ?? 0)) {
+        entries.after(entry, outcome);
+      }
       countGiants(effect, verdict);
       judgeResults(position, resultsAt.get(position) ?? [], outcome, verdict);
-      if (!isAutomatic(entry) && delivered.has(entry.id)) {
+      const name = `${entry.id} ${entry.identifiers.map(keyOf).sort()}`;
+      if (!isAutomatic(entry) && delivered.has(name)) {
         verdict.count("redeliveries");
         verdict.same(
           "once",
@@ -58,7 +97,7 @@ function replay({ exchanges, log, changes, held }: History, verdict: Verdict): v
           [undefined, []],
         );
       }
-      delivered.add(entry.id);
+      delivered.add(name);
     }
     reads.changes(position, changesAt.get(position) ?? [], effect);
     for (const { exchange } of readsAt.get(position) ?? []) {
@@ -68,6 +107,8 @@ function replay({ exchanges, log, changes, held }: History, verdict: Verdict): v
   const expected = [...model.held].map(({ ends, reason }) => ({ pair: ends, reason }));
   verdict.same("explicit", "the list of held pairs", describe(held), describe(expected));
   repair.finish();
+  forgetting.finish();
+  entries.finish();
 }
 
 function judgeResults(

@@ -1,7 +1,6 @@
-import { type Exchange, errorsOf, type History, resultsOf } from "../record/history.js";
+import { DEFAULT_TIMEOUT_MS, type Exchange, errorsOf, type History, resultsOf } from "../record/history.js";
 import type { Verdict } from "./verdict.js";
 
-const DEFAULT_TIMEOUT_MS = 7000;
 const GRACE_MS = 1000;
 
 export type Pauses = readonly { node: number; began: number; ended: number }[];

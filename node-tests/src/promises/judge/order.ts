@@ -1,4 +1,12 @@
-import { type Exchange, errorsOf, type History, positionOf, type Question, resultsOf } from "../record/history.js";
+import {
+  type Exchange,
+  errorsOf,
+  type History,
+  pageOf,
+  positionOf,
+  type Question,
+  resultsOf,
+} from "../record/history.js";
 import { describeCall } from "./manners.js";
 import type { Verdict } from "./verdict.js";
 
@@ -31,13 +39,13 @@ export function judgeOrder({ exchanges, log, changes }: History, verdict: Verdic
       verdict.count(`at_least answers with status ${reply.status}`);
     }
   }
-  const positions = new Set([0, ...log.map(({ position }) => position)]);
   for (const exchange of exchanges) {
     const { question, reply } = exchange;
     judgePositionsAhead(exchange, seenBefore(reply.began), verdict);
-    const mayBeGone = "after" in question && !positions.has(question.after);
-    verdict.require("saved", reply.status !== 410 || mayBeGone, () => `${describeCall(exchange)} gave ${reply.text}`);
-    if ((question.kind === "log" || question.kind === "changes") && reply.text.endsWith(":[]}\n")) {
+    const page = pageOf(exchange);
+    if ("after" in question && page?.items.length === 0) {
+      const isCovered = question.kind === "log" || (page.asOf ?? -1) >= acknowledgedBefore(reply.began);
+      verdict.require("fresh", isCovered, () => `${describeCall(exchange)} was empty as of ${page.asOf}`);
       const next = (question.kind === "log" ? log : changes).find(({ position }) => position > question.after);
       const isEnd = !next || next.position > seenBefore(reply.began);
       verdict.require("fresh", isEnd, () => `${question.kind} was empty after ${question.after}, before its end`);

@@ -15,6 +15,7 @@ export class ReadJudge {
   constructor(
     private readonly model: Model,
     private readonly verdict: Verdict,
+    private readonly lostIds: ReadonlySet<string>,
   ) {}
 
   /** IDs are opaque, so each is learnt from the change that first shows it, and must then hold everywhere. */
@@ -29,14 +30,16 @@ export class ReadJudge {
         this.modelIds.set(name, id);
       }
     }
-    const describe = <Id>(changes: Change<Id>[], name: (id: Id) => string | undefined) =>
+    const describe = <Id>(changes: Change<Id>[], name: (id: Id | string) => string | undefined) =>
       changes
-        .map(({ kind, from, to, moved, removed = [] }) => {
+        .map(({ kind, from, to, moved, removed = [], redirects = {} }) => {
           const moves = Object.entries(moved).map(([identifier, id]) => `${identifier}=${name(id)}`);
-          return `${kind} ${from.map(name).sort()} to ${to.map(name).sort()}: ${moves.sort()} less ${removed.toSorted()}`;
+          const leads = Object.entries(redirects).map(([old, id]) => `${name(old)}>${id === null ? "gone" : name(id)}`);
+          const ids = `${from.map(name).sort()} to ${to.map(name).sort()} with ${leads.sort()}`;
+          return `${kind} ${ids}: ${moves.sort()} less ${removed.toSorted()}`;
         })
         .sort();
-    const wanted = describe(expected, (id) => this.publicIds.get(id));
+    const wanted = describe(expected, (id) => this.publicIds.get(Number(id)));
     this.verdict.same("stable", `changes at ${position}`, describe(actual, String), wanted);
   }
 
@@ -72,6 +75,7 @@ export class ReadJudge {
       }
       case "profile":
         this.redirect(what, found, question.id, members);
+        this.gone(what, reply.status, question.id);
         break;
       case "explain":
         this.path(what, found?.path ?? null, shown(question.from), shown(question.to));
@@ -112,6 +116,18 @@ export class ReadJudge {
     }
   }
 
+  private gone(what: string, status: number, id: string): void {
+    const modelId = this.modelIds.get(id);
+    const isGone = modelId !== undefined && !this.model.graph.follow(modelId);
+    // An ID that only a lost stretch of the log gave out leads nowhere, and may be called unknown or gone.
+    if (modelId !== undefined || !this.lostIds.has(id)) {
+      this.verdict.same("stable", `whether ${what} is gone`, status === 410, isGone);
+    }
+    if (isGone) {
+      this.verdict.count("gone IDs");
+    }
+  }
+
   private path(what: string, path: string[] | null, from: string, to: string): void {
     const { graph } = this.model;
     const links = graph.find(from) ? graph.distancesFrom(from).get(to) : undefined;
@@ -125,13 +141,19 @@ export class ReadJudge {
     const counts = [profiles.length, new Set(profiles.map(({ profile_id }) => profile_id)).size];
     this.verdict.same("prefix", `profiles in ${what}`, counts, [graph.profiles.size, graph.profiles.size]);
     for (const profile of profiles) {
-      this.profile(what, profile, graph.find(profile.identifiers?.[0] ?? ""));
+      const expected = graph.find(profile.identifiers?.[0] ?? "");
+      const formerIds = expected && graph.formerIds(expected).map((id) => this.publicIds.get(id));
+      this.profile(what, profile, expected);
+      this.verdict.same("stable", `former_ids in ${what}`, profile.former_ids?.toSorted(), formerIds?.sort());
     }
   }
 
   private tenant(what: string, info: TenantInfo): void {
-    const { graph, held, policy } = this.model;
-    const expected = [graph.identifierCount, graph.profiles.size, held.size, policyOf(policy)];
+    const { graph, held, policy, oblivion, lapsedHolds } = this.model;
+    // Pairs below a horizon are counted until a sweep has passed them.
+    const mayLinger = oblivion.horizons.size > 0 ? lapsedHolds : 0;
+    const heldCount = Math.min(Math.max(held.size, info.held), held.size + mayLinger);
+    const expected = [graph.identifierCount, graph.profiles.size, heldCount, policyOf(policy)];
     this.verdict.same("prefix", what, [info.identifiers, info.profiles, info.held, policyOf(info)], expected);
   }
 }

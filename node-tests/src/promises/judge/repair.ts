@@ -1,4 +1,4 @@
-import type { EventEntry } from "../api.js";
+import type { EventEntry, ExpiryEntry } from "../api.js";
 import type { Edge } from "../model/graph.js";
 import { keyOf, kindOf } from "../model/identifiers.js";
 import type { Model, Outcome } from "../model/model.js";
@@ -16,6 +16,8 @@ export function isAutomatic(entry: EventEntry): boolean {
  */
 export class RepairJudge {
   private readonly partners = new Map<string, Set<string>>();
+  /** Without those that were removed or forgotten, which may count but need not. */
+  private readonly lastingPartners = new Map<string, Set<string>>();
   private readonly hubs = new Set<string>();
   private readonly awaitingBlock = new Set<string>();
   private readonly awaitingRetry = new Set<Edge>();
@@ -26,8 +28,8 @@ export class RepairJudge {
     private readonly verdict: Verdict,
   ) {}
 
-  after(entry: EventEntry, outcome: Outcome): void {
-    if (isAutomatic(entry)) {
+  after(entry: EventEntry | ExpiryEntry, outcome: Outcome): void {
+    if (entry.op !== "expire" && isAutomatic(entry)) {
       this.judgeAutomatic(entry);
     }
     for (const identifier of entry.op === "unblock" ? entry.identifiers : []) {
@@ -37,8 +39,12 @@ export class RepairJudge {
       this.meet(keyOf(ends[0]), keyOf(ends[1]));
       this.meet(keyOf(ends[1]), keyOf(ends[0]));
     }
+    for (const { ends } of outcome.dropped) {
+      this.lastingPartners.get(keyOf(ends[0]))?.delete(keyOf(ends[1]));
+      this.lastingPartners.get(keyOf(ends[1]))?.delete(keyOf(ends[0]));
+    }
     const pieces = outcome.changes.flatMap(({ kind, to }) => (kind === "split" ? to : []));
-    const members = pieces.flatMap((id) => this.model.graph.follow(id).members);
+    const members = pieces.flatMap((id) => this.model.graph.follow(id)?.members ?? []);
     for (const edge of this.model.graph.edgesAt(members, "held")) {
       this.awaitingRetry.add(edge);
     }
@@ -52,7 +58,7 @@ export class RepairJudge {
       }
     }
     for (const hub of this.awaitingBlock) {
-      if (this.model.blocked.has(hub) || this.pardoned.has(hub) || !this.isHub(hub)) {
+      if (this.model.blocked.has(hub) || this.pardoned.has(hub) || !this.isHub(this.lastingPartners.get(hub))) {
         this.awaitingBlock.delete(hub);
       }
     }
@@ -77,24 +83,25 @@ export class RepairJudge {
   private meet(identifier: string, partner: string): void {
     const partners = this.partners.get(identifier) ?? new Set();
     const isNew = !partners.has(partner);
+    const lasting = (this.lastingPartners.get(identifier) ?? new Set<string>()).add(partner);
     this.partners.set(identifier, partners.add(partner));
-    if (this.isHub(identifier)) {
+    this.lastingPartners.set(identifier, lasting);
+    if (this.isHub(partners)) {
       this.hubs.add(identifier);
       const isPersonal =
         kindOf(identifier) === "email" || this.model.graph.profileOf(this.model.shown(identifier)).types.has("login");
-      if (isNew && (!isPersonal || this.knowsManyPeople(identifier))) {
+      if (isNew && (!isPersonal || this.knowsManyPeople(lasting))) {
         this.awaitingBlock.add(identifier);
       }
     }
   }
 
-  private isHub(identifier: string): boolean {
-    const partners = this.partners.get(identifier)?.size ?? 0;
-    return this.knowsManyPeople(identifier) || partners > this.model.policy.max_profile_size;
+  private isHub(partners = new Set<string>()): boolean {
+    return this.knowsManyPeople(partners) || partners.size > this.model.policy.max_profile_size;
   }
 
-  private knowsManyPeople(identifier: string): boolean {
-    const types = [...(this.partners.get(identifier) ?? [])].map(kindOf);
+  private knowsManyPeople(partners: Set<string>): boolean {
+    const types = [...partners].map(kindOf);
     const hasMany = (type: string) => types.filter((each) => each === type).length >= HUB_PARTNERS;
     return hasMany("login") || hasMany("email");
   }

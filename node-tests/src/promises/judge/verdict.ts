@@ -8,6 +8,8 @@ export const TOPICS = [
   "fresh",
   "stable",
   "explicit",
+  "forgetting",
+  "history",
   "repair",
   "serving",
   "timing",

@@ -1,6 +1,9 @@
 import { kindOf, type Pair } from "./identifiers.js";
 
-const NEVER_PREFERRED_OWNERS = ["phone", "device", "cookie"];
+/** Whether it can own a profile only for want of anything else. */
+function isMinor(identifier: string): boolean {
+  return ["phone", "device", "cookie"].includes(kindOf(identifier));
+}
 
 export interface Edge {
   ends: Pair;
@@ -24,7 +27,9 @@ export class Graph {
   private readonly ages = new Map<string, number>();
   private readonly edges = new Map<string, Map<string, Edge>>();
   private readonly lastOwners = new Map<number, string>();
+  private readonly formerIdsByOwner = new Map<string, number[]>();
   private nextId = 1;
+  private births = 0;
 
   get identifierCount(): number {
     return this.ages.size;
@@ -42,8 +47,17 @@ export class Graph {
     return profile;
   }
 
-  follow(id: number): Component {
-    return this.profiles.get(id) ?? this.profileOf(this.lastOwners.get(id) ?? "");
+  /** Nothing, if the ID is gone. */
+  follow(id: number): Component | undefined {
+    return this.profiles.get(id) ?? this.find(this.lastOwners.get(id) ?? "");
+  }
+
+  formerIds({ members }: Component): number[] {
+    return members.flatMap((member) => this.formerIdsByOwner.get(member) ?? []);
+  }
+
+  allEdges(): Edge[] {
+    return [...this.edges.values()].flatMap((edges) => [...edges.values()]);
   }
 
   edge([a, b]: Pair): Edge {
@@ -82,12 +96,12 @@ export class Graph {
 
   create(identifier: string, position: number): void {
     if (!this.ages.has(identifier)) {
-      this.ages.set(identifier, this.ages.size);
+      this.ages.set(identifier, this.births++);
       this.put({ id: this.nextId++, bornAt: position, version: position, members: [identifier] });
     }
   }
 
-  /** Gives an email that was known by its hash, if at all, its address. */
+  /** Gives an email that was known by its hash, if at all, its address; or one that was removed its hash. */
   rename(hash: string, address: string, position: number): void {
     const renamed = (identifier: string) => (identifier === hash ? address : identifier);
     const edges = this.edges.get(hash) ?? new Map<string, Edge>();
@@ -102,8 +116,8 @@ export class Graph {
       this.ages.set(address, this.ages.get(hash) ?? 0).delete(hash);
       this.profileByMember.delete(hash);
       this.put({ ...profile, version: position, members: profile.members.map(renamed) });
-      for (const [id, owner] of this.lastOwners) {
-        this.lastOwners.set(id, renamed(owner));
+      for (const id of this.takeFormerIds(hash)) {
+        this.retire(id, address);
       }
     }
   }
@@ -112,7 +126,9 @@ export class Graph {
     const isNew = (profile: Component) => Number(profile.bornAt === position);
     const order = isNew(a) - isNew(b) || this.compareOwners(this.owner(a), this.owner(b));
     const [survivor, other] = order < 0 ? [a, b] : [b, a];
-    this.lastOwners.set(other.id, this.owner(other));
+    if (!isNew(other)) {
+      this.retire(other.id, this.owner(other));
+    }
     this.profiles.delete(other.id);
     this.put({ ...survivor, version: position, members: [...a.members, ...b.members] });
   }
@@ -122,13 +138,48 @@ export class Graph {
     const kept = this.distancesFrom(this.owner(profile));
     if (kept.size < profile.members.length) {
       this.put({ ...profile, version: position, members: [...kept.keys()] });
-      for (const member of profile.members) {
-        if (this.find(member) === profile) {
-          const members = [...this.distancesFrom(member).keys()];
-          this.put({ id: this.nextId++, bornAt: position, version: position, members });
-        }
+      this.foundPieces(profile, position);
+    }
+  }
+
+  /** The pairs of those that leave must have been retracted. */
+  remove(profile: Component, leaving: ReadonlySet<string>, position: number): void {
+    const owner = this.owner(profile);
+    const members = profile.members.filter((member) => !leaving.has(member));
+    const heir = members.length > 0 ? this.owner({ ...profile, members }) : undefined;
+    for (const member of profile.members.filter((each) => leaving.has(each))) {
+      this.ages.delete(member);
+      this.profileByMember.delete(member);
+      this.takeFormerIds(member);
+    }
+    this.profiles.delete(profile.id);
+    if (heir !== undefined && (isMinor(owner) || !isMinor(heir))) {
+      this.put({ ...profile, version: position, members: [...this.distancesFrom(heir).keys()] });
+    }
+    this.foundPieces(profile, position);
+  }
+
+  private foundPieces(old: Component, position: number): void {
+    for (const member of old.members) {
+      if (this.find(member) === old) {
+        const members = [...this.distancesFrom(member).keys()];
+        this.put({ id: this.nextId++, bornAt: position, version: position, members });
       }
     }
+  }
+
+  private retire(id: number, owner: string): void {
+    this.lastOwners.set(id, owner);
+    this.formerIdsByOwner.set(owner, [...(this.formerIdsByOwner.get(owner) ?? []), id]);
+  }
+
+  private takeFormerIds(owner: string): number[] {
+    const ids = this.formerIdsByOwner.get(owner) ?? [];
+    this.formerIdsByOwner.delete(owner);
+    for (const id of ids) {
+      this.lastOwners.delete(id);
+    }
+    return ids;
   }
 
   private owner(profile: Component): string {
@@ -136,8 +187,7 @@ export class Graph {
   }
 
   private compareOwners(a: string, b: string): number {
-    const weakness = (identifier: string) => Number(NEVER_PREFERRED_OWNERS.includes(kindOf(identifier)));
-    return weakness(a) - weakness(b) || (this.ages.get(a) ?? 0) - (this.ages.get(b) ?? 0);
+    return Number(isMinor(a)) - Number(isMinor(b)) || (this.ages.get(a) ?? 0) - (this.ages.get(b) ?? 0);
   }
 
   private put(fields: Omit<Component, "types">): void {

@@ -4,6 +4,10 @@ const FIRST_TYPES = ["login", "email", "phone"];
 const LAST_TYPES = ["device", "cookie"];
 const CASELESS = /^([0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}|[0-9a-f]{32}|[0-9a-f]{40}|[0-9a-f]{64})$/i;
 
+const hashesOfEmails = new Map<string, string>();
+
+export const DAY = 86_400_000;
+
 export type Pair = [string, string];
 
 export function typeOf(identifier: string): string {
@@ -12,7 +16,12 @@ export function typeOf(identifier: string): string {
 
 /** The type that it counts as. */
 export function kindOf(identifier: string): string {
-  return typeOf(identifier).replace(/^(email|phone)_sha256$/, "$1");
+  const type = typeOf(identifier);
+  return type === "email_sha256" ? "email" : type === "phone_sha256" ? "phone" : type;
+}
+
+export function isPersonal(identifier: string): boolean {
+  return ["login", "email"].includes(kindOf(identifier));
 }
 
 export function hashed(identifier: string): string {
@@ -22,7 +31,11 @@ export function hashed(identifier: string): string {
 
 /** The same for both spellings of an email. */
 export function keyOf(identifier: string): string {
-  return typeOf(identifier) === "email" ? hashed(identifier) : identifier;
+  const key = identifier.startsWith("email:") ? (hashesOfEmails.get(identifier) ?? hashed(identifier)) : identifier;
+  if (key !== identifier) {
+    hashesOfEmails.set(identifier, key);
+  }
+  return key;
 }
 
 /** For valid identifiers whose phones are in E.164. */

@@ -1,9 +1,8 @@
-import type { Change, EventEntry, HeldPair, Policy } from "../api.js";
+import type { Change, EventEntry, ExpiryEntry, HeldPair, Policy } from "../api.js";
 import { type Component, type Edge, Graph } from "./graph.js";
-import { keyOf, kindOf, pairsOf, strongestFirst } from "./identifiers.js";
+import { DAY, keyOf, kindOf, pairsOf, strongestFirst } from "./identifiers.js";
+import { lift, Oblivion } from "./oblivion.js";
 import { DEFAULT_POLICY } from "./policy.js";
-
-const DAY = 86_400_000;
 
 export interface Outcome {
   status: string;
@@ -11,31 +10,117 @@ export interface Outcome {
   stillConnected: boolean;
   changes: Change<number>[];
   tried: Edge[];
+  /** Those of `tried` whose state changed. */
+  turned: Edge[];
+  /** Pairs that were forgotten, or lost an end. */
+  dropped: Edge[];
+  /** What a link or release named in vain. */
+  leftOut: string[];
 }
+
+const NO_EFFECT = { held: [], stillConnected: false, changes: [], tried: [], turned: [], dropped: [], leftOut: [] };
 
 /** A tenant's state as a function of its log, written from the published rules with no thought for speed. */
 export class Model {
   policy: Policy = DEFAULT_POLICY;
   readonly graph = new Graph();
+  readonly oblivion = new Oblivion();
   /** By {@link keyOf}. */
   readonly blocked = new Set<string>();
   readonly held = new Set<Edge>();
+  /** How many pairs were forgotten while they were held. */
+  lapsedHolds = 0;
   private readonly addresses = new Map<string, string>();
-  private readonly remembered = new Set<string>();
   private readonly linkCounts = new WeakMap<Component, number>();
   private tried: Edge[] = [];
+  private turned: Edge[] = [];
 
   apply(entry: EventEntry): Outcome {
-    const { op, id, position } = entry;
     const spelt = strongestFirst(entry.identifiers);
-    if (op !== "link") {
-      const key = JSON.stringify([op, id, spelt.map(keyOf).sort()]);
-      if (this.remembered.has(key)) {
-        return { status: "duplicate", held: [], stillConnected: false, changes: [], tried: [] };
-      }
-      this.remembered.add(key);
+    const status = entry.op === "link" ? undefined : this.oblivion.remember(entry, spelt);
+    if (status) {
+      return { ...NO_EFFECT, status };
     }
-    this.tried = [];
+    const outcome = this.decide(entry, spelt);
+    if (!this.oblivion.isInUse) {
+      return outcome;
+    }
+    const named = spelt.map((identifier) => this.shown(identifier));
+    const unlinked = [...this.graph.edgesAt(named, "held"), ...this.graph.edgesAt(named, "retracted")];
+    return { ...outcome, dropped: [...outcome.dropped, ...this.forget(unlinked)] };
+  }
+
+  expire({ type, ts, identifiers, position }: ExpiryEntry): Outcome {
+    const { horizons, seen } = this.oblivion;
+    const isFurther = ts > (horizons.get(type) ?? -Infinity);
+    lift(horizons, type, ts);
+    const due = identifiers.filter((identifier) => (seen.get(identifier) ?? Infinity) < ts);
+    const outcome = this.remove(due, position);
+    return { ...outcome, dropped: [...outcome.dropped, ...this.forget(isFurther ? this.graph.allEdges() : [])] };
+  }
+
+  private decide(entry: EventEntry, spelt: string[]): Outcome {
+    const { op, ts } = entry;
+    if (op === "erase") {
+      const named = spelt.map((identifier) => this.shown(identifier));
+      const others = entry.scope === "identifier" ? [] : named.flatMap((each) => this.graph.find(each)?.members ?? []);
+      const targets = [...new Set([...named, ...others])];
+      this.oblivion.erase(entry, named, targets);
+      return this.remove(targets, entry.position);
+    }
+    if (op === "unsuppress") {
+      for (const identifier of spelt) {
+        this.oblivion.unsuppress(identifier);
+      }
+      return { ...NO_EFFECT, status: "applied" };
+    }
+    const counted = op === "link" || op === "release" ? this.oblivion.admit(spelt, ts) : spelt;
+    const leftOut = spelt.filter((identifier) => !counted.includes(identifier));
+    if (counted.length === 0) {
+      const hasExpired = spelt.every((identifier) => ts < this.oblivion.horizonOf(identifier));
+      return { ...NO_EFFECT, status: hasExpired ? "expired" : "erased", leftOut };
+    }
+    return { ...this.connect(entry, counted), leftOut };
+  }
+
+  private remove(targets: string[], position: number): Outcome {
+    const leaving = targets.filter((target) => this.graph.find(target));
+    const before = this.withIds([...new Set(leaving.map((target) => this.graph.profileOf(target)))]);
+    const dropped = (["linked", "held", "retracted"] as const).flatMap((state) => this.graph.edgesAt(targets, state));
+    for (const edge of dropped) {
+      this.set(edge, "retracted");
+    }
+    for (const { profile } of before) {
+      this.graph.remove(profile, new Set(leaving), position);
+    }
+    const changes = this.splits(before, position);
+    for (const identifier of leaving) {
+      this.oblivion.seen.delete(keyOf(identifier));
+      if (this.addresses.delete(keyOf(identifier))) {
+        this.graph.rename(identifier, keyOf(identifier), position);
+      }
+    }
+    this.forget(dropped);
+    return { ...NO_EFFECT, status: "applied", changes, dropped };
+  }
+
+  private forget(edges: Edge[]): Edge[] {
+    const lapsed = edges.filter((edge) => ["held", "retracted"].includes(edge.state) && this.oblivion.forgets(edge));
+    for (const edge of lapsed) {
+      this.lapsedHolds += edge.state === "held" ? 1 : 0;
+      this.set(edge, "unknown");
+      edge.mark = -Infinity;
+    }
+    return lapsed;
+  }
+
+  private withIds(profiles: Component[]): { profile: Component; ids: number[] }[] {
+    return profiles.map((profile) => ({ profile, ids: [profile.id, ...this.graph.formerIds(profile)] }));
+  }
+
+  private connect(entry: EventEntry, spelt: string[]): Outcome {
+    const { op, position } = entry;
+    [this.tried, this.turned] = [[], []];
     const before = [...new Set(spelt.flatMap((identifier) => this.graph.find(this.shown(identifier)) ?? []))];
     for (const identifier of op === "link" || op === "release" ? spelt : []) {
       this.learn(identifier, position);
@@ -51,11 +136,13 @@ export class Model {
     const isStale = op !== "unlink" && edges.some((edge) => edge.state !== "linked");
     const together = ({ ends: [a, b] }: Edge) => this.graph.find(a)?.members.includes(b) ?? false;
     return {
+      ...NO_EFFECT,
       status: held.length > 0 ? "held" : isStale ? "stale" : "applied",
       held,
       stillConnected: op === "unlink" && edges.some(together),
-      changes: isSplit ? this.splits(before, position) : this.joins(before, identifiers, position),
+      changes: isSplit ? this.splits(this.withIds(before), position) : this.joins(before, identifiers, position),
       tried: this.tried,
+      turned: this.turned,
     };
   }
 
@@ -139,6 +226,9 @@ export class Model {
     const reason = this.obstacle(edge, isRelease, isConfirmed);
     const [a, b] = [this.graph.profileOf(edge.ends[0]), this.graph.profileOf(edge.ends[1])];
     this.tried.push(edge);
+    if (!reason || edge.state !== "held") {
+      this.turned.push(edge);
+    }
     this.set(edge, reason ? "held" : "linked", reason);
     if (!reason && a !== b) {
       this.graph.merge(a, b, position);
@@ -159,12 +249,19 @@ export class Model {
     }
   }
 
-  private splits(before: Component[], position: number): Change<number>[] {
-    return before.flatMap(({ id, members }) => {
-      const now = members.map((member) => [member, this.graph.profileOf(member).id] as const);
+  private splits(before: { profile: Component; ids: number[] }[], position: number): Change<number>[] {
+    return before.flatMap(({ profile: { id, members }, ids }) => {
+      const removed = members.filter((member) => !this.graph.find(member));
+      const left = members.filter((member) => this.graph.find(member));
+      const now = left.map((member) => [member, this.graph.profileOf(member).id] as const);
       const to = [...new Set(now.map(([, piece]) => piece))];
       const moved = Object.fromEntries(now.filter(([, piece]) => piece !== id));
-      return to.length > 1 ? { position, kind: "split", from: [id], to, moved } : [];
+      const leads = ids.map((old) => [old, this.graph.follow(old)?.id ?? null] as const);
+      const redirects = Object.fromEntries(leads.filter(([, piece]) => piece !== id));
+      const kind = to.length === 0 ? "ended" : to.every((piece) => piece === id) ? "shrunk" : "split";
+      return kind === "shrunk" && removed.length === 0
+        ? []
+        : { position, kind, from: [id], to, moved, removed, redirects };
     });
   }
 
@@ -173,7 +270,7 @@ export class Model {
     return after
       .filter(({ version }) => version === position)
       .map(({ id, members }) => {
-        const parts = before.filter((part) => this.graph.follow(part.id).id === id);
+        const parts = before.filter((part) => this.graph.follow(part.id)?.id === id);
         const stayed = new Set(parts.find((part) => part.id === id)?.members);
         const moved = Object.fromEntries(members.filter((member) => !stayed.has(member)).map((m) => [m, id]));
         const kind = ["created", "grown"][parts.length] ?? "merged";

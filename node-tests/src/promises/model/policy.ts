@@ -9,11 +9,16 @@ export const DEFAULT_POLICY: Policy = {
   partitions: 1,
   confirm_emails: true,
   hashed_emails: true,
+  expire_after_days: {},
+  purge_after_hours: 168,
 };
 
 export function changed(policy: Policy, change: PolicyChange): Policy {
-  const limits = Object.entries({ ...policy.limits, ...change.limits }).filter(([, most]) => most !== null);
-  return policyOf({ ...policy, ...change, limits: Object.fromEntries(limits) as Policy["limits"] });
+  const table = (name: "limits" | "expire_after_days") => {
+    const entries = Object.entries({ ...policy[name], ...change[name] });
+    return Object.fromEntries(entries.filter((entry): entry is [string, number] => entry[1] !== null));
+  };
+  return policyOf({ ...policy, ...change, limits: table("limits"), expire_after_days: table("expire_after_days") });
 }
 
 /** The policy fields alone, in a form that can be compared. */

@@ -7,9 +7,10 @@ import { fileURLToPath } from "node:url";
 import type { ClusterInfo, TenantInfo } from "../api.js";
 import { type Call, eventually, mayRetry, send } from "../http.js";
 import { below, times } from "../random.js";
+import { query } from "../record/requests.js";
 import { Ports } from "./ports.js";
 
-const LAUNCHER = fileURLToPath(new URL("../../../../idgraph", import.meta.url));
+export const LAUNCHER = fileURLToPath(new URL("../../../../idgraph", import.meta.url));
 const COMMAND_TIMEOUT_MS = 240_000;
 
 export interface Exit {
@@ -29,26 +30,37 @@ export function idgraph(args: string[], variables: Record<string, string> = {}):
   });
 }
 
+export function newDirectory(): Promise<string> {
+  return mkdtemp(join(tmpdir(), "idgraph-promises-"));
+}
+
+export async function hasEnded(pid: number): Promise<boolean> {
+  return (await readFile(`/proc/${pid}/stat`, "utf8").catch(() => ") Z")).includes(") Z");
+}
+
 /** A cluster of `idgraph up`, handled only through its documented files and ports. */
 export class Nodes {
   size = 0;
   key = "";
   readonly pauses: { node: number; began: number; ended: number }[] = [];
 
-  private constructor(
+  protected constructor(
     readonly directory: string,
     readonly ports: Ports,
-    private readonly options: string[],
+    protected readonly options: string[],
   ) {}
 
   static async start(slot: number, size: number, options: string[] = []): Promise<Nodes> {
-    const nodes = new Nodes(await mkdtemp(join(tmpdir(), "idgraph-promises-")), await Ports.reserve(slot), options);
-    await nodes.up(size).catch(async (error) => {
-      await nodes.down();
+    return new Nodes(await newDirectory(), await Ports.reserve(slot), options).found(size);
+  }
+
+  protected async found(size: number): Promise<this> {
+    await this.up(size).catch(async (error) => {
+      await this.down();
       throw error;
     });
-    nodes.key = (await readFile(join(nodes.directory, "admin.key"), "utf8")).trim();
-    return nodes;
+    this.key = (await readFile(join(this.directory, "admin.key"), "utf8")).trim();
+    return this;
   }
 
   /** Starts the nodes that are not running, and returns once they serve. */
@@ -78,6 +90,23 @@ export class Nodes {
     return `http://127.0.0.1:${this.ports.http(node)}`;
   }
 
+  nodeAt(url: string): number {
+    const port = (text: string) => Number(new URL(text).port);
+    return this.all().findLast((node) => port(this.url(node)) <= port(url)) ?? 0;
+  }
+
+  /** Runs a command against all nodes. */
+  command(args: string[], key = this.key): Promise<Exit> {
+    const urls = this.all().map((node) => this.url(node));
+    return idgraph(args, { IDGRAPH_URL: urls.join(), IDGRAPH_KEY: key });
+  }
+
+  /** The files of any node that have this text in them. */
+  filesWith(text: string): Promise<string[]> {
+    const args = ["-rlsF", text, ...this.all().map((node) => this.data(node))];
+    return new Promise((resolve) => execFile("grep", args, (_, found) => resolve(found.split("\n").filter(Boolean))));
+  }
+
   data(node: number): string {
     return join(this.directory, `node-${node}`);
   }
@@ -95,15 +124,14 @@ export class Nodes {
     for (const pid of pids) {
       process.kill(pid, signal);
     }
-    const states = () => Promise.all(pids.map((pid) => readFile(`/proc/${pid}/stat`, "utf8").catch(() => ") Z")));
-    await eventually("nodes to end", async () => (await states()).every((state) => state.includes(") Z")));
+    await eventually("nodes to end", async () => (await Promise.all(pids.map(hasEnded))).every(Boolean));
   }
 
   /** Kills the nodes and deletes their notes in shared memory, as a reboot would. The page cache survives. */
   async crashMachines(...nodes: number[]): Promise<void> {
-    const notes = await Promise.all(nodes.map((node) => this.note(node)));
+    const notes = await Promise.all(nodes.map((node) => this.notes(node)));
     await this.kill(...nodes);
-    await Promise.all(notes.map((note) => rm(note)));
+    await Promise.all(notes.flat().map((note) => rm(note)));
   }
 
   async whilePaused(node: number, action: () => Promise<unknown>): Promise<void> {
@@ -133,10 +161,14 @@ export class Nodes {
     return this.ask(`/v1/tenants/${name}`);
   }
 
-  async readAll<Item extends { position: number }>(tenant: string, feed: "log" | "changes"): Promise<Item[]> {
+  async readAll<Item extends { position: number }>(
+    tenant: string,
+    feed: "log" | "changes",
+    { after = 0, effective }: { after?: number; effective?: true } = {},
+  ): Promise<Item[]> {
     const items: Item[] = [];
     for (;;) {
-      const path = `/v1/tenants/${tenant}/${feed}?after=${items.at(-1)?.position ?? 0}&limit=5000`;
+      const path = `/v1/tenants/${tenant}/${feed}${query({ after: items.at(-1)?.position ?? after, limit: 5000, effective })}`;
       const page = (await this.ask<Record<string, Item[]>>(path))[feed === "log" ? "events" : feed];
       if (!page?.length) {
         return items;
@@ -145,13 +177,14 @@ export class Nodes {
     }
   }
 
-  /** A counter that has not counted yet is 0. */
+  /** The sum over its loops. A counter that has not counted yet is 0. */
   async metric(node: number, name: string): Promise<number> {
     const { text } = await eventually(`the metrics of node ${node}`, async () => {
       const reply = await send(`${this.url(node)}/metrics`, this.key);
       return reply.status === 200 && reply;
     });
-    return Number(new RegExp(`^${name} (.*)`, "m").exec(text)?.[1] ?? 0);
+    const lines = [...text.matchAll(new RegExp(`^${name}(?:\\{.*\\})? (.*)`, "gm"))];
+    return lines.reduce((sum, [, value]) => sum + Number(value), 0);
   }
 
   view(): Promise<ClusterInfo> {
@@ -173,13 +206,13 @@ export class Nodes {
     });
   }
 
-  private async note(node: number): Promise<string> {
+  private async notes(node: number): Promise<string[]> {
     const descriptors = `/proc/${this.pid(node)}/fd`;
     const files = (await readdir(descriptors)).map((name) => readlink(join(descriptors, name)).catch(() => ""));
-    const note = (await Promise.all(files)).find((file) => file.startsWith("/dev/shm/idgraph-"));
-    if (!note) {
+    const notes = (await Promise.all(files)).filter((file) => file.startsWith("/dev/shm/idgraph-"));
+    if (notes.length === 0) {
       throw new Error(`node ${node} has no note open`);
     }
-    return note;
+    return notes;
   }
 }

@@ -3,9 +3,9 @@ import { connect, createServer } from "node:net";
 import { times } from "../random.js";
 
 const FIRST_PORT = Number(process.env.IDGRAPH_TEST_PORT ?? 17400);
-const PORTS_PER_SLOT = 60;
+const PORTS_PER_SLOT = 45;
 const PEER_OFFSET = 500;
-const MOST_NODES = 8;
+const MOST_PORTS = 15;
 
 /** The ports of one cluster. */
 export class Ports {
@@ -13,9 +13,9 @@ export class Ports {
 
   /** Clusters that run at the same time use different slots. */
   static async reserve(slot: number): Promise<Ports> {
-    for (let offset = 0; offset < PORTS_PER_SLOT - MOST_NODES; offset++) {
+    for (let offset = 0; offset < PORTS_PER_SLOT - MOST_PORTS; offset++) {
       const ports = new Ports(FIRST_PORT + slot * PORTS_PER_SLOT + offset);
-      const wanted = times(MOST_NODES, (node) => [ports.http(node), ports.peer(node)]).flat();
+      const wanted = times(MOST_PORTS, (node) => [ports.http(node), ports.peer(node)]).flat();
       const attempts = await Promise.allSettled(wanted.map(hold));
       if (attempts.every(({ status }) => status === "fulfilled")) {
         return ports;

@@ -1,5 +1,5 @@
 import { createHash } from "node:crypto";
-import type { Routes } from "../api.js";
+import type { Key, Routes } from "../api.js";
 import { send } from "../http.js";
 import { normalise, typeOf } from "../model/identifiers.js";
 import type { Nodes } from "../nodes/nodes.js";
@@ -16,23 +16,27 @@ export class Access {
 
   private constructor(
     readonly nodes: Nodes,
-    private readonly keys: Map<Scope, string>,
+    private readonly keys: Map<Scope, Key>,
   ) {}
 
   static async create(nodes: Nodes): Promise<Access> {
-    const keys = new Map<Scope, string>();
+    const keys = new Map<Scope, Key>();
     for (const scope of SCOPES) {
-      keys.set(scope, (await nodes.ask<{ key: string }>("/v1/keys", { body: { scope } })).key);
+      keys.set(scope, await nodes.ask<Key>("/v1/keys", { body: { scope } }));
     }
     return new Access(nodes, keys);
   }
 
   key(scope?: Scope): string {
-    return (scope && this.keys.get(scope)) ?? this.nodes.key;
+    return (scope && this.keys.get(scope)?.key) ?? this.nodes.key;
   }
 
-  /** Mostly the first node of the identifier's shard, and otherwise another of its replicas. */
-  route(tenant: string, identifier: string): number {
+  keyId(scope: Scope): string {
+    return this.keys.get(scope)?.key_id ?? "";
+  }
+
+  /** Mostly the first endpoint of the identifier's shard, and otherwise another of its replicas. */
+  route(tenant: string, identifier: string): string | undefined {
     if (performance.now() - this.routesAskedAt > ROUTES_KEPT_MS) {
       this.routesAskedAt = performance.now();
       send(`${this.nodes.url(below(this.nodes.size))}/v1/routes`, this.key("resolve")).then(({ status, text }) => {
@@ -40,8 +44,7 @@ export class Access {
       });
     }
     const urls = this.routes ? urlsFor(this.routes, tenant, identifier) : [];
-    const url = urls.length === 0 || chance(0.7) ? urls[0] : pick(urls);
-    return this.nodes.all().find((node) => this.nodes.url(node) === url) ?? below(this.nodes.size);
+    return urls.length === 0 || chance(0.7) ? urls[0] : pick(urls);
   }
 }
 

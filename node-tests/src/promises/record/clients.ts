@@ -4,7 +4,18 @@ import { eventually, mayRetry, type Reply, send } from "../http.js";
 import type { Nodes } from "../nodes/nodes.js";
 import { below, chance, pick, times } from "../random.js";
 import { type Access, someTimeout } from "./access.js";
-import { type Exchange, type History, isValid, positionOf, type Question, resultsOf, type Write } from "./history.js";
+import {
+  type Exchange,
+  type History,
+  isValid,
+  type Predecessor,
+  pageOf,
+  positionOf,
+  type Question,
+  type Revert,
+  resultsOf,
+  type Write,
+} from "./history.js";
 import { Loops } from "./loops.js";
 import { type Sender, type Share, writeMixed } from "./mixed.js";
 import { query, requestFor } from "./requests.js";
@@ -27,7 +38,13 @@ export class Clients implements Sender {
   /** Also those that the cluster has since been made to forget. */
   private readonly positionsSeen = [0];
   private readonly loops = new Loops();
-  private newestSeen = 0;
+  private lastHistory: History | undefined;
+  readonly reverts: Revert[] = [];
+  newestSeen = 0;
+  /** How far the mirror has read the changes. */
+  mirrored = 0;
+  predecessor: Predecessor<Clients> | undefined;
+  readLog = () => this.readAll<LogEntry>("log");
 
   constructor(
     private readonly access: Access,
@@ -36,6 +53,23 @@ export class Clients implements Sender {
     readonly gapMs: number,
   ) {
     this.nodes = access.nodes;
+  }
+
+  /** Clients of a tenant that follows this one. They ask it for the old positions and IDs, and send it the old events again. */
+  successor(tenant: string, position: number): Clients {
+    const next = new Clients(this.access, tenant, this.traffic, this.gapMs);
+    next.predecessor = { tenant: this, position };
+    next.mirrored = position;
+    next.acknowledged.push(...this.acknowledged);
+    next.profileIds.push(...this.profileIds);
+    next.positionsSeen.push(...this.positionsSeen, position);
+    return next;
+  }
+
+  /** Reads everything back for the last time, before the tenant is deleted. */
+  async retire(): Promise<void> {
+    await this.stop();
+    this.lastHistory = await this.history();
   }
 
   /** Also takes in nodes that were added since the last call. */
@@ -77,6 +111,11 @@ export class Clients implements Sender {
   delivered(node: number, question: Write, reply: Reply, share?: Share): void {
     const exchange = { node, question, reply: share ? { ...reply, text: JSON.stringify(share) } : reply };
     this.afterWrite(question.events, this.record(exchange));
+  }
+
+  followed(exchange: Exchange): void {
+    this.record(exchange);
+    this.mirrored = exchange.reply.status === 410 ? this.newestSeen : (pageOf(exchange)?.asOf ?? this.mirrored);
   }
 
   record(exchange: Exchange): Exchange {
@@ -146,15 +185,28 @@ export class Clients implements Sender {
 
   /** Waits for automatic repair to end, and reads everything back. */
   async history(): Promise<History> {
+    if (this.lastHistory) {
+      return this.lastHistory;
+    }
     await eventually(`${this.tenant} to be quiet`, async () => {
       const before = positionOf(await this.insist({ kind: "tenant" }));
       await sleep(4000);
       return before === positionOf(await this.insist({ kind: "tenant" }));
     });
     await this.insist({ kind: "export" });
-    const log = await this.nodes.readAll<LogEntry>(this.tenant, "log");
-    const changes = await this.nodes.readAll<Change>(this.tenant, "changes");
-    return { tenant: this.tenant, exchanges: [...this.exchanges], log, changes, held: await this.readHeld() };
+    return {
+      tenant: this.tenant,
+      exchanges: [...this.exchanges],
+      log: await this.readLog(),
+      effective: await this.readAll<LogEntry>("log", true),
+      changes: await this.readAll<Change>("changes"),
+      held: await this.readHeld(),
+      reverts: this.reverts,
+    };
+  }
+
+  private readAll<Item extends { position: number }>(feed: "log" | "changes", effective?: true): Promise<Item[]> {
+    return this.nodes.readAll(this.tenant, feed, { after: this.predecessor?.position, effective });
   }
 
   private async write(node: number): Promise<void> {
@@ -186,8 +238,9 @@ export class Clients implements Sender {
 
   private async lookUp(identifier: string, atLeast: number | undefined, isRouted = true): Promise<void> {
     if (this.isRead) {
-      const node = isRouted ? this.access.route(this.tenant, identifier) : below(this.nodes.size);
-      await this.ask(node, { kind: "resolve", identifier, members: false, atLeast, scope: "resolve" });
+      const url = isRouted ? this.access.route(this.tenant, identifier) : undefined;
+      const node = url ? this.nodes.nodeAt(url) : below(this.nodes.size);
+      await this.ask(node, { kind: "resolve", identifier, members: false, atLeast, scope: "resolve" }, url);
     }
   }
 
@@ -226,9 +279,9 @@ export class Clients implements Sender {
     ]);
   }
 
-  private async ask(node: number, question: Question): Promise<Exchange> {
+  private async ask(node: number, question: Question, endpoint = this.nodes.url(node)): Promise<Exchange> {
     const [path, call] = requestFor(question);
-    const url = `${this.nodes.url(node)}/v1/tenants/${this.tenant}${path}`;
+    const url = `${endpoint}/v1/tenants/${this.tenant}${path}`;
     return this.record({ node, question, reply: await send(url, this.access.key(question.scope), call) });
   }
 

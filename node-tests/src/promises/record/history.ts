@@ -1,6 +1,8 @@
 import type { Change, Event, HeldPair, LogEntry, Lookup, PolicyChange, Result } from "../api.js";
 import type { Reply } from "../http.js";
 
+export const DEFAULT_TIMEOUT_MS = 7000;
+
 /** Calls use the cluster's admin key, unless they name the scope of a key for every tenant. */
 export type Scope = "write" | "resolve" | "read" | "admin";
 
@@ -38,6 +40,23 @@ export interface History {
   log: LogEntry[];
   changes: Change[];
   held: HeldPair[];
+  effective: LogEntry[];
+  reverts: Revert[];
+  predecessor?: Predecessor<History>;
+}
+
+/** The tenant whose backup at this position was restored, or with 0 the deleted one whose name was taken. */
+export interface Predecessor<Tenant> {
+  tenant: Tenant;
+  position: number;
+}
+
+/** A run of `idgraph revert`, with a key of its own, for what one key sent in a range of positions. */
+export interface Revert {
+  from: number;
+  to: number;
+  ofKey: string;
+  byKey: string;
 }
 
 /** The log position that an answer shows or, for a write, the last that it took. */
@@ -46,11 +65,17 @@ export function positionOf(exchange: Exchange): number | undefined {
   if (question.kind === "events") {
     return resultsOf(exchange).findLast(({ position }) => position !== undefined)?.position;
   }
-  if ((reply.status !== 200 && reply.status !== 404) || question.kind === "log" || question.kind === "changes") {
+  if (![200, 404, 410].includes(reply.status) || question.kind === "log" || question.kind === "changes") {
     return undefined;
   }
   const answer = JSON.parse(reply.text.split("\n", 1)[0] ?? "");
   return answer.as_of ?? answer.position;
+}
+
+/** Nothing, unless it is a page of `log` or `changes`. */
+export function pageOf({ question, reply }: Exchange): { items: { position: number }[]; asOf?: number } | undefined {
+  const answer = "after" in question && reply.status === 200 ? JSON.parse(reply.text) : undefined;
+  return answer && { items: answer.events ?? answer.changes, asOf: answer.as_of };
 }
 
 export function resultsOf({ question, reply }: Exchange): Result[] {

@@ -3,7 +3,7 @@ import { type Reply, send } from "../http.js";
 import { chance, pick, times } from "../random.js";
 import { type Access, someTimeout } from "./access.js";
 import type { Clients } from "./clients.js";
-import type { Write } from "./history.js";
+import { DEFAULT_TIMEOUT_MS, type Write } from "./history.js";
 import { query } from "./requests.js";
 
 /** One tenant's part of an answer. Its `retry` is what the other tenants' results leave of the answer's count. */
@@ -56,6 +56,27 @@ export async function readMixed(access: Access, node: number, tenants: Clients[]
     const text = answer ? JSON.stringify({ as_of: answer.as_of[clients.tenant], profiles }) : reply.text;
     const question = { kind: "resolve-across", lookups, members, scope, timeout } as const;
     clients.record({ node, question, reply: { ...reply, text } });
+  }
+}
+
+const STATUS_OF_ERROR: Record<string, number> = { gone: 410, position_ahead: 409, overloaded: 429, unavailable: 503 };
+
+/** Sends one `POST /v1/changes` for the tenants' mirrors, and records each part as that tenant's own call would have come. */
+export async function followMixed(access: Access, node: number, tenants: Clients[]): Promise<void> {
+  const after = Object.fromEntries(tenants.map(({ tenant, mirrored }) => [tenant, mirrored]));
+  const [wait, limit] = [pick([0, 1]), pick([20, 1000])];
+  const reply = await send(`${access.nodes.url(node)}/v1/changes`, access.key("read"), {
+    body: { after, wait, limit },
+  });
+  for (const clients of tenants) {
+    const timeout = wait ? DEFAULT_TIMEOUT_MS + 1000 * wait : undefined;
+    const question = { kind: "changes", after: after[clients.tenant] ?? 0, limit, scope: "read", timeout } as const;
+    const part = reply.status === 200 ? JSON.parse(reply.text).tenants[clients.tenant] : undefined;
+    const status = part?.error ? (STATUS_OF_ERROR[part.error] ?? 500) : 200;
+    const own = { ...reply, status, text: JSON.stringify(part), headers: { "retry-after": "1" } };
+    if (part || reply.status !== 200) {
+      clients.followed({ node, question, reply: part ? own : reply });
+    }
   }
 }
 

@@ -1,4 +1,4 @@
-import type { Event, EventEntry, LogEntry } from "../api.js";
+import { type Event, isEvent, type LogEntry } from "../api.js";
 import { mayRetry, type Reply } from "../http.js";
 import type { Verdict } from "../judge/verdict.js";
 import type { Write } from "./history.js";
@@ -37,7 +37,7 @@ export class Tally implements Sender {
     verdict.tenant = this.tenant;
     verdict.same("explicit", "odd answers", this.oddAnswers, []);
     const positions = new Map<number, number>();
-    for (const { ts, position, identifiers } of log.filter((entry): entry is EventEntry => entry.op !== "policy")) {
+    for (const { ts, position, identifiers } of log.filter(isEvent)) {
       const wasSent = ts < this.fates.length && identifiers.join() === linkNumbered(ts).identifiers.join();
       verdict.require("explicit", wasSent, () => `nobody sent the entry at ${position}`);
       verdict.require("once", !positions.has(ts), () => `event ${ts} is in the log twice`);

@@ -1,5 +1,5 @@
 import type { Event, Op, PolicyChange } from "../api.js";
-import { hashed, kindOf } from "../model/identifiers.js";
+import { DAY, hashed, kindOf } from "../model/identifiers.js";
 import { below, chance, pick, times } from "../random.js";
 
 /** Every link may carry this. It must be reported as ignored, and be nowhere in the log. */
@@ -76,6 +76,36 @@ export function villages(hasRestlessPolicy: boolean): Traffic {
   };
 }
 
+/** Villages that also erase and suppress, and keep setting expiries whose horizons fall among the times being sent. */
+export function forgetful(expiring = ["cookie", "phone", "crm", "device"]): Traffic {
+  const village = villages(true);
+  let now = FIRST_TS;
+  const removal = (): Event => {
+    const identifiers = times(chance(0.8) ? 1 : 3, village.identifier);
+    const ts = now + MILLIS_PER_EVENT * (10 - below(60));
+    const scope = chance(0.4) ? "profile" : "identifier";
+    return chance(0.3)
+      ? event("unsuppress", ts, identifiers)
+      : { ...event("erase", ts, identifiers), scope, suppress: chance(0.3) };
+  };
+  const events = () => {
+    const batch = village.events();
+    now = Math.max(now, ...batch.map(({ ts = 0 }) => ts));
+    return chance(0.25) ? batch.toSpliced(below(batch.length + 1), 0, removal()) : batch;
+  };
+  const expiry = (): PolicyChange => {
+    const days = Math.ceil((Date.now() - now) / DAY) + below(2);
+    return { expire_after_days: { [pick(expiring)]: chance(0.1) ? null : days } };
+  };
+  return { ...village, events, policyChange: () => (chance(0.7) ? expiry() : (village.policyChange?.() ?? {})) };
+}
+
+/** Each batch and lookup is of one of them, and the policy is the first one's. */
+export function blend(first: Traffic, second: Traffic): Traffic {
+  const either = () => pick([first, second]);
+  return { ...first, events: () => either().events(), identifier: () => either().identifier() };
+}
+
 /** Grows trees of over a thousand cookies, and cuts and rejoins their branches. */
 export function forest(): Traffic {
   const size = 1500;
@@ -92,7 +122,7 @@ export function forest(): Traffic {
 }
 
 /** Long names in small profiles, mostly linked before. A third of the events and most lookups go to six hot households. */
-export function crowd(): Traffic {
+export function crowd(firstTs = 0): Traffic {
   let count = 0;
   let changes = 0;
   const household = (hotShare: number) => (chance(hotShare) ? below(6) : below(count / 20));
@@ -111,7 +141,7 @@ export function crowd(): Traffic {
     // Only an event that comes very late depends on a mark that repeats have raised.
     const ts = chance(isCut ? 0.5 : 0.2) ? below(count) : count - below(60);
     count++;
-    return event(isCut ? "unlink" : "link", ts, identifiers);
+    return event(isCut ? "unlink" : "link", firstTs + ts, identifiers);
   };
   return {
     events: () => times(10, next),

@@ -140,7 +140,8 @@ export const calls: Statements = {
     ];
     await each([...malformed, "/held?cursor=%21%21", "/explain?from=login:a"], (path) => user.fails(400, path));
     await each(["", "[]", {}, { identifiers: "login:a" }], (body) => user.fails(400, "/resolve", { body }));
-    await user.fails(405, "", { method: "DELETE" });
+    await user.fails(405, "", { method: "PATCH" });
+    await user.fails(400, "", { method: "DELETE" });
     await user.fails(404, "/nothing");
     await user.fails(414, `/resolve?identifier=login:${"x".repeat(9000)}`);
     await user.fails(431, "", { headers: { padding: "x".repeat(17_000) } });
@@ -173,7 +174,8 @@ export const calls: Statements = {
       (await waiting).changes.map(({ kind }) => kind),
       ["created", "created"],
     );
-    assert.deepEqual(await user.ok(`/changes?after=${(position ?? 0) + 1}&wait=1`), { changes: [] });
+    const end = (position ?? 0) + 1;
+    assert.deepEqual(await user.ok(`/changes?after=${end}&wait=1`), { changes: [], as_of: end });
   },
 
   async "history that is no longer kept gives 410, and the newest is kept"(user) {

@@ -1,13 +1,13 @@
 import { reload } from "./address.js";
 import { html, setChildren } from "./dom.js";
 import { outcomeOf } from "./outcomes.js";
-import { leftByBlock, rejoin } from "./rejoin.js";
+import { mayRejoin, rejoin } from "./rejoin.js";
 import { visible } from "./text.js";
 import { identifierLabel } from "./view.js";
 import { button, errorNotice, hint } from "./widgets.js";
 
 /**
- * @import { Hold, Op } from "./api.js"
+ * @import { Op } from "./api.js"
  * @import { Child } from "./dom.js"
  * @import { View } from "./view.js"
  * @typedef {{verb: string, question: string, effect: string}} Wording
@@ -61,12 +61,7 @@ export function actionButton(view, op, identifiers, afterwards) {
 /** @param {View} view @param {string} identifier */
 export function rejoinButton(view, identifier) {
   return adminButton(view, ACTIONS.rejoin, [identifier], () => {
-    /** @type {Hold[] | undefined} Kept, so that a second attempt sends and counts the same pairs. */
-    let holds;
-    ask(view, ACTIONS.rejoin, [identifier], reload, async (id) => {
-      holds ??= await leftByBlock(view.tenant, identifier);
-      return [await rejoin(view.tenant, identifier, holds, id)];
-    });
+    ask(view, ACTIONS.rejoin, [identifier], reload, async () => [await rejoin(view.tenant, identifier)]);
   });
 }
 
@@ -87,8 +82,8 @@ export function confirmAction(view, op, identifiers, afterwards = reload) {
     const event = { op, id, identifiers };
     const [result] = await view.tenant.send([event]);
     const [first = ""] = identifiers;
-    const mayRejoin = op === "unblock" && (await leftByBlock(view.tenant, first)).length > 0;
-    return [await outcomeOf(view, event, result), mayRejoin && rejoinButton(view, first)];
+    const offersRejoin = op === "unblock" && (await mayRejoin(view.tenant, first));
+    return [await outcomeOf(view, event, result), offersRejoin && rejoinButton(view, first)];
   });
 }
 
@@ -100,7 +95,7 @@ export function confirmAction(view, op, identifiers, afterwards = reload) {
  * @param {() => void} afterwards
  * @param {(eventId: string) => Promise<Child[]>} act
  */
-function ask(view, { verb, question, effect }, identifiers, afterwards, act) {
+export function ask(view, { verb, question, effect }, identifiers, afterwards, act) {
   // One ID for all attempts, so that sending again after a lost answer cannot act twice.
   const eventId = `console-${crypto.getRandomValues(new Uint32Array(3)).join("-")}`;
   const outcome = html("div", { class: "stack" });

@@ -8,7 +8,8 @@
  * @typedef {{identifier: string, partners: number, blocked: boolean}} Hub
  * @typedef {{received_at: number, source: string, id: string | null, reason: string, identifier?: string}} Refusal
  * @typedef {"unlink" | "release" | "retry" | "block" | "unblock"} Op
- * @typedef {{op: Op | "link", id: string, identifiers: string[], ts?: number, confirmed?: boolean}} Event
+ * @typedef {{op: Op | "link" | "erase" | "unsuppress", id: string, identifiers: string[], ts?: number,
+ *   confirmed?: boolean, scope?: string, suppress?: boolean}} Event
  * @typedef {{status: string, position?: number, held?: HeldPair[], message?: string}} Result
  * @typedef {{id: string, url: string, state: string, zone: string, bytes: number}} ClusterNode
  * @typedef {{leader: string | null, replicas: string[]}} Group
@@ -17,7 +18,7 @@
  * @typedef {{nodes: ClusterNode[], shards: Shard[], problems: Problem[], control: Group}} Cluster
  * @typedef {{position: number, identifiers: number, profiles: number, held: number, shards: number[],
  *   max_profile_size: number, limits: Record<string, number>, weak_types: string[], auto_repair: boolean,
- *   confirm_emails: boolean, hashed_emails: boolean,
+ *   confirm_emails: boolean, hashed_emails: boolean, expire_after_days: Record<string, number>, purge_after_hours: number,
  *   phone_region: string | null}} Tenant
  */
 
@@ -60,15 +61,16 @@ export class Api {
   /**
    * @template Answer
    * @param {string} path
-   * @param {unknown} [body] makes the call a POST
+   * @param {unknown} [body]
+   * @param {string} [method]
    * @returns {Promise<Answer>}
    */
-  async call(path, body) {
+  async call(path, body, method = body ? "POST" : "GET") {
     let response;
     let answer;
     try {
       response = await fetch(path, {
-        method: body ? "POST" : "GET",
+        method,
         headers: { authorization: `Bearer ${this.#key}` },
         body: JSON.stringify(body),
         cache: "no-store",
@@ -121,6 +123,11 @@ export class TenantApi {
   /** @param {string} identifier @returns {Promise<LinkedProfile>} */
   links(identifier) {
     return this.#get("links", { identifier });
+  }
+
+  /** @param {string} identifier @returns {Promise<LinkedProfile>} */
+  subject(identifier) {
+    return this.#get("subject", { identifier });
   }
 
   /**
@@ -178,6 +185,22 @@ export class TenantApi {
     return this.#get("refusals");
   }
 
+  /** @param {string} confirm the tenant's name, as the user typed it */
+  delete(confirm) {
+    return this.#api.call(`${this.#path}?confirm=${encodeURIComponent(confirm)}`, undefined, "DELETE");
+  }
+
+  /** @param {string} identifier */
+  async rejoin(identifier) {
+    /** @type {string | null | undefined} */
+    let cursor;
+    while (cursor !== null) {
+      /** @type {{cursor: string | null}} */
+      const step = await this.#api.call(this.#address("rejoin", { identifier, cursor }), undefined, "POST");
+      cursor = step.cursor;
+    }
+  }
+
   /** @param {Event[]} events */
   async send(events) {
     /** @type {{results: [Result, ...Result[]]}} */
@@ -192,9 +215,14 @@ export class TenantApi {
    * @returns {Promise<Answer>}
    */
   #get(call, query = {}) {
+    return this.#api.call(this.#address(call, query));
+  }
+
+  /** @param {string} call @param {Record<string, string | undefined>} query */
+  #address(call, query) {
     const given = Object.entries(query).flatMap(([name, value]) => (value === undefined ? [] : [[name, value]]));
     // A node refuses a bare plus where it could be part of a phone number or an address.
     const encoded = new URLSearchParams(given).toString().replaceAll("+", "%20");
-    return this.#api.call(`${this.#path}/${call}?${encoded}`);
+    return `${this.#path}/${call}?${encoded}`;
   }
 }

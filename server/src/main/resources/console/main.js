@@ -3,6 +3,7 @@ import { clusterPage } from "./cluster-page.js";
 import { html, setChildren } from "./dom.js";
 import { overviewPage } from "./overview-page.js";
 import { pathPage } from "./path-page.js";
+import { privacyPage } from "./privacy-page.js";
 import { profilePage } from "./profile-page.js";
 import { blockedPage, heldPage, refusalsPage } from "./review-pages.js";
 import { signIn, signOut } from "./session.js";
@@ -22,6 +23,7 @@ const PAGES = [
   { name: "held", title: "Held links", content: heldPage },
   { name: "blocked", title: "Blocked", content: blockedPage },
   { name: "refusals", title: "Refusals", content: refusalsPage },
+  { name: "privacy", title: "Privacy", content: privacyPage },
   { name: "cluster", title: "Cluster", content: clusterPage },
 ];
 

@@ -16,6 +16,9 @@ export async function outcomeOf(view, { op, identifiers: [first = "", second = "
   if (result.status === "refused") {
     return notice("bad", "Refused", visible(result.message ?? ""));
   }
+  if (result.status === "erased" || result.status === "expired") {
+    return notice("warning", "Not linked", "An erasure or an expiry keeps these identifiers out.");
+  }
   const saved =
     result.status === "duplicate" ? "An earlier attempt was saved." : `Saved at position ${result.position}.`;
   try {

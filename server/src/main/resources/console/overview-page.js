@@ -1,7 +1,8 @@
 import { actionButton } from "./actions.js";
+import { deletionCard } from "./deletion.js";
 import { html } from "./dom.js";
 import { table } from "./tables.js";
-import { number } from "./text.js";
+import { count, number } from "./text.js";
 import { badge, card, facts, hint, row } from "./widgets.js";
 
 /**
@@ -22,6 +23,7 @@ export async function overviewPage(view) {
     }),
     html("div", { class: "columns" }, hubs(view, hotspots.busiest_hubs), largest(view, hotspots.largest_profiles)),
     policy(tenant),
+    view.session.isClusterAdmin && deletionCard(view),
   ];
 }
 
@@ -68,6 +70,7 @@ function largest(view, rows) {
 /** @param {Tenant} tenant */
 function policy(tenant) {
   const limits = Object.entries(tenant.limits).map(([type, most]) => `${type} ${most}`);
+  const expiry = Object.entries(tenant.expire_after_days).map(([type, days]) => `${type} ${count(days, "day")}`);
   const settings = {
     "Most identifiers in a profile": number(tenant.max_profile_size),
     "Most of a type": limits.join(", ") || "no limits",
@@ -76,6 +79,8 @@ function policy(tenant) {
     "Weak types": tenant.weak_types.join(", ") || "none",
     "Automatic repair": tenant.auto_repair ? "on" : "off",
     "Phone region": tenant.phone_region ?? "none",
+    Expiry: expiry.join(", ") || "never",
+    "Purge after an erasure": count(tenant.purge_after_hours, "hour"),
   };
   return card("Policy", facts(settings, "settings"));
 }

@@ -49,6 +49,11 @@ function subject(view, identifier, blocked) {
     blocked && badge("bad", "blocked"),
     blocked !== true && actionButton(view, "block", [identifier]),
     blocked !== false && actionButton(view, "unblock", [identifier]),
+    html(
+      "a",
+      { href: view.address("privacy", { q: identifier }) },
+      view.session.mayChange ? "Download or erase" : "Download",
+    ),
   );
 }
 

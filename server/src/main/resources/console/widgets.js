@@ -15,6 +15,7 @@ const ERROR_TITLES = {
   unknown_tenant: "No such tenant",
   unknown_identifier: "No such identifier",
   unknown_profile: "No such profile",
+  gone: "This profile was erased, or has expired",
   overloaded: "The tenant is overloaded",
   unavailable: "The cluster cannot answer now",
   no_answer: "This node did not answer",

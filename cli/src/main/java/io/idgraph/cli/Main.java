@@ -2,10 +2,14 @@ package io.idgraph.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.idgraph.cli.data.BackupCommand;
+import io.idgraph.cli.data.ChangesAcrossCommand;
 import io.idgraph.cli.data.ExportCommand;
 import io.idgraph.cli.data.FeedCommands;
 import io.idgraph.cli.data.ImportCommand;
 import io.idgraph.cli.data.KafkaCommand;
+import io.idgraph.cli.data.RestoreCommand;
+import io.idgraph.cli.data.RevertCommand;
 import io.idgraph.cli.demo.DemoCommand;
 import io.idgraph.cli.graph.EventCommands;
 import io.idgraph.cli.graph.KeysCommand;
@@ -23,6 +27,7 @@ import io.idgraph.cli.operations.DecommissionCommand;
 import io.idgraph.cli.operations.InitCommand;
 import io.idgraph.cli.operations.MarkRestoredCommand;
 import io.idgraph.cli.operations.NodeCommand;
+import io.idgraph.cli.operations.RotateCommand;
 import io.idgraph.cli.operations.StatusCommand;
 import io.idgraph.cli.operations.VouchCommand;
 import io.idgraph.cli.terminal.Exit;
@@ -60,11 +65,14 @@ import picocli.CommandLine.ScopeType;
             EventCommands.Retry.class,
             EventCommands.Block.class,
             EventCommands.Unblock.class,
+            EventCommands.Erase.class,
+            EventCommands.Unsuppress.class,
             LookupCommands.Resolve.class,
             ResolveAcrossCommand.class,
             SendAcrossCommand.class,
             LookupCommands.ProfileById.class,
             LookupCommands.Explain.class,
+            LookupCommands.Subject.class,
             RoutesCommand.class,
             ReviewCommands.Held.class,
             ReviewCommands.Blocked.class,
@@ -73,9 +81,14 @@ import picocli.CommandLine.ScopeType;
             ImportCommand.class,
             KafkaCommand.class,
             ExportCommand.class,
+            BackupCommand.class,
+            RestoreCommand.class,
             FeedCommands.Changes.class,
+            ChangesAcrossCommand.class,
             FeedCommands.Log.class,
+            RevertCommand.class,
             CredentialsCommand.class,
+            RotateCommand.class,
             InitCommand.class,
             NodeCommand.class,
             StatusCommand.class,

@@ -36,8 +36,8 @@ final class Caller {
 
     <T> T call(Supplier<URI> nodes, Request request, BodyHandler<T> handler, Deadline deadline) {
         IdgraphException last = null;
+        URI node = nodes.get();
         for (long backoff = FIRST_BACKOFF_MILLIS; ; backoff = Math.min(2 * backoff, BACKOFF_MILLIS_MAX)) {
-            URI node = nodes.get();
             Deadline attemptEnd =
                     Deadline.in(policy.timeout()).orSooner(deadline).plus(request.longPoll());
             Http.Answer<T> answer = http.send(node, request, handler, attemptEnd);
@@ -49,8 +49,12 @@ final class Caller {
             if (!failure.isTemporary()) {
                 throw failure;
             }
-            Duration pause =
-                    answer.retryAfter().plusMillis(ThreadLocalRandom.current().nextLong(backoff));
+            URI next = nodes.get();
+            // A node that is starting or cut off asks for a pause on its own account, not the next one's.
+            boolean movesOn = last == null && failure.blamesNode() && !next.equals(node);
+            node = next;
+            Duration pause = (movesOn ? Duration.ZERO : answer.retryAfter())
+                    .plusMillis(ThreadLocalRandom.current().nextLong(backoff));
             if (!policy.allowsRetries() || pause.toNanos() >= deadline.nanosLeft()) {
                 // An attempt that the deadline cut short says less than the one before it.
                 throw last != null && failure.status() == IdgraphException.NO_ANSWER && deadline.hasPassed()

@@ -10,7 +10,10 @@ public record ClusterInfo(List<Node> nodes, List<Shard> shards, List<Problem> pr
     /** Something that an operator should know of, and the node that reports it. */
     public record Problem(String node, String kind, String message) {}
 
-    public record Node(String id, @Nullable URI url, String state, int cell) {
+    /** One of a node's threads that hold data. A large machine has several, which may be in different cells. */
+    public record Loop(URI endpoint, int cell) {}
+
+    public record Node(String id, @Nullable URI url, String state, int cell, List<Loop> loops) {
         public boolean isUp() {
             return state.equals("up");
         }

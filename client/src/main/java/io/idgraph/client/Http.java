@@ -148,7 +148,8 @@ final class Http {
                 status,
                 error.path("error").asText("http_" + status),
                 error.path("message").asText("HTTP status " + status),
-                null);
+                null,
+                error.path("as_of").asLong());
         long seconds = head.headers()
                 .firstValue("Retry-After")
                 .filter(value -> value.matches("\\d{1,6}"))

@@ -4,6 +4,8 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -54,6 +56,34 @@ public final class IdgraphClient {
                 router::anyNode, Router.ROUTES, Http.WHOLE, caller.policy().deadline(null)));
         router.use(routes);
         return routes;
+    }
+
+    /** Up to 1,000 default lookups in one call, by tenant. Each tenant is read at one position, and fails by itself. */
+    public TenantProfiles resolveAll(Map<String, List<String>> identifiers, boolean members) {
+        Map<String, List<String>> inOrder = new LinkedHashMap<>(identifiers);
+        List<LookupQueue.Asked> asked = new ArrayList<>();
+        inOrder.forEach((tenant, own) -> own.forEach(one -> asked.add(new LookupQueue.Asked(tenant, one, null))));
+        JsonNode answer = call(LookupQueue.RESOLVE.withJson(Map.of("lookups", asked, "members", members)));
+        TenantProfiles found = TenantProfiles.of(inOrder, answer);
+        found.asOf().forEach((tenant, position) -> tenant(tenant).session().admitRead(position, null));
+        return found;
+    }
+
+    /** It needs a read key for every tenant, or a stronger one. */
+    public List<String> tenantNames() {
+        return call(Request.get("v1", "tenants"))
+                .path("tenants")
+                .valueStream()
+                .map(JsonNode::asText)
+                .toList();
+    }
+
+    /**
+     * The next changes of up to 10,000 tenants, after a position for each. It returns as soon as some have changes or
+     * fail, and with a page for each once the wait, of up to 30 seconds, is over.
+     */
+    public ChangePages changes(Map<String, Long> after, Duration wait) {
+        return ChangePages.of(call(Request.changes(after, wait)));
     }
 
     /** The keys for every tenant. They are managed with the cluster's admin key. */

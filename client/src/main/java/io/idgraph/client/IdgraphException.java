@@ -12,11 +12,17 @@ public final class IdgraphException extends RuntimeException {
 
     private final int status;
     private final String code;
+    private final long asOf;
 
     IdgraphException(int status, String code, String message, @Nullable Throwable cause) {
+        this(status, code, message, cause, 0);
+    }
+
+    IdgraphException(int status, String code, String message, @Nullable Throwable cause, long asOf) {
         super(message, cause);
         this.status = status;
         this.code = code;
+        this.asOf = asOf;
     }
 
     /** The error of one lookup or tenant within an answer, with the status that it would have had alone. */
@@ -45,12 +51,17 @@ public final class IdgraphException extends RuntimeException {
 
     /** A new one for each thread that it reaches: try-with-resources cannot add an exception to itself as suppressed. */
     IdgraphException again() {
-        return new IdgraphException(status, code, String.valueOf(getMessage()), this);
+        return new IdgraphException(status, code, String.valueOf(getMessage()), this, asOf);
     }
 
     /** Whether another node might do better. Overload, and being set aside, belong to the tenant. */
     boolean blamesNode() {
         return isTemporary() && status != 429 && !code.equals("set_aside");
+    }
+
+    /** The position at which something was found unknown or gone, and otherwise 0. */
+    long asOf() {
+        return asOf;
     }
 
     /** The HTTP status, or {@link #NO_ANSWER}. */

@@ -23,7 +23,7 @@ final class LookupQueue {
 
     private static final int LOOKUPS_MAX = 1_000;
     private static final int CHARACTERS_MAX = 256 << 10;
-    private static final Request RESOLVE = Request.of("POST", "v1", "resolve");
+    static final Request RESOLVE = Request.of("POST", "v1", "resolve");
 
     record Asked(String tenant, String identifier, @Nullable Long atLeast) {}
 

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.net.URLEncoder;
 import java.time.Duration;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +25,11 @@ public record Request(String method, String target, byte[] body, Duration longPo
             target.append('/').append(encode(segment));
         }
         return new Request(method, target.toString(), new byte[0], Duration.ZERO);
+    }
+
+    /** The call behind {@link IdgraphClient#changes}. */
+    public static Request changes(Map<String, Long> after, Duration wait) {
+        return new Request("POST", "/v1/changes", Json.write(Map.of("after", after, "wait", wait.toSeconds())), wait);
     }
 
     /** Adds a query parameter, unless the value is null. */

@@ -34,6 +34,10 @@ public record Result(
         DUPLICATE,
         SAVED,
         REFUSED,
+        /** A link or release of which nothing counted, because of an erasure. */
+        ERASED,
+        /** An event that is older than its identifiers' expiry, and did nothing. */
+        EXPIRED,
         /** One that a newer cluster gave. {@link #isSaved} still tells whether the event was saved. */
         @JsonEnumDefaultValue
         UNKNOWN;

@@ -67,10 +67,7 @@ final class Router {
 
     /** Each of the cell's nodes in turn. */
     URI nodeIn(int cell) {
-        List<URI> nodes = routes().endpoints().stream()
-                .filter(endpoint -> endpoint.cell() == cell && isUsable(endpoint.url()))
-                .map(Routes.Endpoint::url)
-                .toList();
+        List<URI> nodes = routes().forCell(cell).stream().filter(this::isUsable).toList();
         return nodes.isEmpty() ? fallback : nodes.get(Math.floorMod(turn.getAndIncrement(), nodes.size()));
     }
 

@@ -12,6 +12,8 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * The answer of {@code GET /v1/routes}: which endpoints serve a call without asking another node. Any endpoint takes
@@ -41,6 +43,7 @@ public final class Routes {
     }
 
     private final List<Endpoint> endpoints;
+    private final Set<URI> leaders;
     private final Map<String, List<URI>> homes = new HashMap<>();
     private final Map<String, Ranges> spread = new HashMap<>();
     private final Map<URI, Integer> cells = new HashMap<>();
@@ -52,6 +55,10 @@ public final class Routes {
                 .map(shard ->
                         shard.stream().map(endpoints::get).map(Endpoint::url).toList())
                 .toList();
+        leaders = shards.stream()
+                .filter(shard -> !shard.isEmpty())
+                .map(shard -> shard.get(0))
+                .collect(Collectors.toSet());
         table.homes().forEach((tenant, shard) -> homes.put(tenant, shards.get(shard)));
         table.slots()
                 .forEach((tenant, ranges) -> spread.put(
@@ -79,6 +86,14 @@ public final class Routes {
     /** The cell that holds the tenant. Empty if it is not listed. */
     public Optional<Integer> cellOf(String tenant) {
         return forWrites(tenant).stream().findFirst().map(cells::get);
+    }
+
+    /** Where a cell's events should go: to its nodes that lead a shard, which those that are down or starved do not. */
+    public List<URI> forCell(int cell) {
+        return endpoints.stream()
+                .filter(endpoint -> endpoint.cell() == cell && leaders.contains(endpoint.url()))
+                .map(Endpoint::url)
+                .toList();
     }
 
     boolean isSpread(String tenant) {

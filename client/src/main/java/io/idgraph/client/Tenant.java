@@ -1,7 +1,9 @@
 package io.idgraph.client;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
 import java.net.http.HttpResponse.BodyHandler;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -28,7 +30,7 @@ public final class Tenant {
 
     private record Explanation(long asOf, List<String> path) {}
 
-    private record Changes(List<Change> changes) {}
+    private record Log(List<LogEntry> events) {}
 
     private final Caller caller;
     private final String name;
@@ -122,7 +124,7 @@ public final class Tenant {
         return answer.profiles().stream().map(Optional::<Profile>ofNullable).toList();
     }
 
-    /** The profile with this ID, or the one it was merged into. An ID never issued is a 404. */
+    /** The profile with this ID, or the one it was merged into. An ID never issued is a 404, and one that is gone a 410. */
     public Profile profile(String id, boolean members) {
         return profile(id, members, LookupOptions.DEFAULT);
     }
@@ -139,10 +141,51 @@ public final class Tenant {
         return answer.path();
     }
 
+    /** All that is kept about the identifier's person, as for an access request. An unknown identifier is a 404. */
+    public Subject subject(String identifier) {
+        Subject subject = call(Request.get("subject").with("identifier", identifier), Subject.class);
+        observe(subject.asOf());
+        return subject;
+    }
+
+    /** After an unblock, links again the pairs that the block cut, and then tries those that were claimed meanwhile. */
+    public Rejoined rejoin(String identifier) {
+        Request request = Request.of("POST", "rejoin").with("identifier", identifier);
+        Rejoined total = Rejoined.NONE;
+        String cursor = null;
+        do {
+            JsonNode step = call(request.with("cursor", cursor));
+            total = total.plus(Json.MAPPER.convertValue(step, Rejoined.class));
+            cursor = step.path("cursor").textValue();
+        } while (cursor != null);
+        return total;
+    }
+
     /** The next changes after a position. If there are none, waits up to the given time for some. */
     public List<Change> changes(long after, Duration wait) {
-        return call(Request.get("changes").with("after", after).waiting(wait), Changes.class)
-                .changes();
+        return changePage(after, wait).changes();
+    }
+
+    /** The same, with the position to go on from, which moves on even while nothing changes. */
+    public ChangePage changePage(long after, Duration wait) {
+        return call(Request.get("changes").with("after", after).waiting(wait), ChangePage.class);
+    }
+
+    /** The next entries of the log after a position. Empty only at the end. */
+    public List<LogEntry> log(long after, int limit) {
+        return call(Request.get("log").with("after", after).with("limit", limit), Log.class)
+                .events();
+    }
+
+    /** The same, of only the entries that did more than raise marks. They are kept longer. */
+    public List<LogEntry> effectiveLog(long after, int limit) {
+        return call(Request.get("log").with("after", after).with("limit", limit).with("effective", true), Log.class)
+                .events();
+    }
+
+    /** Works out how to retract the pairs that the range newly held or linked. A 410 if it is not kept whole. */
+    public Revert planRevert(LogRange range) {
+        return new Revert(this, range);
     }
 
     /** Streams every profile at one position, from which {@link #changes} can carry on. Close it after use. */
@@ -165,6 +208,42 @@ public final class Tenant {
         return info();
     }
 
+    /**
+     * Writes the tenant, at one position, to a file that appears only once it is whole. It needs the cluster's admin key.
+     * If a node stops meanwhile it begins again.
+     */
+    public BackupInfo backup(Path file, Progress progress) throws IOException {
+        return new BackupDownload(
+                        () -> exchange(
+                                Request.get("backup"),
+                                Http.STREAMED,
+                                caller.policy().deadline(null)),
+                        caller.policy(),
+                        progress)
+                .saveAs(file);
+    }
+
+    /**
+     * Makes this tenant, which must not exist, of a backup. It needs the cluster's admin key. Erasures made since the
+     * backup must be sent again.
+     *
+     * @param partitions null for as many as it had
+     * @throws IOException also if the file is damaged or cut short, and then nothing is made
+     */
+    public BackupInfo restore(Path file, @Nullable Integer partitions, Progress progress) throws IOException {
+        return new BackupUpload(this, progress).restore(file, partitions);
+    }
+
+    /** Frees what an interrupted {@link #restore} has left. */
+    public void abandonRestore() {
+        call(Request.of("DELETE", "restore"));
+    }
+
+    /** Ends the tenant for good, with all its data and keys. It needs the cluster's admin key. */
+    public void delete() {
+        call(Request.of("DELETE").with("confirm", name));
+    }
+
     /** Makes any call of the API. Its path starts after the tenant's name. */
     public JsonNode call(Request request) {
         return call(request, JsonNode.class);
@@ -178,6 +257,10 @@ public final class Tenant {
     /** Makes later lookups reflect at least this position. */
     public void observe(long seen) {
         session.observe(seen);
+    }
+
+    Session session() {
+        return session;
     }
 
     private BatchSender sender(EventFormat format) {
@@ -195,6 +278,8 @@ public final class Tenant {
                 session.admitRead(asOf.applyAsLong(answer), atLeast);
                 return answer;
             } catch (IdgraphException e) {
+                // Otherwise a replica that is behind could show an erased profile again.
+                observe(e.asOf());
                 if (!session.dropIfAhead(e, atLeast, options)) {
                     throw e;
                 }

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -94,6 +95,22 @@ class IdgraphClientTest {
     }
 
     @Test
+    void doesNotWaitOutOneNodesRetryAfterBeforeTryingAnother() {
+        var calls = new AtomicInteger();
+        seed.behaviour =
+                call -> calls.getAndIncrement() == 0 ? new Reply(503, "{}", "3600", false) : Reply.applied(call);
+        leader.behaviour = seed.behaviour;
+
+        IdgraphClient.builder(List.of(seed.url(), leader.url()), "key")
+                .routeToLeaders(false)
+                .build()
+                .tenant("shop")
+                .send(ONE_LINK);
+
+        assertThat(List.of(seed.calls.size(), leader.calls.size())).containsExactly(1, 1);
+    }
+
+    @Test
     void givesUpWithTheLastFailure() {
         seed.behaviour = call -> new Reply(503, "<html>proxy</html>", "0", false);
         Tenant tenant = seed.client().retryFor(Duration.ofSeconds(2)).build().tenant("shop");
@@ -142,6 +159,28 @@ class IdgraphClientTest {
 
         assertThat(result.status()).isEqualTo(Result.Status.UNKNOWN);
         assertThat(result.isSaved()).isTrue();
+    }
+
+    @Test
+    void soAreItsKindsOfChangeAndItsFields() {
+        seed.behaviour =
+                call -> Reply.ok("{'changes':[{'position':4,'kind':'wilted','why':[1],'redirects':{'p':null}}]}");
+
+        Change change =
+                seed.client().build().tenant("shop").changes(0, Duration.ZERO).get(0);
+
+        assertThat(change.kind()).isEqualTo("wilted");
+        assertThat(change.redirects()).containsEntry("p", null);
+    }
+
+    @Test
+    void anIdThatIsGoneRaisesThePosition() {
+        seed.behaviour = call -> new Reply(410, "{\"error\":\"gone\",\"as_of\":12}", "0", false);
+        Tenant tenant = seed.client().build().tenant("shop");
+
+        assertThatThrownBy(() -> tenant.profile("p", false)).isInstanceOf(IdgraphException.class);
+
+        assertThat(tenant.position()).isEqualTo(12);
     }
 
     @Test

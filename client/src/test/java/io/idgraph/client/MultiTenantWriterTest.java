@@ -99,6 +99,36 @@ class MultiTenantWriterTest {
     }
 
     @Test
+    void eachCellGetsOnlyItsOwnTenants() {
+        try (FakeNode east = new FakeNode();
+                FakeNode west = new FakeNode()) {
+            String routes =
+                    "{'endpoints':[{'cell':0,'url':'%s'},{'cell':1,'url':'%s'}],'shards':[[0],[1]],'homes':{'e':0,'w':1}}"
+                            .formatted(east.url(), west.url());
+            node.behaviour = call -> call.target().equals("/v1/routes") ? Reply.ok(routes) : Reply.applied(call);
+            MultiTenantWriter writer =
+                    node.client().routeToLeaders(true).build().writer();
+            while (east.calls.isEmpty()) {
+                writer.add("e", Event.link(1, "cookie:c")).join();
+            }
+
+            for (int i = 0; i < 1_000; i++) {
+                writer.add(i % 2 == 0 ? "e" : "w", Event.link(2, "cookie:c"));
+            }
+            writer.close();
+
+            assertThat(east.calls)
+                    .flatMap(call -> call.body().lines().toList())
+                    .hasSize(501)
+                    .allMatch(event -> event.contains("\"e\""));
+            assertThat(west.calls)
+                    .flatMap(call -> call.body().lines().toList())
+                    .hasSize(500)
+                    .allMatch(event -> event.contains("\"w\""));
+        }
+    }
+
+    @Test
     void theTenantGivenComesFirstInAnEvent() {
         node.behaviour = call -> Reply.ok("{'results':[{'status':'saved','position':1}]}");
 

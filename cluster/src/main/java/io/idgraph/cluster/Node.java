@@ -3,20 +3,25 @@ package io.idgraph.cluster;
 import io.idgraph.cluster.admission.Capacity;
 import io.idgraph.cluster.admission.ReadMeter;
 import io.idgraph.cluster.api.IdentityService;
+import io.idgraph.cluster.backup.RestoreWrites;
+import io.idgraph.cluster.backup.Restorer;
+import io.idgraph.cluster.backup.StalledRestores;
 import io.idgraph.cluster.epoch.Delivery;
 import io.idgraph.cluster.epoch.Drafting;
 import io.idgraph.cluster.epoch.Helpers;
 import io.idgraph.cluster.epoch.LeaderContext;
 import io.idgraph.cluster.gateway.Gateway;
-import io.idgraph.cluster.history.ScratchFile;
 import io.idgraph.cluster.home.HomeWrites;
 import io.idgraph.cluster.home.MixedWrites;
+import io.idgraph.cluster.home.Purger;
 import io.idgraph.cluster.home.Sequencers;
+import io.idgraph.cluster.lane.Lanes;
 import io.idgraph.cluster.read.ExportPins;
 import io.idgraph.cluster.read.HistoryReads;
 import io.idgraph.cluster.read.HomeReads;
 import io.idgraph.cluster.read.Publisher;
 import io.idgraph.cluster.recovery.AgreementChecks;
+import io.idgraph.cluster.recovery.EndedTenantSweep;
 import io.idgraph.cluster.recovery.LogReplay;
 import io.idgraph.cluster.recovery.SetAsideTenants;
 import io.idgraph.cluster.request.RecentResults;
@@ -27,6 +32,7 @@ import io.idgraph.cluster.slice.SliceQuestions;
 import io.idgraph.cluster.slice.SliceWrites;
 import io.idgraph.control.Control;
 import io.idgraph.control.api.Administration;
+import io.idgraph.control.api.Directory;
 import io.idgraph.control.api.NodeHealth;
 import io.idgraph.control.api.NodeInfo;
 import io.idgraph.control.api.ShardLoad;
@@ -37,8 +43,10 @@ import io.idgraph.platform.Platform;
 import io.idgraph.platform.Problem;
 import io.idgraph.replication.Group;
 import io.idgraph.replication.Replicas;
+import io.idgraph.replication.StateMachine;
 import io.idgraph.replication.replica.ReplicaHost;
 import io.idgraph.rpc.Calls;
+import io.idgraph.rpc.Futures;
 import io.idgraph.rpc.GroupCalls;
 import java.io.IOException;
 import java.util.List;
@@ -49,7 +57,7 @@ import java.util.function.Supplier;
 public final class Node {
     private final Control control;
     private final ReplicaHost replicas;
-    private final Memory memory = new Memory();
+    private final Memory memory;
     private final Shards shards;
     private final Capacity capacity;
     private final Gateway gateway;
@@ -57,31 +65,40 @@ public final class Node {
     /** Call it on the loop. The seeds map node IDs to peer addresses; a founder's are the three founders. */
     public Node(Platform platform, NodeInfo self, Map<String, String> seeds, NodeSettings settings) throws IOException {
         Loop loop = platform.loop();
+        // Releases up to 0.2.0 left this behind, and no purge would find the values in it.
+        platform.disk().delete("scratch-history");
         platform.beat().start(settings.beat());
+        memory = new Memory(task -> Futures.detach(platform.disk().offLoop(() -> {
+            task.run();
+            return true;
+        })));
         var calls = new Calls(platform);
-        var scratch = new ScratchFile(
-                platform.disk(),
-                damage -> loop.execute(() -> {
-                    throw damage;
-                }));
+        control = new Control(platform, calls, self, seeds, settings.control());
+        replicas = new ReplicaHost(platform, settings.replication(), this::newMachine, control::clusterMillis);
         var scheduler = new WorkScheduler(loop, settings.shards().workPerTurn());
 
         var context = new ShardContext(
-                loop, platform.beat(), settings.shards(), memory, scratch, scheduler, new RecentResults());
-        control = new Control(platform, calls, self, seeds, settings.control());
+                loop,
+                platform.beat(),
+                settings.shards(),
+                memory,
+                replicas.attachments(),
+                scheduler,
+                new RecentResults());
+
         shards = new Shards(context);
-        replicas = new ReplicaHost(
-                platform,
-                settings.replication(),
-                group -> group == ShardEntry.CONTROL_GROUP ? control.newMachine() : shards.create(group));
 
         var groups = new GroupCalls(loop, calls, replicas, control.directory()::nodesOf);
         var meter = new ReadMeter(loop);
         var questions = new SliceQuestions(
                 shards, calls, groups, meter, settings.shards().localQuestionBytes());
-        capacity = new Capacity(context, shards, calls, groups, replicas, self.memoryBytes());
-        var helpers =
-                new Helpers(loop, calls, control.directory(), settings.shards().busyEpochBytes());
+        capacity = new Capacity(context, shards, calls, groups, replicas, self);
+        var helpers = new Helpers(
+                loop,
+                calls,
+                control.directory(),
+                control::leaderOf,
+                settings.shards().busyEpochBytes());
         var homes = new LeaderContext(
                 loop, platform.beat(), settings.shards(), groups, questions, control.directory(), capacity, helpers);
         new Drafting(homes).serve(calls);
@@ -89,21 +106,30 @@ public final class Node {
         var sequencers = new Sequencers(homes);
         new HomeWrites(shards, sequencers).serve(calls);
         new MixedWrites(homes, shards, sequencers).serve(calls);
+        new Lanes(homes, shards, sequencers.budget()).serve(calls);
         new SliceWrites(shards, capacity).serve(calls);
         new HomeReads(homes, shards, sequencers, new ExportPins(loop, calls, groups, questions, meter)).serve(calls);
 
+        new Purger(homes, calls, shards, sequencers).start();
         new HistoryReads(shards, meter).serve(calls);
         new Publisher(loop, shards).serve(calls);
         new LogReplay(shards).serve(calls);
+        new RestoreWrites(shards, capacity).serve(calls);
+        control.reportProblems(new StalledRestores(loop, control.directory(), shards)::problems);
         new AgreementChecks(homes, shards).start(calls);
-        var setAside = new SetAsideTenants(homes, shards);
-        setAside.start();
-        control.reportProblems(setAside::problems);
-        gateway = new Gateway(loop, platform.beat(), calls, groups, control.directory(), questions, shards);
+        new EndedTenantSweep(control.directory(), shards).start(loop);
+        control.reportProblems(new SetAsideTenants(control.directory(), shards)::problems);
+        gateway = new Gateway(
+                loop, platform.beat(), calls, groups, control.directory(), questions, shards, new Restorer(homes));
 
+        control.warmUpWith(() -> gateway.learnSpellings(control.administration().cachedTenants()));
         shards.start(replicas, sequencers::leadershipChanged);
         control.start(replicas, groups, shards::ledLoads);
         replicas.start();
+    }
+
+    private StateMachine newMachine(int group) {
+        return group == ShardEntry.CONTROL_GROUP ? control.newMachine() : shards.create(group);
     }
 
     public IdentityService service() {
@@ -155,7 +181,7 @@ public final class Node {
         return replicas;
     }
 
-    /** What the tables have taken from the system, outside the heap. */
+    /** What the tables have taken from the system, outside the heap. Any thread. */
     public long tableBytes() {
         return memory.pooledBytes();
     }
@@ -166,6 +192,15 @@ public final class Node {
 
     public long graphBytesMax() {
         return capacity.tableBytesMax();
+    }
+
+    public Directory directory() {
+        return control.directory();
+    }
+
+    /** By tenant, the lookups a second that this node has been asked lately. */
+    public Map<Integer, Double> lookupRates() {
+        return control.lookupRates();
     }
 
     public List<ShardLoad> loads() {

@@ -20,8 +20,10 @@ public record NodeSettings(
         return new NodeSettings(replication.withSyncIntervalMillis(millis), control, shards, beat);
     }
 
-    public NodeSettings withLongestBeatMillis(long millis) {
-        return new NodeSettings(replication, control, shards, new Beat.Settings(millis, beat.calmWritesPerSecond()));
+    public NodeSettings withWaits(long beatMillis, long lingerMillis) {
+        var changed =
+                new Beat.Settings(beatMillis, beat.calmWritesPerSecond(), lingerMillis, beat.calmRequestsPerSecond());
+        return new NodeSettings(replication, control, shards, changed);
     }
 
     public NodeSettings withTrustedDisk() {

@@ -63,8 +63,23 @@ class AcceptedLossTest {
         cluster.startStopped();
 
         assertFeedsAreGone(tenant, lost);
-        var changes = cluster.call("n1", service -> service.changes(tenant, kept, 10));
+        var changes =
+                cluster.call("n1", service -> service.changes(tenant, kept, 10)).changes();
         assertThat(changes).singleElement().matches(change -> change.position() == next);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"n0", "n1", "n2"})
+    void oneClockThatIsBehindDoesNotBringAnEarlierLeapBack(String slow) {
+        TenantEntry tenant = tenantWithHistory(1);
+        List<Drive.Image> backups = backUp();
+        restore(backups);
+        long first = write(tenant, "cookie:first");
+
+        cluster.world.machine(slow).jumpWallClock(-3_600_000);
+        restore(backups);
+
+        assertThat(write(tenant, "cookie:second")).isGreaterThan(first);
     }
 
     @Test

@@ -4,21 +4,29 @@ import static io.idgraph.cluster.TestCluster.link;
 import static io.idgraph.cluster.TestCluster.operator;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.idgraph.graph.event.Event;
 import io.idgraph.graph.event.EventBatch;
+import io.idgraph.graph.event.Flags;
 import io.idgraph.graph.event.Op;
+import io.idgraph.graph.event.Origin;
+import io.idgraph.graph.event.Stubs;
+import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.rules.Rules;
 import io.idgraph.graph.slice.Slice;
 import io.idgraph.graph.state.Home;
+import io.idgraph.graph.table.Fingerprint;
 import io.idgraph.graph.table.Keys;
 import io.idgraph.graph.table.Memory;
 import io.idgraph.simulated.Mutator;
 import io.idgraph.wire.MalformedException;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class BatchFuzzTest {
     private static final String UUID = "device:123e4567-e89b-42d3-a456-426614174000";
+
     private static final List<byte[]> SAMPLES = List.of(
                     link(5, "login:Zoë", "email:ada@example.com", "phone:+14155552671", "crm_id:00ff", UUID),
                     link(Long.MIN_VALUE, "login:b", "cookie:" + "long".repeat(40), UUID),
@@ -27,10 +35,20 @@ class BatchFuzzTest {
                     operator(Op.RELEASE, "00ff", 0, "login:b", "crm_id:00ff"),
                     operator(Op.RETRY, "R", 0, "login:b", UUID),
                     operator(Op.BLOCK, "b", 0, UUID),
-                    operator(Op.UNBLOCK, "b", 0, UUID))
+                    operator(Op.UNBLOCK, "b", 0, UUID),
+                    new Event(
+                            Op.ERASE,
+                            "e",
+                            4,
+                            TestCluster.identifiers("login:b", UUID),
+                            Flags.SUPPRESS | Flags.ONLY_NAMED),
+                    operator(Op.ERASE, "f", 5, "email:ada@example.com"),
+                    operator(Op.UNSUPPRESS, "s", 0, "login:b", UUID),
+                    operator(Op.EXPIRE, "cookie", 3, "cookie:abc"))
             .stream()
-            .map(event ->
-                    EventBatch.of(List.of(event, link(6, "cookie:abc", UUID))).toBytes())
+            .map(event -> EventBatch.of(List.of(event, link(6, "cookie:abc", UUID))))
+            .flatMap(batch ->
+                    Stream.of(batch.toBytes(), batch.from(Origin.system(1)).toBytes()))
             .toList();
 
     @Test
@@ -57,6 +75,16 @@ class BatchFuzzTest {
             }
         }
         assertThat(passed).isGreaterThan(2_000);
+    }
+
+    @Test
+    void whatOnlyALogMayHoldDoesNotPass() {
+        Identifier standIn =
+                Fingerprint.of(new Keys(0), Identifier.of("cookie:abc")).standIn();
+        assertThat(passes(EventBatch.of(List.of(link(1, "login:b", standIn.toString())))))
+                .isFalse();
+        assertThat(passes(Stubs.thin(EventBatch.of(SAMPLES.getFirst()), _ -> true, 1)))
+                .isFalse();
     }
 
     private static boolean passes(EventBatch batch) {

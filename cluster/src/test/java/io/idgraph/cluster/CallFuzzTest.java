@@ -6,13 +6,15 @@ import static io.idgraph.cluster.TestCluster.operator;
 import static io.idgraph.cluster.api.IdentityService.LATEST;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.sun.management.ThreadMXBean;
 import io.idgraph.cluster.api.IdentityService;
 import io.idgraph.cluster.api.Query;
 import io.idgraph.cluster.api.Refusal;
-import io.idgraph.cluster.history.HistoryRecord;
+import io.idgraph.cluster.epoch.LaneCalls;
+import io.idgraph.cluster.history.Feed;
 import io.idgraph.cluster.history.HistoryRequest;
 import io.idgraph.cluster.history.LogEntry;
+import io.idgraph.cluster.history.LogRecords;
+import io.idgraph.cluster.request.RequestId;
 import io.idgraph.cluster.shard.ShardSettings;
 import io.idgraph.cluster.state.Address;
 import io.idgraph.cluster.state.Outbox;
@@ -33,10 +35,10 @@ import io.idgraph.graph.policy.PolicyChange;
 import io.idgraph.platform.Beat;
 import io.idgraph.replication.ReplicationSettings;
 import io.idgraph.rpc.Method;
+import io.idgraph.simulated.AllocationLimit;
 import io.idgraph.simulated.Machine;
 import io.idgraph.simulated.Mutator;
 import io.idgraph.wire.ByteWriter;
-import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.HashSet;
@@ -60,7 +62,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class CallFuzzTest {
     private static final int MUTANTS_PER_METHOD = 100;
-    private static final long ALLOCATED_BYTES_MAX = 64 << 20;
+
     private static final Set<Method> ANSWERS_FOR_CLIENTS = Set.of(
             Method.WRITE_EVENTS,
             Method.WRITE_MIXED,
@@ -73,8 +75,6 @@ class CallFuzzTest {
             Method.OPEN_EXPORT,
             Method.PULL_EXPORT,
             Method.REFUSALS);
-
-    private final ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
 
     /** Every question of an epoch is sent, so that there are samples of them. */
     private final TestCluster cluster = new TestCluster(new NodeSettings(
@@ -102,7 +102,7 @@ class CallFuzzTest {
         for (int i = 0; i < MUTANTS_PER_METHOD; i++) {
             samples.forEach((method, bodies) -> {
                 byte[] mutant = mutator.mutate(bodies.get(random.nextInt(bodies.size())));
-                withinMemory(
+                AllocationLimit.check(
                         method + " " + HexFormat.of().formatHex(mutant),
                         () -> peer.send(method, new ByteWriter().raw(mutant)));
             });
@@ -150,6 +150,8 @@ class CallFuzzTest {
         TenantEntry spread = cluster.put("spread", 4);
         useEveryCall(whole);
         useEveryCall(spread);
+        List<byte[]> backup = cluster.frames(cluster.call("n0", service -> service.backup(spread)));
+        cluster.restore("copy", backup, null);
         cluster.world.network().setFilter(_ -> true);
         addRareCalls(spread);
     }
@@ -161,7 +163,7 @@ class CallFuzzTest {
         add(Method.READ_EXCLUSIVELY, home.request().add(resolve::writeTo));
         add(
                 Method.READ_FORMER_HISTORY,
-                new HistoryRequest(false, 0, 10).writeTo(home.request()).varint(5));
+                new HistoryRequest(Feed.LOG, 0, 10).writeTo(home.request()).varint(5));
         add(Method.ASK_HOME, home.request().varint(1).bool(true).bool(true).blob(new byte[] {3, 0, 1, 2}));
         add(
                 Method.ASK_SLICE,
@@ -175,8 +177,7 @@ class CallFuzzTest {
         add(Method.PUBLISH, home.writeTo(new ByteWriter().varint(1)).zigzag(-1));
         // A tenant of their own, since one that is set aside would turn the other calls away unread.
         var spare = new TenantRef(900, 7);
-        var policy = new HistoryRecord(
-                900, 1, 1, LogEntry.encode(Policy.DEFAULT, false).reader());
+        var policy = LogRecords.of(900, new LogEntry.OfPolicy(1, Policy.DEFAULT, false, null));
         add(Method.CHECK_SLICE, home.request().varint(1).varint(0));
         add(
                 Method.CHECK_SUCCESSOR,
@@ -197,7 +198,17 @@ class CallFuzzTest {
                         .zigzag(1L << 40)
                         .varint(0)
                         .bool(false));
+        add(
+                Method.SURVEY_CHANGES,
+                new ByteWriter()
+                        .varint(tenant.home())
+                        .varint(1)
+                        .varint(tenant.id())
+                        .varint(1));
         add(Method.ASK_ROOM, home.request());
+        add(Method.HISTORY_BOUNDS, home.request());
+        add(Method.PURGE_SLICE, home.request().varint(1).varint(0).varint(0));
+        add(Method.PURGE_REPLICA, home.request());
         add(Method.PING, new ByteWriter().u8(0));
         add(
                 Method.RELAY,
@@ -213,11 +224,32 @@ class CallFuzzTest {
         add(Method.DRAFT_EPOCH, draft.list(List.of(batch), EventBatch::writeTo));
         var outbox = new Outbox(1, new TreeMap<>(Map.of(tenant.home(), new byte[] {1, 0})));
         add(Method.PASS_ON_WRITE_SETS, ref.writeTo(new ByteWriter()).varint(1).add(outbox::writeTo));
+        addLaneCalls(home, ref, batch);
         List<byte[]> chunks = FaultyPeer.homeFrom(tenant.home());
         for (int stranger = 100; stranger < 110; stranger++) {
             add(Method.ADOPT_HOME, FaultyPeer.transfer(1, stranger, new Chunk(1, 1, 0, Ends.ARRAY, chunks.get(0))));
             add(Method.ADOPT_HOME, FaultyPeer.transfer(1, stranger, new Chunk(1, 1, 1, Ends.TRANSFER, chunks.get(1))));
         }
+    }
+
+    private void addLaneCalls(Address lane, TenantRef tenant, EventBatch batch) {
+        var view = new View(0, 0, 0, Placement.single(lane.shard()), new TreeMap<>());
+        add(
+                Method.WRITE_TO_LANE,
+                new RequestId(1, 1, 1, 1).writeTo(lane.request()).string("").add(batch::writeTo));
+        add(Method.DRAFT_LANE, lane.request().add(new LaneCalls.Pull(tenant, 1, view, "", List.of(2))::writeTo));
+        add(Method.RECALL_REPEATS, lane.request().add(new LaneCalls.Recall(1, List.of(1L))::writeTo));
+        add(
+                Method.READ_LANE,
+                new HistoryRequest(Feed.REPEATS, 0, 10).writeTo(lane.request()).varint(5));
+        var lacking = new Outbox(1, new TreeMap<>(Map.of(lane.shard(), new byte[] {1, 10, 0, 3, 0})));
+        add(
+                Method.COMPLETE_WRITE_SETS,
+                tenant.writeTo(new ByteWriter())
+                        .add(view.placement()::writeTo)
+                        .varint(1)
+                        .add(lacking::writeTo));
+        add(Method.ANSWER_LANE, lane.request().add(new LaneCalls.Verdict(1, List.of())::writeTo));
     }
 
     /** No link is repeated, since the marks that it raises in another shard's records are taken on trust. */
@@ -277,17 +309,8 @@ class CallFuzzTest {
     }
 
     private void await(Supplier<CompletableFuture<?>> call) {
-        withinMemory("a client's call", () -> cluster.world.await(call.get().handle((_, _) -> 0), 20_000));
-    }
-
-    private void withinMemory(String input, Runnable work) {
-        long before = threads.getCurrentThreadAllocatedBytes();
-        try {
-            work.run();
-        } catch (AssertionError stopped) {
-            throw new AssertionError("after " + input, stopped);
-        }
-        assertThat(threads.getCurrentThreadAllocatedBytes() - before).as(input).isLessThan(ALLOCATED_BYTES_MAX);
+        AllocationLimit.check(
+                "a client's call", () -> cluster.world.await(call.get().handle((_, _) -> 0), 20_000));
     }
 
     private void add(Method method, ByteWriter body) {

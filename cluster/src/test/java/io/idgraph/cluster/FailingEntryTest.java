@@ -184,7 +184,7 @@ class FailingEntryTest {
     }
 
     private List<Change> changesOf(TenantEntry tenant) {
-        return cluster.call("n0", service -> service.changes(tenant, 0, 10_000));
+        return cluster.call("n0", service -> service.changes(tenant, 0, 10_000)).changes();
     }
 
     private TenantEntry neighbourOf(TenantEntry tenant) {
@@ -201,7 +201,7 @@ class FailingEntryTest {
                 .mapToObj(i -> link(5, "cookie:a", "cookie:half" + i))
                 .toList());
         byte[] body = new ByteWriter().add(batch::writeTo).toBytes();
-        Arrays.fill(body, body.length - 40, body.length, (byte) 0xFF);
+        Arrays.fill(body, body.length - 40, body.length, (byte) 0xEF);
         return body;
     }
 

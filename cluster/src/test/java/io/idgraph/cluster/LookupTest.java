@@ -108,6 +108,31 @@ class LookupTest {
     }
 
     @Test
+    void aClientThatPassesItsPositionOnIsNotLedIntoAnUndeliveredEpoch() {
+        TenantEntry tenant = cluster.put("shop", 4);
+        long asOf = linkPeople(tenant);
+        warmUp(tenant);
+        assertAllAnsweredAtOnce(tenant, asOf);
+        int home = cluster.call("n0", service -> service.describe(tenant)).home();
+        cluster.starve(_ -> true, group -> group != home);
+        Event[] newCookies = IntStream.range(0, 40)
+                .mapToObj(person -> link(2, "login:" + person, "cookie:new" + person))
+                .toArray(Event[]::new);
+        long position = cluster.write("n0", tenant, newCookies).position(newCookies.length - 1);
+        cluster.world.runFor(100);
+
+        for (int person = 0; person < PEOPLE; person++) {
+            var lookup = lookUp("n0", tenant, "login:" + person, asOf);
+            assertThat(lookup).isCompleted();
+            assertThat(lookup.join().profiles().getFirst().size()).isEqualTo(2);
+            asOf = lookup.join().asOf();
+        }
+        cluster.world.network().setFilter(_ -> true);
+        Resolution newest = cluster.world.await(lookUp("n0", tenant, "login:0", position), 5_000);
+        assertThat(newest.profiles().getFirst().size()).isEqualTo(3);
+    }
+
+    @Test
     void oneMessageRenewsAllOfANodesTenantsAndUnreadOnesCostNone() {
         List<TenantEntry> tenants =
                 IntStream.range(0, 5).mapToObj(n -> cluster.put("shop" + n, 4)).toList();

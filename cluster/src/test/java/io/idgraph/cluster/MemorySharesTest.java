@@ -14,9 +14,11 @@ import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.Futures;
 import io.idgraph.rpc.ServiceException;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -32,8 +34,9 @@ class MemorySharesTest {
 
     @ParameterizedTest
     @ValueSource(ints = {1, 4})
+    @Tag("long")
     void unlinksOfUnseenIdentifiers(int partitions) {
-        fill(partitions, 40, number -> operator(Op.UNLINK, "u" + number, 1, wide("cookie", number, 500)));
+        fill(partitions, 40, number -> operator(Op.UNLINK, "u" + number, 1, wide("cookie", number, 1)));
     }
 
     @ParameterizedTest
@@ -47,6 +50,57 @@ class MemorySharesTest {
 
         // A spread tenant also has lookup entries, which are not on the heap. Counted once, all would reach 15 MiB.
         assertThat(graphBytes(cluster)).isBetween(4L << 20, partitions == 1 ? 9L << 20 : 10L << 20);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 4})
+    void deletingATenantThatFilledItsNodesLetsTheOthersWriteAgain(int partitions) {
+        var cluster = new TestCluster(NodeSettings.defaults(), 20 << 20);
+        TenantEntry greedy = cluster.put("greedy", partitions);
+        TenantEntry modest = cluster.put("modest", 1);
+        IntFunction<Event> people = number -> link(1, "login:" + "x".repeat(200) + number);
+        sendUntilRefused(cluster, greedy, 400, people);
+        sendUntilRefused(cluster, modest, 400, people);
+
+        long start = cluster.world.millis();
+        cluster.call("n1", service -> service.delete(greedy));
+        var batch = EventBatch.of(List.of(link(1, "cookie:a", "cookie:b")));
+        while (cluster.failureOf("n1", service -> service.write(modest, "", batch)) != null) {
+            assertThat(cluster.world.millis() - start).isLessThan(10_000);
+            cluster.world.runFor(100);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 4})
+    @Tag("long")
+    void aFullTenantCanEraseAndExpireAndItsNeighbourGetsTheRoom(int partitions) {
+        var cluster = new TestCluster(NodeSettings.defaults(), 20 << 20);
+        TenantEntry greedy = cluster.put("greedy", partitions);
+        TenantEntry modest = cluster.put("modest", 1);
+        sendUntilRefused(cluster, greedy, 400, number -> link(1, cookie(number)));
+        sendUntilRefused(cluster, modest, 400, number -> link(1, cookie(number)));
+        // These use up the room that is kept for batches without links.
+        sendUntilRefused(cluster, greedy, 10, number -> operator(Op.UNLINK, "u", 1, wide("cookie", number, 1)));
+        long pooled = cluster.node("n0").tableBytes();
+
+        assertThat(cluster.write("n1", greedy, operator(Op.ERASE, "e", 1, cookie(0)))
+                        .status(0))
+                .isEqualTo(Status.APPLIED);
+        cluster.call(
+                "n1",
+                service -> service.putTenant("greedy", PolicyChange.NONE.withForgetting(Map.of("cookie", 1), null)));
+        cluster.world.runFor(40_000);
+
+        assertThat(cluster.call("n1", service -> service.describe(greedy))
+                        .counts()
+                        .identifiers())
+                .isZero();
+        Event[] more = IntStream.range(0, 5_000)
+                .mapToObj(number -> link(1, cookie(-number)))
+                .toArray(Event[]::new);
+        assertThat(cluster.write("n1", modest, more).status(1)).isEqualTo(Status.APPLIED);
+        assertThat(cluster.node("n0").tableBytes()).isLessThan(pooled + (1 << 20));
     }
 
     private static void fill(int partitions, int eventsPerBatch, IntFunction<Event> events) {

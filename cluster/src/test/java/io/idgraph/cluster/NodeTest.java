@@ -53,7 +53,8 @@ class NodeTest {
         assertThat(cluster.log("n1", tenant, 1, 4))
                 .extracting(LogEntry::position)
                 .containsExactly(2L, 3L, 4L, 5L);
-        List<Change> changes = cluster.call("n1", service -> service.changes(tenant, 0, 100));
+        List<Change> changes =
+                cluster.call("n1", service -> service.changes(tenant, 0, 100)).changes();
         assertThat(changes)
                 .extracting(Change::kind)
                 .containsExactly(Change.Kind.CREATED, Change.Kind.CREATED, Change.Kind.MERGED, Change.Kind.SPLIT);

@@ -30,11 +30,14 @@ import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.ServiceException;
 import io.idgraph.simulated.Machine;
 import io.idgraph.simulated.World;
+import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -100,6 +103,14 @@ public final class TestCluster {
                 .isTrue();
     }
 
+    /** Starts more nodes, which join the founders. */
+    void grow(int count) {
+        for (int i = 0; i < count; i++) {
+            start(world.addMachine("n" + nodes.size()));
+        }
+        startStopped();
+    }
+
     /** The node hears nothing more of these groups. */
     void starve(String node, IntPredicate groups) {
         starve(node::equals, groups);
@@ -115,14 +126,17 @@ public final class TestCluster {
     void startStoppedWithoutWaiting() {
         for (Machine machine : nodeMachines()) {
             if (!machine.isRunning()) {
-                var self =
-                        new NodeInfo(machine.name(), machine.address(), "http://" + machine.name(), "", 1, memoryBytes);
-                try {
-                    nodes.put(machine.name(), new Node(machine.start(), self, seeds, settings));
-                } catch (IOException e) {
-                    throw new UncheckedIOException(e);
-                }
+                start(machine);
             }
+        }
+    }
+
+    private void start(Machine machine) {
+        var self = new NodeInfo(machine.name(), machine.address(), "http://" + machine.name(), "", 1, memoryBytes);
+        try {
+            nodes.put(machine.name(), new Node(machine.start(), self, seeds, settings));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
     }
 
@@ -192,6 +206,26 @@ public final class TestCluster {
             progress = call("n1", service -> service.recover(tenant, discard));
         } while (!progress.done());
         return progress;
+    }
+
+    /** The backup must have been opened on n0. */
+    List<byte[]> frames(IdentityService.Backup backup) {
+        return Stream.generate(() -> call("n0", _ -> backup.next()))
+                .takeWhile(Optional::isPresent)
+                .map(frame -> frame.get().toBytes())
+                .toList();
+    }
+
+    /** Sends each frame through every node. */
+    TenantEntry restore(String name, List<byte[]> file, Integer partitions) {
+        String ticket = call("n0", service -> service.beginRestore(name, new ByteReader(file.getFirst()), partitions));
+        for (byte[] frame : file.subList(1, file.size())) {
+            for (String node : nodes.keySet()) {
+                boolean done = call(node, service -> service.continueRestore(name, ticket, new ByteReader(frame)));
+                assertThat(done).isEqualTo(Arrays.equals(frame, file.getLast()));
+            }
+        }
+        return call("n0", service -> service.tenant(name));
     }
 
     /** Waits until every node reports a tenant that is set aside, or until none does. */

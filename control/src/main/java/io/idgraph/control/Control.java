@@ -59,6 +59,7 @@ public final class Control {
     private final ControlSettings settings;
     private final CatalogCopy copy;
     private final ControlLink link;
+    private final LoadMeter meter;
     private final LocalDirectory directory;
     private final Problems problems = new Problems();
     private final Heartbeats heartbeats;
@@ -83,7 +84,7 @@ public final class Control {
         // After the saved addresses, so that an operator can correct those.
         new TreeMap<>(seeds).forEach(platform.network()::learn);
         link = new ControlLink(loop, calls, copy, this.seeds);
-        var meter = new LoadMeter(loop);
+        meter = new LoadMeter(loop);
         clock = new ClusterClock(loop);
         directory = new LocalDirectory(loop, clock, meter, copy, link, this.seeds);
         heartbeats = new Heartbeats(loop, settings, copy, link, problems, meter);
@@ -113,6 +114,11 @@ public final class Control {
         readiness.start(local);
     }
 
+    /** The node is not ready until this has been done once. */
+    public void warmUpWith(Supplier<CompletableFuture<?>> work) {
+        readiness.warmUpWith(work);
+    }
+
     /** The source is asked on the loop at every heartbeat, so it must be cheap. */
     public void reportProblems(Supplier<List<Problem>> source) {
         problems.addSource(source);
@@ -131,6 +137,16 @@ public final class Control {
         return CatalogFile.upgradeMark(disk);
     }
 
+    /** By tenant, the lookups a second that this node has been asked lately. */
+    public Map<Integer, Double> lookupRates() {
+        return meter.lookupRates();
+    }
+
+    /** As of the last heartbeat. */
+    public @Nullable String leaderOf(int shard) {
+        return heartbeats.roster().leaderOf(shard, copy.catalog());
+    }
+
     public Directory directory() {
         return directory;
     }
@@ -143,6 +159,11 @@ public final class Control {
     public void leave() {
         readiness.leave();
         Objects.requireNonNull(replicas).retire();
+    }
+
+    /** The time by the clocks of several nodes, once some have been read. */
+    public OptionalLong clusterMillis() {
+        return clock.likeliestMillis();
     }
 
     public NodeHealth health() {

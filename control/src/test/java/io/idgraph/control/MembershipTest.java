@@ -73,6 +73,30 @@ class MembershipTest {
     }
 
     @Test
+    void aDrainWaitsForRoomAndSaysSo() {
+        cluster.up(4);
+        world.runFor(30_000);
+        for (int shard = 1; shard <= 4; shard++) {
+            cluster.loads.add(new ShardLoad(shard, 800L << 20, List.of()));
+        }
+        world.runFor(30_000);
+
+        cluster.ask("n0", admin -> admin.decommission("n3"));
+        world.runFor(60_000);
+
+        ClusterView waiting = cluster.ask("n0", Administration::cluster);
+        assertThat(replicasOn(waiting, "n3")).isPositive();
+        assertThat(waiting.toString()).contains("no_room", "n3 is draining");
+        world.addMachine("n4");
+        cluster.start("n4");
+        ClusterView drained = cluster.awaitView(
+                "n0",
+                90_000,
+                view -> view.nodes().stream().noneMatch(node -> node.id().equals("n3")));
+        assertThat(drained.toString()).doesNotContain("no_room");
+    }
+
+    @Test
     void aRetiredNodeMayJoinAgainWithAnEmptyDisk() {
         cluster.up(4).ask("n0", admin -> admin.decommission("n3"));
         cluster.awaitView("n0", 60_000, view -> view.nodes().size() == 3);

@@ -14,10 +14,6 @@ import org.jspecify.annotations.Nullable;
  * for a few senders of full batches, who would gain nothing and wait for every beat. Reads never use it.
  */
 public final class Beat {
-    private static final long WINDOW_MILLIS = 250;
-
-    /** The period is longest at this many times the calm rate. */
-    private static final int FULL_AT_TIMES_CALM = 4;
 
     /** A beat costs a sync and a frame for each peer, so it may last this long and a millisecond for each peer. */
     private static final long MILLIS_FOR_SYNC = 3;
@@ -34,8 +30,7 @@ public final class Beat {
     private final Set<String> peers = new HashSet<>();
     private Settings settings = Settings.OFF;
     private long periodMillis;
-    private long windowStart;
-    private long writes;
+    private Ramp writes;
     private long lastBeatAt;
     private boolean isUnderWay;
     private Loop.@Nullable Timer syncWait;
@@ -48,17 +43,19 @@ public final class Beat {
     }
 
     /**
-     * How long a beat is.
+     * How long a beat is, and a {@link Linger}.
      *
-     * @param calmWritesPerSecond up to this rate everything is done at once
+     * @param calmWritesPerSecond up to this rate there is no beat
+     * @param calmRequestsPerSecond up to this rate nothing lingers
      */
-    public record Settings(long longestMillis, long calmWritesPerSecond) {
-        public static final Settings DEFAULT = new Settings(10, 2_000);
-        static final Settings OFF = new Settings(0, 1);
+    public record Settings(
+            long longestMillis, long calmWritesPerSecond, long lingerMillis, long calmRequestsPerSecond) {
+        public static final Settings DEFAULT = new Settings(10, 1_000, 100, 20);
+        static final Settings OFF = new Settings(0, 1, 0, 1);
 
         public Settings {
-            if (longestMillis < 0 || calmWritesPerSecond < 1) {
-                throw new IllegalArgumentException("a beat cannot be negative");
+            if (longestMillis < 0 || calmWritesPerSecond < 1 || lingerMillis < 0 || calmRequestsPerSecond < 1) {
+                throw new IllegalArgumentException("a wait cannot be negative");
             }
         }
     }
@@ -66,6 +63,7 @@ public final class Beat {
     Beat(Loop loop, Network network) {
         this.loop = loop;
         this.network = network;
+        writes = new Ramp(loop, settings.calmWritesPerSecond);
         for (Step _ : STEPS) {
             waiting.add(new ArrayList<>());
         }
@@ -74,24 +72,23 @@ public final class Beat {
     /** Until this is called there is no beat. */
     public void start(Settings chosen) {
         settings = chosen;
-        windowStart = loop.millis();
-        lastBeatAt = windowStart;
+        writes = new Ramp(loop, settings.calmWritesPerSecond);
+        lastBeatAt = loop.millis();
     }
 
+    public Linger newLinger() {
+        return new Linger(loop, settings);
+    }
+
+    /** Those that linger do not count. They come seldom enough already, and a beat would only add to their wait. */
     public void countWrites(int batches) {
-        writes += batches;
+        writes.count(batches);
     }
 
     /** 0 while the node is calm. */
     public long periodMillis() {
-        long elapsed = loop.millis() - windowStart;
-        if (elapsed >= WINDOW_MILLIS) {
-            long calm = settings.calmWritesPerSecond;
-            long excess = writes * 1000 / elapsed - calm;
-            long longest = Math.min(settings.longestMillis, MILLIS_FOR_SYNC + peers.size());
-            periodMillis = Math.clamp(excess * longest / ((FULL_AT_TIMES_CALM - 1) * calm), 0, longest);
-            windowStart += elapsed;
-            writes = 0;
+        if (writes.measure()) {
+            periodMillis = writes.millisUpTo(Math.min(settings.longestMillis, MILLIS_FOR_SYNC + peers.size()));
             peers.clear();
         }
         return periodMillis;

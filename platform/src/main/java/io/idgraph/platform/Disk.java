@@ -20,6 +20,12 @@ public interface Disk {
     /** Writes on from this position of a file whose bytes up to there are synced. Open handles see what it wrote. */
     Appender appendTo(String name, long position) throws IOException;
 
+    /**
+     * Makes a new file of the array's first bytes, perhaps followed by zeros, and syncs it, off the loop. It passes the
+     * page cache by where it can, which takes a third of the CPU. After a failure any part of the file may be there.
+     */
+    CompletableFuture<Void> writeWhole(String name, byte[] source, int length) throws IOException;
+
     /** Replaces any file of the new name in one step. Open handles stay valid. */
     void rename(String from, String to) throws IOException;
 

@@ -25,6 +25,11 @@ public interface Loop extends Executor {
         return 0;
     }
 
+    /** How much of the CPU time that the machine wanted since the last call its host kept from it, from 0 to 1. */
+    default double stolenShare() {
+        return 0;
+    }
+
     RandomGenerator random();
 
     default long millis() {

@@ -62,6 +62,12 @@ public interface Group {
      */
     void moveTo(List<String> nodes);
 
+    /**
+     * Completes once this node's disk has no entry that this replica has applied so far, and no checkpoint of it that
+     * was begun before the call. That can take minutes, and for as long as any group on the node is stalled.
+     */
+    CompletableFuture<Void> scrub();
+
     /** Soon replaces this replica's state machine with one loaded from its checkpoint and log. A leader steps down. */
     void reloadState();
 

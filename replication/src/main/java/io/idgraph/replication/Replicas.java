@@ -20,7 +20,7 @@ public interface Replicas {
     /**
      * Starts a new group's replica. Does nothing unless {@link #self} is a founder and has never held the group, so it
      * is safe to repeat, and an empty disk never founds a group twice. It serves once all founders have
-     * answered one another, and the first usually leads.
+     * answered one another, and the first usually leads. A founder with an empty disk answers only once it too has been told.
      */
     void found(int id, List<Member> founders);
 

@@ -1,5 +1,6 @@
 package io.idgraph.replication;
 
+import io.idgraph.platform.LoopIds;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import java.util.List;
@@ -14,6 +15,14 @@ import java.util.List;
  */
 public record Stall(
         int group, Cause cause, String best, List<String> absent, List<String> forgetful, List<String> unproven) {
+    /** An operator starts and vouches for whole nodes, not their loops. */
+    public Stall {
+        best = LoopIds.nodeOf(best);
+        absent = absent.stream().map(LoopIds::nodeOf).toList();
+        forgetful = forgetful.stream().map(LoopIds::nodeOf).toList();
+        unproven = unproven.stream().map(LoopIds::nodeOf).toList();
+    }
+
     /** Why it does not serve. */
     public enum Cause {
         ABSENT_NODES,

@@ -1,5 +1,6 @@
 package io.idgraph.replication;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The state that a group's log builds. Every method runs on the loop and must return quickly. */
@@ -10,6 +11,11 @@ public interface StateMachine {
 
     /** Whether it has put off some of the work of entries that it took. A replica that is far behind waits for that. */
     default boolean hasBacklog() {
+        return false;
+    }
+
+    /** Whether so much waits in memory for its attachments that it should be given no more entries or chunks yet. */
+    default boolean waitsForDisk() {
         return false;
     }
 
@@ -35,6 +41,12 @@ public interface StateMachine {
     /** Takes the next chunk of a snapshot. Called only on a new machine, before {@link #start}. */
     void restore(byte[] chunk);
 
+    /**
+     * Takes the next attachment of a snapshot that was made on this node, before any chunk. On another node the
+     * attachment's chunks come through {@link #restore} instead, also before the others.
+     */
+    default void attach(Attachment attachment, byte[] summary) {}
+
     /** Called once, after any restoring and before the first entry. */
     void start(Group group);
 
@@ -48,6 +60,16 @@ public interface StateMachine {
     interface Snapshot {
         /** The next chunk, of about a megabyte at most unless one record is larger, or null at the end. */
         byte @Nullable [] next();
+
+        /** The files that hold the rest of the state. Asked at once. */
+        default List<Attachment> attachments() {
+            return List.of();
+        }
+
+        /** Whether it holds so much that the machine has since let go of, that it should be given up and taken again. */
+        default boolean isObsolete() {
+            return false;
+        }
 
         void close();
     }

@@ -29,6 +29,26 @@ class DelayedAppendsTest {
     }
 
     @Test
+    void theSpareSkipsBeatsWhileEntriesKeepComing() {
+        cluster.nodes.forEach(node -> cluster.drive(node).setSyncMicros(200, 300));
+        writeSteadily();
+        List<Message> appends = new ArrayList<>();
+        cluster.drop((_, message) ->
+                message instanceof Message.Append append && !append.entries().isEmpty() && !appends.add(message));
+        writeSteadily();
+        cluster.awaitAgreement();
+
+        assertThat(appends).hasSizeBetween(WRITES, WRITES * 5 / 4);
+    }
+
+    private void writeSteadily() {
+        for (int i = 0; i < WRITES; i++) {
+            cluster.write(1);
+            cluster.world.runFor(30);
+        }
+    }
+
+    @Test
     void aLeaderSendsLargeEntriesOnlyOnce() {
         cluster.write(5);
         List<Message> appends = new ArrayList<>();

@@ -256,6 +256,8 @@ class DiskRuleTest {
         cluster.unawareOfGroups.add("c");
         cluster.drop((_, message) -> message instanceof Message.CheckpointChunk);
         int id = cluster.addGroup();
+        cluster.world.runFor(300);
+        cluster.vouch();
         cluster.write(id, 1, 0);
         cluster.world.runFor(1000);
         cluster.machine("b").kill();
@@ -267,6 +269,27 @@ class DiskRuleTest {
 
         cluster.write(id, 1, 0);
         cluster.awaitAgreement();
+    }
+
+    @Test
+    void aNewGroupWaitsForALateFounderSoThatItSurvivesALossInItsFirstMoments() {
+        cluster.unawareOfGroups.add("c");
+        cluster.drop((to, message) -> to.equals("c") && TestCluster.carriesEntries(message));
+        int id = cluster.addGroup();
+        cluster.world.runFor(1000);
+        assertThat(cluster.leaders(id)).isEmpty();
+        cluster.unawareOfGroups.clear();
+        cluster.write(id, 1, 0);
+
+        cluster.machine("a").kill();
+        cluster.drive("a").wipe();
+        cluster.machine("c").losePower();
+        cluster.drop((_, _) -> false);
+        cluster.start("a");
+        cluster.start("c");
+
+        cluster.write(id, 1, 0);
+        cluster.awaitAgreement(id);
     }
 
     @Test

@@ -77,6 +77,24 @@ class HandoverTest {
     }
 
     @Test
+    void aDiskThatIsSlowByFitsIsNotGivenItsGroupBackAfterEach() {
+        for (int fit = 0; fit < 2; fit++) {
+            cluster.lead("a");
+            cluster.drive("a").setSyncMicros(10_000, 20_000);
+            writeFor(2000);
+            cluster.drive("a").mend();
+            writeFor(2000);
+        }
+
+        cluster.group(cluster.awaitLeader(0), 0).transferLeadership("a");
+        writeFor(500);
+        assertThat(cluster.leaders(0)).doesNotContain("a");
+
+        cluster.world.runFor(30_000);
+        cluster.lead("a");
+    }
+
+    @Test
     void aBusyLoopIsNotTakenForASlowDisk() {
         cluster.machine("a").setTaskMicros(4000);
 

@@ -12,6 +12,7 @@ public enum Method {
     PUBLISH,
     READ_HISTORY,
     AWAIT_CHANGE,
+    SURVEY_CHANGES,
     ASK_HOME,
     ASK_SLICE,
     PLAN_EPOCH,
@@ -24,9 +25,15 @@ public enum Method {
     CHECK_SUCCESSOR,
     STOP_HOME,
     REPLAY_LOG,
+    RESTORE_HOME,
+    RESTORE_SLICE,
+    FINISH_RESTORE,
     REFUSALS,
     READ_EXCLUSIVELY,
     READ_FORMER_HISTORY,
+    HISTORY_BOUNDS,
+    PURGE_SLICE,
+    PURGE_REPLICA,
     CLOSE_EXPORT,
     REPORT_SHORTAGE,
     ASK_ROOM,
@@ -35,7 +42,13 @@ public enum Method {
     DRAFT_EPOCH,
     PASS_ON_WRITE_SETS,
     VIEW,
-    WRITE_MIXED;
+    WRITE_MIXED,
+    WRITE_TO_LANE,
+    DRAFT_LANE,
+    RECALL_REPEATS,
+    ANSWER_LANE,
+    READ_LANE,
+    COMPLETE_WRITE_SETS;
 
     /** Whether a lookup may be waiting for it. */
     boolean isExpress() {
@@ -48,7 +61,7 @@ public enum Method {
     /** Whether it is a step of a write, whose messages wait for the node's {@code Beat}. */
     boolean keepsBeat() {
         return switch (this) {
-            case WRITE_EVENTS, WRITE_MIXED -> true;
+            case WRITE_EVENTS, WRITE_MIXED, WRITE_TO_LANE -> true;
             default -> false;
         };
     }

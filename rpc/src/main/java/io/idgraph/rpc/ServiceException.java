@@ -6,6 +6,7 @@ import io.idgraph.wire.MalformedException;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import org.jspecify.annotations.Nullable;
 
 /** An expected failure of a call, with a message fit for users. */
 public final class ServiceException extends RuntimeException {
@@ -39,6 +40,14 @@ public final class ServiceException extends RuntimeException {
                 yield new ServiceException(Failure.UNAVAILABLE, "internal error");
             }
         };
+    }
+
+    /** The words of a refusal as overloaded, or null for anything else. Unlike {@link #of}, it reports nothing. */
+    public static @Nullable String overloadMessage(@Nullable Throwable thrown) {
+        Throwable cause = thrown instanceof CompletionException ? thrown.getCause() : thrown;
+        return cause instanceof ServiceException error && error.failure == Failure.OVERLOADED
+                ? error.getMessage()
+                : null;
     }
 
     public Failure failure() {

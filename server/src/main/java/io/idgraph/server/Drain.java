@@ -8,12 +8,9 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Takes a node out of service so that no client meets an error or waits for an election. Every step has a time limit. */
 final class Drain {
-    private static final Logger LOG = LoggerFactory.getLogger(Drain.class);
 
     private static final Duration POLL = Duration.ofMillis(10);
     private static final Duration QUIET = Duration.ofMillis(250);
@@ -41,7 +38,7 @@ final class Drain {
 
     /** @param delay how long to go on taking connections in any case, for a load balancer that checks seldom */
     void run(Duration delay) {
-        LOG.info("Stopping: handing over leaderships and finishing requests");
+
         loop.execute(node::leave);
         await(delay, () -> false);
         await(HANDOVERS, () -> !leadsAny());

@@ -4,7 +4,6 @@ import io.idgraph.cluster.Node;
 import io.idgraph.control.api.ClusterView;
 import io.idgraph.platform.InternalErrors;
 import io.idgraph.platform.Problem;
-import io.idgraph.platform.system.CertificateCheck;
 import io.idgraph.replication.Group;
 import io.idgraph.replication.Replicas;
 import io.idgraph.server.api.Metrics;
@@ -15,6 +14,9 @@ import java.util.stream.Collectors;
 
 /** What a node reports of its own state. */
 final class NodeGauges {
+    /** Stands for a replica that has yet to hear from a leader. */
+    private static final long LAG_SECONDS_MAX = 86_400;
+
     private NodeGauges() {}
 
     static void register(Metrics metrics, Node node, HttpListener listener) {
@@ -37,9 +39,17 @@ final class NodeGauges {
                 "Replicas here that are more than a few seconds behind their leader",
                 () -> count(replicas, group -> !group.isCaughtUp()));
         metrics.gauge(
+                "idgraph.replica.lag.seconds",
+                "How far the slowest replica here may be behind its leader, up to a day",
+                () -> replicas.groups().stream()
+                        .mapToLong(group -> Math.min(LAG_SECONDS_MAX, group.stalenessMillis() / 1_000))
+                        .max()
+                        .orElse(0));
+        metrics.gauge(
                 "idgraph.nodes.down",
                 "Nodes of the cluster that were down at this node's last heartbeat",
-                () -> nodesDown(node.administration().cachedCluster()).size());
+                () -> nodesDown(node.administration().cachedCluster().withLoopsJoined())
+                        .size());
         metrics.gauge(
                 "idgraph.shards.degraded",
                 "Shards of the cluster with a replica on such a node",
@@ -52,13 +62,6 @@ final class NodeGauges {
         metrics.gauge("idgraph.graph.limit.bytes", "The most that they may hold", node::graphBytesMax);
         metrics.gauge("idgraph.http.connections", "Open client connections", listener::connectionCount);
         metrics.gauge("idgraph.http.in.flight.bytes", "Memory held by requests and answers", listener::inFlightBytes);
-    }
-
-    static void register(Metrics metrics, CertificateCheck certificate) {
-        metrics.gauge(
-                "idgraph.certificate.expiry.timestamp.seconds",
-                "When this node's certificate ends, or its authority's if that is sooner",
-                () -> certificate.expiry().getEpochSecond());
     }
 
     private static Set<String> nodesDown(ClusterView cluster) {

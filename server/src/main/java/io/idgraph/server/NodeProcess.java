@@ -1,12 +1,9 @@
 package io.idgraph.server;
 
 import io.idgraph.cluster.Node;
-import io.idgraph.control.Control;
-import io.idgraph.control.api.NodeInfo;
+import io.idgraph.control.api.NodeHealth;
 import io.idgraph.platform.Disk;
-import io.idgraph.platform.Platform;
-import io.idgraph.platform.system.CertificateCheck;
-import io.idgraph.platform.system.ClusterCredentials;
+import io.idgraph.platform.Loop;
 import io.idgraph.platform.system.ClusterMembership;
 import io.idgraph.platform.system.FileDisk;
 import io.idgraph.platform.system.SystemLoop;
@@ -15,41 +12,44 @@ import io.idgraph.replication.replica.ReplicaHost;
 import io.idgraph.rpc.Futures;
 import io.idgraph.server.api.Api;
 import io.idgraph.server.api.Metrics;
-import io.idgraph.server.http.HttpLimits;
 import io.idgraph.server.http.HttpListener;
 import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A running node: the protocol code on the real loop, disk and network, behind the HTTP API. */
+/** A running node: the protocol code on one or more real loops, behind the HTTP API. */
 public final class NodeProcess implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(NodeProcess.class);
 
-    private static final long JVM_BYTES = 512 << 20;
     private static final long HEAP_WATCH_MILLIS = 50;
 
     private final NodeOptions options;
-    private final SystemLoop loop = new SystemLoop();
-    private final HttpListener listener;
+    private final NodeCredentials credentials;
+    private final List<NodeLoop> loops;
     private final CountDownLatch closed = new CountDownLatch(1);
-    private @Nullable FileDisk disk;
-    private @Nullable Drain drain;
+
     private volatile @Nullable String stopReason;
 
-    private NodeProcess(NodeOptions options) {
+    private NodeProcess(NodeOptions options) throws IOException {
+        credentials = new NodeCredentials(options);
         this.options = options;
-        this.listener = new HttpListener(loop, HttpLimits.forMemory(options.memoryBytes()));
+        loops = IntStream.range(0, options.loops())
+                .mapToObj(index -> new NodeLoop(options, index))
+                .toList();
     }
 
     /** Prepares an empty directory for one of a new cluster's three founders. Any other node starts without this. */
@@ -63,7 +63,9 @@ public final class NodeProcess implements AutoCloseable {
         if (!Files.isDirectory(dataDirectory)) {
             throw new IOException(dataDirectory + " is no directory");
         }
-        change(dataDirectory, "mark", ReplicaHost::markRestored);
+        for (int index = 0; index < Math.max(1, LoopDirectories.count(dataDirectory)); index++) {
+            change(LoopDirectories.of(dataDirectory, index), "mark", ReplicaHost::markRestored);
+        }
     }
 
     private static void change(Path dataDirectory, String verb, Function<Disk, CompletableFuture<Void>> how)
@@ -81,14 +83,10 @@ public final class NodeProcess implements AutoCloseable {
 
     /** Returns once the node listens. It is ready later, when it has joined its cluster. */
     public static NodeProcess start(NodeOptions options) throws IOException {
-        ClusterCredentials credentials = ClusterCredentials.load(options.credentialsDirectory());
-        if (options.https() && !credentials.hasCertificate()) {
-            throw new IOException("serving HTTP beyond loopback needs TLS, but " + options.credentialsDirectory()
-                    + " has no certificate");
-        }
+
         NodeProcess process = new NodeProcess(options);
         try {
-            process.open(credentials);
+            process.open();
         } catch (IOException | RuntimeException e) {
             process.close();
             throw e;
@@ -106,7 +104,9 @@ public final class NodeProcess implements AutoCloseable {
     }
 
     int requestsInFlight() {
-        return listener.requestsInFlight();
+        return loops.stream()
+                .mapToInt(loop -> loop.listener().requestsInFlight())
+                .sum();
     }
 
     /** Throws if the node had to stop by itself. */
@@ -119,8 +119,11 @@ public final class NodeProcess implements AutoCloseable {
 
     /** Stops in good order, within the delay or 2 seconds, and at most 8 more. */
     public void stop(Duration delay) {
-        if (drain != null && closed.getCount() > 0) {
-            drain.run(delay);
+        if (closed.getCount() > 0) {
+            LOG.info("Stopping: handing over leaderships and finishing requests");
+            try (ExecutorService threads = Executors.newCachedThreadPool()) {
+                loops.forEach(loop -> threads.execute(() -> loop.drain(delay)));
+            }
         }
         close();
     }
@@ -128,96 +131,67 @@ public final class NodeProcess implements AutoCloseable {
     /** Stops at once. All that was acknowledged is on disk already, so there is nothing to save. */
     @Override
     public void close() {
-        close(() -> {});
+        close(true);
     }
 
-    private synchronized void close(Runnable lastWrite) {
-        if (closed.getCount() == 0) {
-            return;
+    private synchronized void close(boolean keepsNotes) {
+        if (closed.getCount() > 0) {
+            credentials.close();
+            // The first holds the lock that keeps another process from starting.
+            loops.reversed().forEach(loop -> loop.close(keepsNotes));
+            closed.countDown();
         }
-        listener.close();
-        loop.close();
-        lastWrite.run();
-        try {
-            if (disk != null) {
-                disk.close();
+    }
+
+    private void open() throws IOException {
+        SslContext tls = options.https() ? credentials.first().httpsContext() : null;
+        List<TcpNetwork> networks = new ArrayList<>();
+        for (NodeLoop loop : loops) {
+            networks.add(loop.open(credentials.first()));
+            Futures.onSuccess(networks.getLast().turnedAway(), this::stopAsDuplicate);
+        }
+        TcpNetwork.accept(options.peer(), networks);
+        List<Metrics> metrics =
+                Metrics.ofLoops(loops.stream().map(NodeLoop::loop).toList());
+        for (int index = 0; index < loops.size(); index++) {
+            loops.get(index).start(metrics.get(index));
+        }
+        watch();
+        List<NodeHealth> healths =
+                loops.stream().map(loop -> loop.node().health()).toList();
+        for (int index = 0; index < loops.size(); index++) {
+            NodeLoop loop = loops.get(index);
+            Node node = loop.node();
+            var health = new LoopHealth(node.health(), healths);
+            var backend = new Api.Backend(
+                    node.service(), node.administration(), health, credentials.adminKeys(), options.openMetrics());
+            loop.listener().serve(tls, new Api(backend, metrics.get(index)));
+            if (options.hasLoopPorts()) {
+                HttpListener.bind(options.httpOfLoop(index), List.of(loop.listener()));
             }
-        } catch (IOException e) {
-            LOG.warn("Could not close the data directory", e);
         }
-        closed.countDown();
+        List<HttpListener> listeners = loops.stream().map(NodeLoop::listener).toList();
+        credentials.keepCurrent(networks, listeners, metrics.getFirst());
+        HttpListener.bind(options.http(), listeners);
     }
 
-    private void open(ClusterCredentials credentials) throws IOException {
-        SslContext tls = options.https() ? credentials.httpsContext() : null;
-        var platformDisk = new FileDisk(options.dataDirectory(), loop);
-        disk = platformDisk;
-        var membership = ClusterMembership.open(
-                options.dataDirectory(), options.id(), options.seeds().keySet(), Control.upgradeMark(platformDisk));
-        TcpNetwork network = TcpNetwork.start(loop, membership, options.peer(), options.advertisedPeer(), credentials);
-        Futures.onSuccess(network.turnedAway(), reason -> stopAsDuplicate(platformDisk, reason));
-        Platform platform = new Platform(loop, network, disk);
-        CompletableFuture<Node> starting = CompletableFuture.supplyAsync(() -> newNode(platform), loop);
-        Metrics metrics = new Metrics();
-        Node node = join(starting);
-        drain = new Drain(loop, node, listener);
-        NodeGauges.register(metrics, node, listener);
-        metrics.counter("idgraph.peer.messages", "Messages from other nodes", network::messagesReceived);
-        metrics.counter(
-                "idgraph.lookups.waited",
-                "Lookups with at_least that needed another node or a wait",
-                node::lookupsWaited);
-        metrics.gauge("idgraph.disk.free.bytes", "Free space for the data directory", platformDisk::freeBytes);
-        metrics.counter("idgraph.disk.syncs", "Syncs of the log and other files", platformDisk::syncs);
-        loop.execute(() -> node.reportProblems(network::problems));
-        if (options.https() || !options.peer().getAddress().isLoopbackAddress()) {
-            CertificateCheck certificate = credentials.checkCertificate();
-            loop.execute(() -> node.reportProblems(() -> certificate.problems(Instant.now())));
-            NodeGauges.register(metrics, certificate);
-        }
-        var heapWatch =
-                new HeapWatch(options.memoryBytes(), node::tableBytes, Runtime.getRuntime()::totalMemory, System::gc);
+    /** The first loop looks after what the whole process has one of. */
+    private void watch() {
+        Loop loop = loops.getFirst().loop();
+        List<Node> nodes = loops.stream().map(NodeLoop::node).toList();
+        loop.execute(() -> nodes.getFirst().reportProblems(credentials::problems));
+        var heapWatch = new HeapWatch(
+                options.memoryBytes(),
+                () -> nodes.stream().mapToLong(Node::tableBytes).sum(),
+                Runtime.getRuntime()::totalMemory,
+                System::gc);
         loop.execute(() -> loop.every(HEAP_WATCH_MILLIS, heapWatch));
-        var backend = new Api.Backend(
-                node.service(), node.administration(), node.health(), credentials.adminKey(), options.openMetrics());
-        listener.bind(options.http(), tls, new Api(backend, metrics));
     }
 
-    /** The other process has made promises in this node's name, so the note may no longer vouch for this disk. */
-    private void stopAsDuplicate(Disk ownDisk, String reason) {
+    /** The other process has made promises in this node's name, so the notes may no longer vouch for this disk. */
+    private void stopAsDuplicate(String reason) {
         stopReason = reason + ". Give each node an ID of its own";
         LOG.error("Stopping: {}", stopReason);
-        Thread.ofPlatform().name("stop").start(() -> close(() -> ownDisk.note(new byte[Disk.NOTE_BYTES])));
-    }
-
-    private Node newNode(Platform platform) {
-        NodeInfo self = new NodeInfo(
-                options.id(),
-                options.advertisedPeer(),
-                options.advertisedUrl(),
-                options.zone(),
-                Runtime.getRuntime().availableProcessors(),
-                usableBytes(options.memoryBytes()));
-        try {
-            return new Node(platform, self, options.seeds(), options.settings());
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
-    }
-
-    /** Tables may fill four fifths of this. On a small node the last fifth would not hold the JVM. */
-    private static long usableBytes(long memoryBytes) {
-        return Math.clamp((memoryBytes - JVM_BYTES) / 4 * 5, memoryBytes / 2, memoryBytes);
-    }
-
-    private static Node join(CompletableFuture<Node> starting) throws IOException {
-        try {
-            return starting.join();
-        } catch (CompletionException e) {
-            if (e.getCause() instanceof UncheckedIOException failure) {
-                throw failure.getCause();
-            }
-            throw e;
-        }
+        Thread.ofPlatform().name("stop").start(() -> close(false));
     }
 }

@@ -19,13 +19,33 @@ class HeapWatchTest {
     @Test
     void garbageIsLeftAloneUntilTheTablesNeedItsRoom() {
         heapMebibytes = 1000;
-        tableMebibytes = 2000;
+        tableMebibytes = 800;
         watch.run();
         assertThat(collections).isZero();
 
         tableMebibytes = 3000;
         watch.run();
         assertThat(collections).isOne();
+    }
+
+    @Test
+    void aBulkLoadDoesNotLetItsGarbagePileUp() {
+        while (tableMebibytes < 1500) {
+            tableMebibytes += 30;
+            heapMebibytes += 10;
+            watch.run();
+            assertThat(heapMebibytes).isLessThanOrEqualTo(liveMebibytes + 180);
+        }
+        assertThat(collections).isEqualTo(2);
+    }
+
+    @Test
+    void theStateOfNewTenantsIsNotTakenForGarbage() {
+        heapMebibytes = 250;
+        tableMebibytes = 300;
+        watch.run();
+
+        assertThat(collections).isZero();
     }
 
     @Test

@@ -90,6 +90,8 @@ class NodeProcessTest {
                 plain.seeds(),
                 "",
                 plain.memoryBytes(),
+                1,
+                plain.pollInterval(),
                 true,
                 false,
                 plain.settings());
@@ -117,6 +119,25 @@ class NodeProcessTest {
         assertThatIllegalArgumentException()
                 .isThrownBy(options().seeds(Map.of("b", "h:1")).peer(new InetSocketAddress(8400))::build)
                 .withMessageContaining("advertised");
+    }
+
+    @Test
+    void takesALoopForEveryTwoCoresThatItsMemoryAllows() {
+        assertThat(NodeOptions.loopsFor(3, 64L << 30)).isEqualTo(1);
+        assertThat(NodeOptions.loopsFor(8, 31L << 30)).isEqualTo(4);
+        assertThat(NodeOptions.loopsFor(8, 7L << 30)).isEqualTo(2);
+        assertThat(options().build().loops()).as("on loopback").isEqualTo(1);
+    }
+
+    @Test
+    void aDirectoryThatHasRunWithOneLoopKeepsToOneOnALargeMachine() throws IOException {
+        Files.createFile(Files.createDirectory(directory.resolve("a")).resolve("directory"));
+        NodeOptions.Builder alone = options().http(new InetSocketAddress(7400)).peer(new InetSocketAddress(8400));
+
+        assertThat(alone.build().loops()).isEqualTo(1);
+        assertThat(alone.loops(4).build().infoOfLoop(3).endpoint()).isEqualTo("https://localhost:7404");
+        assertThat(alone.advertisedUrl("https://proxy/a").build().infoOfLoop(3).endpoint())
+                .isEqualTo("https://proxy/a");
     }
 
     private NodeOptions.Builder options() {

@@ -7,6 +7,7 @@ import io.idgraph.cluster.NodeSettings;
 import io.idgraph.platform.system.ClusterCredentials;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.BindException;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
@@ -24,7 +25,7 @@ import org.junit.jupiter.api.extension.ExtensionContext;
 import org.junit.jupiter.api.extension.ParameterContext;
 import org.junit.jupiter.api.extension.ParameterResolver;
 
-/** Three real nodes in this JVM. All tests share one such cluster, and each makes tenants of its own. */
+/** Three real nodes in this JVM. All tests share one such cluster, and each makes tenants of its own. The last node's metrics are open. */
 public final class TestCluster implements AutoCloseable {
     private static final int NODES = 3;
 
@@ -59,6 +60,7 @@ public final class TestCluster implements AutoCloseable {
                     .http(addresses.get(NODES + i))
                     .seeds(seeds)
                     .memoryBytes(1 << 30)
+                    .openMetrics(i == NODES - 1)
                     .settings(_ -> settings)
                     .build()));
         }
@@ -72,6 +74,21 @@ public final class TestCluster implements AutoCloseable {
         while (!condition.getAsBoolean()) {
             assertThat(deadline - System.nanoTime()).as("time left to wait").isPositive();
             LockSupport.parkNanos(Duration.ofMillis(20).toNanos());
+        }
+    }
+
+    /** The first of this many free ports in a row. */
+    static InetSocketAddress freeRange(int count) throws IOException {
+        while (true) {
+            InetSocketAddress first = freeAddresses(1).getFirst();
+            try {
+                for (int i = 1; i < count; i++) {
+                    new ServerSocket(first.getPort() + i, 1, getLoopbackAddress()).close();
+                }
+                return first;
+            } catch (BindException _) {
+                // Another range will do.
+            }
         }
     }
 

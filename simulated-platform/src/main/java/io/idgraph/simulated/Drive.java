@@ -127,6 +127,12 @@ public final class Drive {
         return new ArrayList<>(files.keySet());
     }
 
+    public byte[] contentOf(String name) {
+        byte[] bytes = new byte[file(name).size()];
+        file(name).read(0, bytes, 0, bytes.length);
+        return bytes;
+    }
+
     public long usedBytes() {
         long used = 0;
         for (Inode file : files.values()) {

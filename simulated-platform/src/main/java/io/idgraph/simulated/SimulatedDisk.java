@@ -45,6 +45,13 @@ final class SimulatedDisk implements Disk {
     }
 
     @Override
+    public CompletableFuture<Void> writeWhole(String name, byte[] source, int length) throws IOException {
+        DiskFile file = open(name);
+        file.write(0, source, 0, length);
+        return file.sync();
+    }
+
+    @Override
     public void rename(String from, String to) throws IOException {
         requireRunning();
         drive.changeDirectory(from, to, existing(from));

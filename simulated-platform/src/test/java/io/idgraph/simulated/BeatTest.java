@@ -22,7 +22,7 @@ class BeatTest {
         Platform receiver = world.addMachine("b").start();
         sender.network().learn("b", world.machine("b").address());
         receiver.network().listen(Network.Lane.CALLS, (_, _) -> seen.add("arrived"));
-        beat.start(new Beat.Settings(100, 1_000));
+        beat.start(new Beat.Settings(100, 1_000, 100, 20));
     }
 
     @ParameterizedTest

@@ -10,7 +10,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.regex.Matcher;
+import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -25,10 +25,18 @@ record BugHunt(long seeds, int threads) {
         Path classes = Files.createTempDirectory("idgraph-planted-");
         try {
             bug.compileInto(classes);
-            for (Matcher failure = FAILURE.matcher(sweepWith(classes)); failure.find(); ) {
-                if (Simulation.run(Long.parseLong(failure.group(1)), null).failure() == null) {
-                    return failure.group();
+            // A seed that fails anyway proves nothing, and the hunt goes on after it.
+            for (long from = 1; from <= seeds; ) {
+                List<MatchResult> failures =
+                        FAILURE.matcher(sweepWith(classes, from)).results().toList();
+                for (MatchResult failure : failures) {
+                    long seed = Long.parseLong(failure.group(1));
+                    if (Simulation.run(seed, null).failure() == null) {
+                        return failure.group();
+                    }
+                    from = Math.max(from, seed + 1);
                 }
+                from = failures.isEmpty() ? seeds + 1 : from;
             }
             return null;
         } finally {
@@ -39,12 +47,13 @@ record BugHunt(long seeds, int threads) {
         }
     }
 
-    private String sweepWith(Path classes) throws IOException {
+    private String sweepWith(Path classes, long from) throws IOException {
         List<String> command = new ArrayList<>();
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
         command.addAll(ManagementFactory.getRuntimeMXBean().getInputArguments());
         command.addAll(List.of("-cp", classes + File.pathSeparator + PlantedBug.classPath(), Main.class.getName()));
-        command.addAll(List.of("seeds", String.valueOf(seeds), "--stop-after=1", "--threads=" + threads));
+        command.addAll(List.of(
+                "seeds", String.valueOf(seeds - from + 1), "--from=" + from, "--stop-after=1", "--threads=" + threads));
         Process sweep = new ProcessBuilder(command)
                 .redirectError(ProcessBuilder.Redirect.INHERIT)
                 .start();

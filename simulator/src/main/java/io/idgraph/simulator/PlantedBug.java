@@ -49,7 +49,7 @@ record PlantedBug(String name, String description, Path source, String original,
     }
 
     /** White space is ignored, so that formatting does not make a bug stale. */
-    private String editedSource() throws IOException {
+    String editedSource() throws IOException {
         String text = Files.readString(source);
         String pattern = original.chars()
                 .filter(character -> !Character.isWhitespace(character))

@@ -8,13 +8,17 @@ import io.idgraph.simulator.run.Cluster;
 import io.idgraph.simulator.run.Observer;
 import io.idgraph.simulator.run.SimulatedNode;
 import io.idgraph.simulator.traffic.Client;
+import io.idgraph.simulator.traffic.Operator;
 import io.idgraph.simulator.traffic.Tenant;
 import io.idgraph.testkit.history.History;
 import io.idgraph.testkit.history.Read;
+import io.idgraph.testkit.history.StandIns;
 import io.idgraph.testkit.model.Event;
+import io.idgraph.testkit.traffic.TinyWorld;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -29,15 +33,14 @@ record Recovery(World world, Observer observer, Cluster cluster) {
     private static final int IDENTIFIERS_COMPARED = 16;
     private static final int PAGE = 5_000;
 
-    void demand(List<Tenant> tenants, List<Client> clients) {
+    void demand(List<Tenant> tenants, List<Client> clients, List<Operator> operators) {
+        operators.forEach(Operator::stop);
         world.runFor(CLIENTS_RUN_ON_MILLIS);
         clients.forEach(Client::stop);
         eventually(() -> clients.stream().allMatch(Client::isIdle) ? null : "a call never ended");
         for (Tenant tenant : tenants) {
             if (tenant.lastInfo() == null) {
-                answered(
-                        "a new tenant",
-                        () -> tenant.put(anyNode(), 0, tenant.plan().partitions()));
+                answered("a new tenant", () -> tenant.create(anyNode()));
             }
         }
         for (Client client : clients) {
@@ -46,6 +49,7 @@ record Recovery(World world, Observer observer, Cluster cluster) {
                 answered("a read", () -> client.resolve(node, 8, world.chance(0.5) ? Read.LATEST : 0));
             }
         }
+        operators.forEach(operator -> eventually(operator::unfinishedWork));
         eventually(cluster::ailment);
         eventually(this::nodeNotUp);
         tenants.forEach(this::finish);
@@ -59,9 +63,12 @@ record Recovery(World world, Observer observer, Cluster cluster) {
                     ? null
                     : "a tenant did not spread: " + info;
         });
+        if (tenant.plan().forgets()) {
+            demandSweep(tenant);
+        }
         answered("an export", () -> tenant.export(anyNode()));
+        answered("the held pairs", () -> tenant.held(anyNode()));
         readAllChanges(tenant);
-
         History pieced = tenant.history();
         History reread = new History();
         readToEnd(tenant, reread);
@@ -74,11 +81,28 @@ record Recovery(World world, Observer observer, Cluster cluster) {
         compareReplicas(tenant);
     }
 
+    /** Sets an expiry that no client has set, under which the older cookies are due. */
+    private void demandSweep(Tenant tenant) {
+        TenantInfo info = Objects.requireNonNull(tenant.lastInfo());
+        int days = info.policy().expireAfterDays().getOrDefault("cookie", TinyWorld.FORGETFUL_DAYS) - 1;
+        var policy = tenant.plan().policy(0).expiringAfter(Map.of("cookie", days));
+        long present = cluster.earliestClock();
+        answered(
+                "a new expiry",
+                () -> tenant.put(anyNode(), policy, info.policy().partitions()));
+        eventually(() -> {
+            readToEnd(tenant, tenant.history());
+            List<String> overdue = new Expiries(tenant.history()).overdue("cookie", present);
+            return overdue.isEmpty() ? null : "no sweep has removed " + overdue;
+        });
+    }
+
     /** A wrong mark on a follower shows in no other answer until it leads, and then only after a retraction. */
     private void compareReplicas(Tenant tenant) {
         List<String> newest = tenant.history().log().reversed().stream()
                 .flatMap(
                         logged -> logged.entry() instanceof Event event ? event.identifiers().stream() : Stream.empty())
+                .filter(identifier -> !StandIns.isOne(identifier))
                 .distinct()
                 .limit(IDENTIFIERS_COMPARED)
                 .toList();
@@ -99,7 +123,7 @@ record Recovery(World world, Observer observer, Cluster cluster) {
         }
     }
 
-    private void readAllChanges(Tenant tenant) {
+    void readAllChanges(Tenant tenant) {
         for (long after = 0; ; ) {
             long from = after;
             answered("the changes", () -> tenant.changes(anyNode(), from, PAGE));
@@ -111,7 +135,7 @@ record Recovery(World world, Observer observer, Cluster cluster) {
         }
     }
 
-    private void readToEnd(Tenant tenant, History copy) {
+    void readToEnd(Tenant tenant, History copy) {
         long end;
         do {
             end = copy.logEnd();
@@ -133,7 +157,7 @@ record Recovery(World world, Observer observer, Cluster cluster) {
                 : "a node is not up and ready: " + view.join();
     }
 
-    private void answered(String what, Supplier<CompletableFuture<Boolean>> call) {
+    void answered(String what, Supplier<CompletableFuture<Boolean>> call) {
         eventually(() -> succeeds(call.get()) ? null : "no answer to " + what + ": " + cluster.ailment());
     }
 
@@ -141,7 +165,7 @@ record Recovery(World world, Observer observer, Cluster cluster) {
         return world.await(call, LIMIT_MILLIS);
     }
 
-    private void eventually(Complaint complaint) {
+    void eventually(Complaint complaint) {
         long deadline = world.millis() + LIMIT_MILLIS;
         for (String found = complaint.find(); found != null; found = complaint.find()) {
             if (world.millis() > deadline) {
@@ -151,11 +175,11 @@ record Recovery(World world, Observer observer, Cluster cluster) {
         }
     }
 
-    private SimulatedNode anyNode() {
+    SimulatedNode anyNode() {
         return world.pick(cluster.members());
     }
 
-    private interface Complaint {
+    interface Complaint {
         /** Null if all is well. */
         @Nullable
         String find();

@@ -64,6 +64,12 @@ record Scenario(
         return faults;
     }
 
+    /** With a few repeats a second as the bar, lanes open and close as the run goes. */
+    private static ShardSettings drawShardSettings(World world) {
+        ShardSettings settings = world.chance(0.7) ? ShardSettings.tiny() : ShardSettings.defaults();
+        return world.chance(0.5) ? settings : settings.withLaneRepeatsPerSecond(world.pick(List.of(0, 0, 4)));
+    }
+
     /** A core that counts as busy at a few events a second makes the control group move homes and spread tenants. */
     private static NodeSettings drawSettings(World world) {
         ControlSettings usual = ControlSettings.defaults();
@@ -75,7 +81,7 @@ record Scenario(
                         world.pick(List.of(500, 2_000)),
                         usual.movesPerNode(),
                         world.chance(0.5) ? usual.eventsPerCore() : world.pick(List.of(5, 20, 60))),
-                world.chance(0.7) ? ShardSettings.tiny() : ShardSettings.defaults(),
-                world.pick(List.of(Beat.Settings.DEFAULT, new Beat.Settings(10, 5))));
+                drawShardSettings(world),
+                world.pick(List.of(Beat.Settings.DEFAULT, new Beat.Settings(10, 5, 100, 1))));
     }
 }

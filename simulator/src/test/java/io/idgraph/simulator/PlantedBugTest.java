@@ -3,8 +3,10 @@ package io.idgraph.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -13,7 +15,15 @@ class PlantedBugTest {
     private static final Path CHECKOUT = Path.of("..");
 
     @Test
-    void everyBugStillFitsTheCode(@TempDir Path classes) throws IOException {
+    void everyBugStillFitsTheCode() throws IOException {
+        assertThat(PlantedBug.readAll(CHECKOUT))
+                .isNotEmpty()
+                .allSatisfy(bug -> assertThat(bug.editedSource()).isNotEqualTo(Files.readString(bug.source())));
+    }
+
+    @Test
+    @Tag("long")
+    void everyBugCompiles(@TempDir Path classes) throws IOException {
         List<PlantedBug> bugs = PlantedBug.readAll(CHECKOUT);
 
         for (PlantedBug bug : bugs) {

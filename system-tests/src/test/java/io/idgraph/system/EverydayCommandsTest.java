@@ -4,12 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.idgraph.cli.terminal.Exit;
+import io.idgraph.client.Event;
 import io.idgraph.client.Keys;
+import io.idgraph.client.Tenant;
+import io.idgraph.client.TenantProfiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
@@ -31,6 +35,17 @@ class EverydayCommandsTest {
                         .json()
                         .findValuesAsText("size"))
                 .containsExactly("2", "1");
+        TenantProfiles found = SharedCluster.cluster()
+                .client()
+                .resolveAll(
+                        Map.of("across-a", List.of("login:nobody", "cookie:c1"), "across-c", List.of("login:ada")),
+                        true);
+        assertThat(found.profiles()).containsOnlyKeys("across-a");
+        assertThat(found.profiles().get("across-a").getFirst()).isEmpty();
+        assertThat(found.profiles().get("across-a").getLast().orElseThrow().identifiers())
+                .containsExactlyInAnyOrder("login:ada", "cookie:c1");
+        assertThat(found.asOf()).containsExactly(Map.entry("across-a", 2L));
+        assertThat(found.failures().get("across-c").code()).isEqualTo("unknown_tenant");
         Files.writeString(events, "{\"tenant\": \"across-c\", \"ts\": 1, \"identifiers\": [\"login:ada\"]}");
         assertThat(run("send-across " + events).exitCode()).isEqualTo(Exit.FAILED);
     }
@@ -99,6 +114,42 @@ class EverydayCommandsTest {
         assertThat(status("unlink -t again login:a cookie:b")).isEqualTo("applied");
         assertThat(status(link)).isEqualTo("stale");
         assertThat(run("log -t again").succeeded().out()).contains("\"confirmed\":true");
+    }
+
+    @Test
+    void showsErasesAndLetsBackAPerson() throws IOException {
+        run("tenant create gdpr --expire-after-days cookie=400,device=9 --purge-after-hours 1")
+                .succeeded();
+        assertThat(run("tenant policy gdpr --expire-after-days device=none")
+                        .json()
+                        .get("expire_after_days"))
+                .hasSize(1);
+        status("link -t gdpr login:ada email:ada@example.com cookie:c");
+
+        assertThat(status("erase -t gdpr cookie:c --scope identifier")).isEqualTo("applied");
+        assertThat(run("subject -t gdpr login:ada").json().get("identifiers")).hasSize(2);
+        assertThat(SharedCluster.client().tenant("gdpr").subject("login:ada").links())
+                .hasSize(1);
+        assertThat(status("erase -t gdpr login:ada --suppress")).isEqualTo("applied");
+        long later = System.currentTimeMillis() + 60_000;
+        assertThat(status("link -t gdpr email:ada@example.com --ts " + later)).isEqualTo("erased");
+        assertThat(status("unsuppress -t gdpr email:ada@example.com")).isEqualTo("applied");
+        assertThat(status("link -t gdpr email:ada@example.com --ts " + (later + 1)))
+                .isEqualTo("applied");
+    }
+
+    @Test
+    void theOwnerComesFirstAmongMorePairsThanOneCallTakes() throws IOException {
+        Tenant tenant = SharedCluster.newTenant("flooded", Map.of("auto_repair", false));
+        tenant.send(List.of(Event.link(9, "login:owner", "device:d"), Event.block("b", "device:d")));
+        tenant.send(IntStream.range(0, 2500)
+                .mapToObj(i -> Event.link(1, "login:u" + i, "device:d"))
+                .toList());
+
+        JsonNode result = run("unblock -t flooded --rejoin device:d").json();
+
+        assertThat(result.get("not_rejoined").asInt()).isEqualTo(2500);
+        assertThat(tenant.explain("login:owner", "device:d")).hasSize(2);
     }
 
     @Test

@@ -69,6 +69,6 @@ class PromisesTest {
     }
 
     private static void assertPassed(Map<String, Verdict> verdicts) {
-        assertThat(verdicts).hasSize(4).allSatisfy((_, verdict) -> verdict.requirePassed());
+        assertThat(verdicts).hasSize(6).allSatisfy((_, verdict) -> verdict.requirePassed());
     }
 }

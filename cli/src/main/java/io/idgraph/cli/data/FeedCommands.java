@@ -27,9 +27,15 @@ public final class FeedCommands {
 
     @Command(name = "log", description = "Print the saved events, in order.")
     public static final class Log extends Feed {
+        @Option(names = "--effective", description = "Only those that did more than raise marks. They are kept longer.")
+        private boolean effective;
+
         @Override
         JsonNode page(Tenant tenant, long after, long limit) {
-            return tenant.call(Request.get("log").with("after", after).with("limit", limit))
+            return tenant.call(Request.get("log")
+                            .with("after", after)
+                            .with("limit", limit)
+                            .with("effective", effective))
                     .path("events");
         }
     }

@@ -5,12 +5,12 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.idgraph.cli.remote.TenantScoped;
 import io.idgraph.cli.terminal.Exit;
 import io.idgraph.client.Event;
+import io.idgraph.client.Rejoined;
 import io.idgraph.client.Request;
 import io.idgraph.connectors.file.Times;
 import java.io.IOException;
 import java.time.ZoneOffset;
 import java.util.List;
-import java.util.TreeMap;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -58,10 +58,40 @@ public final class EventCommands {
         @Override
         void followUp(Event saved, ObjectNode result) throws IOException {
             if (rejoin) {
-                new TreeMap<>(Rejoin.run(tenant(), saved.identifiers())).forEach(result::put);
+                Rejoined pairs =
+                        saved.identifiers().stream().map(tenant()::rejoin).reduce(Rejoined.NONE, Rejoined::plus);
+                result.put("rejoined", pairs.rejoined()).put("not_rejoined", pairs.notRejoined());
             }
         }
     }
+
+    @Command(name = "erase", description = "Remove identifiers and their whole profiles for good.")
+    public static final class Erase extends Send {
+        private enum Scope {
+            PROFILE,
+            IDENTIFIER
+        }
+
+        @Option(
+                names = "--scope",
+                paramLabel = "SCOPE",
+                description = "profile, or identifier to spare the other members. Default: profile.")
+        private Scope scope = Scope.PROFILE;
+
+        @Option(
+                names = "--suppress",
+                description = "Keep these, and the profiles' logins and emails, out of newer links too.")
+        private boolean suppress;
+
+        @Override
+        Event event() {
+            Event event = scope == Scope.IDENTIFIER ? super.event().onlyNamed() : super.event();
+            return suppress ? event.suppressing() : event;
+        }
+    }
+
+    @Command(name = "unsuppress", description = "Let suppressed identifiers be linked again.")
+    public static final class Unsuppress extends Send {}
 
     /** Sends one event, whose op is the command's name. */
     abstract static class Send extends TenantScoped {

@@ -58,6 +58,17 @@ public final class LookupCommands {
         }
     }
 
+    @Command(name = "subject", description = "Show all that is kept about a person, as for an access request.")
+    public static final class Subject extends OneCall {
+        @Parameters(paramLabel = "IDENTIFIER", description = "Any of the person's identifiers.")
+        private String identifier = "";
+
+        @Override
+        Request request() {
+            return Request.get("subject").with("identifier", identifier);
+        }
+    }
+
     @Command(name = "explain", description = "Show the chain of links that makes two identifiers one person.")
     public static final class Explain extends OneCall {
         @Parameters(index = "0", paramLabel = "FROM", description = "An identifier.")

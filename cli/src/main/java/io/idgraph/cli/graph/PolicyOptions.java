@@ -53,6 +53,19 @@ final class PolicyOptions {
             description = "Whether an address and its SHA-256 are one. Fixed once the tenant has identifiers.")
     private @Nullable Boolean hashedEmails;
 
+    @Option(
+            names = "--expire-after-days",
+            split = ",",
+            paramLabel = "TYPE=N",
+            description = "Remove identifiers of a type that no link has named for N days. TYPE=none ends that.")
+    private Map<String, String> expireAfterDays = new LinkedHashMap<>();
+
+    @Option(
+            names = "--purge-after-hours",
+            paramLabel = "N",
+            description = "How long after an erasure its values leave the disks, and the log and changes up to it go.")
+    private @Nullable Integer purgeAfterHours;
+
     @Option(names = "--partitions", paramLabel = "N", description = "Spread the tenant over at least N shards.")
     private @Nullable Integer partitions;
 
@@ -60,7 +73,9 @@ final class PolicyOptions {
     Map<String, Object> fields() {
         Map<String, Object> fields = new LinkedHashMap<>();
         fields.put("max_profile_size", maxProfileSize);
-        fields.put("limits", limits.isEmpty() ? null : parsedLimits());
+        fields.put("limits", byType("--limit", limits));
+        fields.put("expire_after_days", byType("--expire-after-days", expireAfterDays));
+        fields.put("purge_after_hours", purgeAfterHours);
         fields.put(
                 "weak_types",
                 weakTypes == null
@@ -75,14 +90,14 @@ final class PolicyOptions {
         return fields;
     }
 
-    private Map<String, @Nullable Integer> parsedLimits() {
+    private static @Nullable Map<String, @Nullable Integer> byType(String option, Map<String, String> given) {
         Map<String, @Nullable Integer> parsed = new LinkedHashMap<>();
-        limits.forEach((type, limit) -> {
-            if (!limit.matches("none|\\d{1,9}")) {
-                throw new IllegalArgumentException("--limit " + type + " must be a number or none, not " + limit);
+        given.forEach((type, number) -> {
+            if (!number.matches("none|\\d{1,9}")) {
+                throw new IllegalArgumentException(option + " " + type + " must be a number or none, not " + number);
             }
-            parsed.put(type, limit.equals("none") ? null : Integer.valueOf(limit));
+            parsed.put(type, number.equals("none") ? null : Integer.valueOf(number));
         });
-        return parsed;
+        return parsed.isEmpty() ? null : parsed;
     }
 }

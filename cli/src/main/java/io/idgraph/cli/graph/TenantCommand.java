@@ -14,12 +14,13 @@ import picocli.CommandLine.Parameters;
 
 @Command(
         name = "tenant",
-        description = "Create, show and list tenants, and change their policy.",
+        description = "Create, show, list and delete tenants, and change their policy.",
         subcommands = {
             TenantCommand.Create.class,
             TenantCommand.Show.class,
             TenantCommand.Policy.class,
             TenantCommand.Recover.class,
+            TenantCommand.Delete.class,
             TenantCommand.ListAll.class
         })
 public final class TenantCommand {
@@ -84,6 +85,17 @@ public final class TenantCommand {
         Request request(Tenant tenant) {
             tenant.recover(discard);
             return Request.get();
+        }
+    }
+
+    @Command(name = "delete", description = "Delete a tenant for good, with all its data and keys.")
+    static final class Delete extends Named {
+        @Option(names = "--confirm", required = true, paramLabel = "NAME", description = "The tenant's name again.")
+        private String confirmation = "";
+
+        @Override
+        Request request(Tenant tenant) {
+            return Request.of("DELETE").with("confirm", confirmation);
         }
     }
 

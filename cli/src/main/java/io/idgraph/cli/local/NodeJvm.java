@@ -17,8 +17,8 @@ import java.util.Objects;
 final class NodeJvm {
     private static final Path SETSID = Path.of("/usr/bin/setsid");
 
-    /** These nodes share a machine, and wait too little for one another to need a large young generation. */
-    private static final List<String> SMALL_HEAP = List.of("-Xms96m", "-Xmn64m");
+    /** These nodes share a machine, so each gets the least young generation. */
+    private static final List<String> SMALL_HEAP = List.of("-Xms256m", "-Xmn128m");
 
     private NodeJvm() {}
 

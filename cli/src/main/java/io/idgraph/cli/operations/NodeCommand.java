@@ -1,6 +1,7 @@
 package io.idgraph.cli.operations;
 
 import io.idgraph.cli.terminal.Exit;
+import io.idgraph.cli.terminal.Terminal;
 import io.idgraph.cluster.NodeSettings;
 import io.idgraph.server.NodeOptions;
 import io.idgraph.server.NodeProcess;
@@ -14,6 +15,7 @@ import java.util.Map;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 @Command(
@@ -73,6 +75,21 @@ public final class NodeCommand implements Callable<Integer> {
     private @Nullable Long memoryBytes;
 
     @Option(
+            names = "--loops",
+            paramLabel = "N",
+            description =
+                    "Threads that hold data and serve it, each with a share of the memory. It can only rise. Default: as"
+                            + " before; for a new node one for every two cores, or 1 on loopback or with --memory or --port.")
+    private @Nullable Integer loops;
+
+    /** The launcher sizes the JVM by it. */
+    @Option(names = "--print-loops", hidden = true)
+    private boolean printsLoops;
+
+    @Mixin
+    private Terminal terminal = new Terminal();
+
+    @Option(
             names = "--rebuild-after",
             paramLabel = "SECONDS",
             description = "How long a node may be gone before its replicas are rebuilt elsewhere. Default: 60")
@@ -81,7 +98,8 @@ public final class NodeCommand implements Callable<Integer> {
     @Option(
             names = "--events-kept",
             paramLabel = "N",
-            description = "How many of a shard's newest events stay readable as log and changes. Default: 1000000")
+            description =
+                    "How many of a shard's newest events stay readable. Its tenants share as many again. Default: 1000000")
     private @Nullable Long eventsKept;
 
     @Option(
@@ -107,11 +125,33 @@ public final class NodeCommand implements Callable<Integer> {
     private long beatMillis = NodeSettings.defaults().beat().longestMillis();
 
     @Option(
+            names = "--poll-interval",
+            paramLabel = "MS",
+            description = "How long a steady stream of lookups is left to gather. More saves CPU and delays answers."
+                    + " Default: ${DEFAULT-VALUE}")
+    private int pollIntervalMillis = (int) NodeOptions.DEFAULT_POLL_INTERVAL.toMillis();
+
+    @Option(
+            names = "--linger",
+            paramLabel = "MILLIS",
+            description =
+                    "How long collectors' requests, of many tenants each, wait for each other. More saves CPU and delays acknowledgments. Default: ${DEFAULT-VALUE}")
+    private long lingerMillis = NodeSettings.defaults().beat().lingerMillis();
+
+    /**
+     * A rebooted node then serves beside a single peer. It is off because a restored snapshot could lose acknowledged
+     * writes unseen. Turn it on for local disks that nobody snapshots. See journal/disk-rule.md.
+     */
+    @Option(
             names = "--trust-disk",
             description = "Promise that this volume is never restored from a snapshot unless marked with"
                     + " 'idgraph mark-restored'. After a reboot the node then waits for no absent peer.")
     private boolean trustsDisk;
 
+    /**
+     * It spares a load balancer's clients refused connections. It is off because it slows every restart, and the Java
+     * client moves on by itself. Set it behind a balancer that checks seldom. See journal/safe-defaults.md.
+     */
     @Option(
             names = "--stop-delay",
             paramLabel = "SECONDS",
@@ -119,10 +159,18 @@ public final class NodeCommand implements Callable<Integer> {
                     "How long to serve on after SIGTERM has failed /readyz, for a load balancer to notice. Default: 0")
     private int stopDelaySeconds;
 
+    /**
+     * A proxy then needs no certificate of ours. It is off because keys and identifiers would cross the network
+     * readable. Turn it on only where nothing but that proxy can reach the port. See journal/safe-defaults.md.
+     */
     @Option(names = "--plain-http", description = "Serve clients without TLS, as behind a proxy that ends it.")
     private boolean plainHttp;
 
-    @Option(names = "--open-metrics", description = "Serve /metrics without a key.")
+    /**
+     * A scraper then needs no key. It is off because anybody could watch the load, and because the gauges that name
+     * tenants are then left out. Turn it on for a scraper that cannot send a header. See journal/safe-defaults.md.
+     */
+    @Option(names = "--open-metrics", description = "Serve /metrics without a key, and without tenants' names.")
     private boolean openMetrics;
 
     @Override
@@ -135,11 +183,17 @@ public final class NodeCommand implements Callable<Integer> {
                 .advertisedUrl(advertisedUrl)
                 .seeds(seeds)
                 .zone(zone)
+                .loops(loops)
                 .plainHttp(plainHttp)
                 .openMetrics(openMetrics)
+                .pollInterval(Duration.ofMillis(pollIntervalMillis))
                 .settings(this::tuned);
         if (memoryBytes != null) {
             options.memoryBytes(memoryBytes);
+        }
+        if (printsLoops) {
+            terminal.say(Integer.toString(options.build().loops()));
+            return Exit.OK;
         }
         NodeProcess node = NodeProcess.start(options.build());
         Runtime.getRuntime().addShutdownHook(new Thread(() -> node.stop(Duration.ofSeconds(stopDelaySeconds))));
@@ -150,7 +204,7 @@ public final class NodeCommand implements Callable<Integer> {
     private NodeSettings tuned(NodeSettings defaults) {
         NodeSettings paced = (trustsDisk ? defaults.withTrustedDisk() : defaults)
                 .withSyncIntervalMillis(syncIntervalMillis)
-                .withLongestBeatMillis(beatMillis);
+                .withWaits(beatMillis, lingerMillis);
         NodeSettings settings = eventsKept == null ? paced : paced.withEventsKept(eventsKept);
         settings = copiedProfileSizeMax == null ? settings : settings.withCopiedProfileSizeMax(copiedProfileSizeMax);
         return rebuildAfterSeconds == null

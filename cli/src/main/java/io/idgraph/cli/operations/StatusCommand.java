@@ -8,13 +8,14 @@ import io.idgraph.client.Request;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 @Command(name = "status", description = "Show the cluster's nodes, shards and problems.")
 public final class StatusCommand implements Callable<Integer> {
-    private static final String ROW = "%-16s %-10s %4s %8s %6s  %s";
+    private static final String ROW = "%-16s %-10s %4s %5s %8s %6s  %s";
 
     @Option(names = "--json", description = "Print the API's answer.")
     private boolean json;
@@ -33,7 +34,7 @@ public final class StatusCommand implements Callable<Integer> {
         }
         ClusterInfo cluster = connection.client().cluster();
         List<ClusterInfo.Shard> shards = cluster.shards();
-        terminal.say(ROW.formatted("NODE", "STATE", "CELL", "REPLICAS", "LEADS", "URL"));
+        terminal.say(ROW.formatted("NODE", "STATE", "CELL", "LOOPS", "REPLICAS", "LEADS", "URL"));
         for (ClusterInfo.Node node : cluster.nodes()) {
             long replicas = shards.stream()
                     .filter(shard -> shard.replicas().contains(node.id()))
@@ -41,7 +42,12 @@ public final class StatusCommand implements Callable<Integer> {
             long leads = shards.stream()
                     .filter(shard -> node.id().equals(shard.leader()))
                     .count();
-            terminal.say(ROW.formatted(node.id(), node.state(), node.cell(), replicas, leads, node.url()));
+            String cells = node.loops().stream()
+                    .map(loop -> Integer.toString(loop.cell()))
+                    .distinct()
+                    .collect(Collectors.joining(","));
+            terminal.say(
+                    ROW.formatted(node.id(), node.state(), cells, node.loops().size(), replicas, leads, node.url()));
         }
         List<String> leaderless = shards.stream()
                 .filter(shard -> shard.leader() == null)

@@ -31,7 +31,6 @@ public final class BenchCommand implements Callable<Integer> {
     private static final List<String> BATCH_OPTIONS = List.of(
             "--partitions",
             "--people-per-partition",
-            "--connections",
             "--at-least",
             "--members",
             "--check",
@@ -63,7 +62,7 @@ public final class BenchCommand implements Callable<Integer> {
     @Option(
             names = "--connections",
             paramLabel = "N",
-            description = "Requests in flight. Default: 16, or 4 for a file.")
+            description = "Requests in flight; of field traffic, only in its backfill. Default: 16, or 4 for a file.")
     private @Nullable Integer connections;
 
     @Option(names = "--any-node", description = "Send to a random node, not to one that holds the tenant.")
@@ -105,7 +104,7 @@ public final class BenchCommand implements Callable<Integer> {
     public Integer call() throws IOException {
         if (traffic.isField()) {
             refuse(BATCH_OPTIONS, "is for --traffic steady or backfill, or --file");
-            return field.run(traffic, anyNode, target, terminal);
+            return field.run(traffic, anyNode, connections(), target, terminal);
         }
         refuse(command.mixins().getOrDefault("field", command).optionsMap().keySet(), "is for field traffic");
         return runBatches();
@@ -118,11 +117,14 @@ public final class BenchCommand implements Callable<Integer> {
         }
     }
 
+    private int connections() {
+        TrafficOptions.require(connections == null || connections > 0, "--connections must be positive");
+        return connections != null ? connections : traffic.isFile() ? 4 : 16;
+    }
+
     private int runBatches() throws IOException {
-        int lanes = connections != null ? connections : traffic.isFile() ? 4 : 16;
-        if (lanes < 1 || partitions < 1 || peoplePerPartition < 1) {
-            throw new IllegalArgumentException("connections and partitions must be positive");
-        }
+        int lanes = connections();
+        TrafficOptions.require(partitions > 0 && peoplePerPartition > 0, "partitions must be positive");
         Bench.Check how = chosenCheck();
         Plan plan = traffic.plan();
         return target.run(terminal, (api, ownPids, _) -> {

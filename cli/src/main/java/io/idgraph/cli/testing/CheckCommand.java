@@ -22,9 +22,9 @@ import picocli.CommandLine.Option;
         name = "check",
         description = {
             "Hold a cluster's answers against a model of the rules.",
-            "Concurrent clients use four new tenants through every node: shoppers and a tiny set of identifiers,"
-                    + " each on"
-                    + " one shard and on four. Every answer is then checked against the six promises. Nodes may fail"
+            "Concurrent clients use six new tenants through every node: shoppers, a tiny set of identifiers, and one that"
+                    + " is also erased and expired, each on one shard and on four. Every answer is then checked"
+                    + " against the six promises. Nodes may fail"
                     + " meanwhile."
         })
 public final class CheckCommand implements Callable<Integer> {

@@ -35,9 +35,9 @@ final class FieldOptions {
     @Option(
             names = "--shape",
             paramLabel = "SHAPE",
-            description = "What one request holds. mixed (the default): 50 ms of all tenants' events. tenant: 50 ms of"
-                    + " one tenant's. event: one event.")
-    private FieldLoad.Shape shape = FieldLoad.Shape.MIXED;
+            description = "What one request holds. cell (the default): 50 ms of the events of one cell's tenants."
+                    + " mixed: of all tenants. tenant: of one tenant. event: one event.")
+    private FieldLoad.Shape shape = FieldLoad.Shape.CELL;
 
     @Option(
             names = "--lookup-rate",
@@ -56,6 +56,12 @@ final class FieldOptions {
             paramLabel = "N",
             description = "How many of the largest tenants are on several shards. Default: ${DEFAULT-VALUE}.")
     private int spread = 24;
+
+    @Option(
+            names = "--skip-largest",
+            paramLabel = "N",
+            description = "The backfill leaves out this many tenants, whose people an earlier run has sent.")
+    private int skipped;
 
     @Option(
             names = "--warm-up",
@@ -91,7 +97,8 @@ final class FieldOptions {
             description = "Only write what this driver would send, in the format of --file.")
     private @Nullable Path dumpTo;
 
-    int run(TrafficOptions traffic, boolean anyNode, Target target, Terminal terminal) throws IOException {
+    int run(TrafficOptions traffic, boolean anyNode, int connections, Target target, Terminal terminal)
+            throws IOException {
         if (!toMerge.isEmpty()) {
             return merge(terminal);
         }
@@ -103,12 +110,18 @@ final class FieldOptions {
         }
         boolean timed = load.schedule().timed().isPositive();
         require(
-                load.schedule().drivers() == 1 || (start != null && traffic.round() > 0),
+                load.schedule().drivers() == 1 || !timed || (start != null && traffic.round() > 0),
                 "several drivers need one --start, and a --round after a backfill with --seconds 0");
         return target.run(terminal, (api, _, _) -> {
             var bench = new FieldBench(api, population, terminal::remark);
             if (traffic.round() == 0) {
-                bench.backfill(spread);
+                bench.backfill(
+                        spread,
+                        new FieldBench.Share(
+                                skipped,
+                                traffic.share().index(),
+                                traffic.share().count()),
+                        connections);
             }
             if (!timed) {
                 return true;
@@ -133,7 +146,7 @@ final class FieldOptions {
         double lookups = lookupRate != null ? lookupRate : events * FieldTraffic.LOOKUPS_PER_EVENT;
         int seconds = traffic.secondsOr(DEFAULT_SECONDS);
         require(
-                events >= 0 && lookups >= 0 && seconds >= 0 && warmUpSeconds >= 0 && spread >= 0,
+                events >= 0 && lookups >= 0 && seconds >= 0 && warmUpSeconds >= 0 && spread >= 0 && skipped >= 0,
                 "a rate or a count cannot be negative");
         require(events + lookups > 0, "field traffic needs a --rate or a --lookup-rate above 0");
         require(timeoutMillis == null || timeoutMillis > 0, "--timeout must be above 0");

@@ -3,6 +3,7 @@ package io.idgraph.cluster.admission;
 import io.idgraph.cluster.shard.Shard;
 import io.idgraph.cluster.shard.ShardContext;
 import io.idgraph.cluster.shard.Shards;
+import io.idgraph.control.api.NodeInfo;
 import io.idgraph.graph.event.EventWeight;
 import io.idgraph.platform.Loop;
 import io.idgraph.replication.Group;
@@ -39,6 +40,7 @@ public final class Capacity {
     private final GroupCalls groups;
     private final Replicas replicas;
     private final long tableBytesMax;
+    private final long heapBytesMax;
 
     /** Below this much room others are told of it. */
     private final long lowBytes;
@@ -55,13 +57,14 @@ public final class Capacity {
 
     /** A fifth of the memory is left for the heap, buffers and writes under way. */
     public Capacity(
-            ShardContext context, Shards shards, Calls calls, GroupCalls groups, Replicas replicas, long memoryBytes) {
+            ShardContext context, Shards shards, Calls calls, GroupCalls groups, Replicas replicas, NodeInfo self) {
         this.loop = context.loop();
         this.context = context;
         this.shards = shards;
         this.groups = groups;
         this.replicas = replicas;
-        tableBytesMax = memoryBytes / 5 * 4;
+        tableBytesMax = self.memoryBytes() / 5 * 4;
+        heapBytesMax = context.settings().heapBytesMax() / self.loops();
         lowBytes = Math.min(3 * EventWeight.REQUEST_MAX, tableBytesMax / 3);
         calls.serve(Method.REPORT_SHORTAGE, (from, in) -> {
             int shard = shards.leader(in.smallVarint()).id();
@@ -147,7 +150,6 @@ public final class Capacity {
         reports.values().forEach(ofReplicas -> ofReplicas.values().removeIf(report -> report.until <= loop.millis()));
         reports.values().removeIf(Map::isEmpty);
 
-        long heapBytesMax = context.settings().heapBytesMax();
         MemorySurvey.Use used = MemorySurvey.measure(shards, context.memory());
         if (!used.equals(surveyed)) {
             surveyed = used;

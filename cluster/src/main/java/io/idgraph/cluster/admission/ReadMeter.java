@@ -24,11 +24,19 @@ public final class ReadMeter {
     /** For the copies that a reply takes on its way. */
     private static final int NANOS_PER_BYTE = 4;
 
+    /** A longer reply outlives collections on each node that it passes, and so makes them long. */
+    private static final int LONG_REPLY_BYTES = 1 << 20;
+
+    private static final int NANOS_PER_BYTE_BEYOND = 20;
+
     /** A tenant may be this far behind, so that one who reads now and then is never put off. */
     private static final long CREDIT_NANOS = 20 * NANOS_PER_MILLI;
 
-    /** A pause of the whole process is not the tenant's doing. */
-    private static final long REST_NANOS_MAX = 500 * NANOS_PER_MILLI;
+    /** No read takes longer. Cold code or a pause of the whole process is not the tenant's doing. */
+    private static final long READ_NANOS_MAX = 50 * NANOS_PER_MILLI;
+
+    /** A gateway asks again for only two seconds. */
+    private static final long REST_NANOS_MAX = 1_000 * NANOS_PER_MILLI;
 
     /** Many tenants can each begin within their credit, so the node as a whole rests too. */
     private static final int NODE_REST_PER_WORK = 2;
@@ -46,10 +54,7 @@ public final class ReadMeter {
 
     /** Throws if the tenant must rest first. Its gateway then asks again. */
     public ByteWriter run(int tenant, Supplier<ByteWriter> read) {
-        if (restLeftNanos(tenant) > 0) {
-            throw new ServiceException(
-                    Failure.OVERLOADED, "this tenant's long reads take more than its share of a node");
-        }
+        requireRested(tenant);
         long began = loop.nanoTime();
         int bytes = 0;
         try {
@@ -57,8 +62,20 @@ public final class ReadMeter {
             bytes = reply.size();
             return reply;
         } finally {
-            charge(tenant, loop.nanoTime() - began + (long) NANOS_PER_BYTE * bytes - FREE_NANOS);
+            charge(tenant, nanosSince(began) + nanosFor(bytes) - FREE_NANOS);
         }
+    }
+
+    /** The same for a read that may end off the loop. Its bytes are paid for then. */
+    public CompletableFuture<ByteWriter> runWithDisk(int tenant, Supplier<CompletableFuture<ByteWriter>> read) {
+        requireRested(tenant);
+        long began = loop.nanoTime();
+        CompletableFuture<ByteWriter> reply = read.get();
+        long nanos = nanosSince(began);
+        return reply.thenApply(bytes -> {
+            charge(tenant, nanos + nanosFor(bytes.size()) - FREE_NANOS);
+            return bytes;
+        });
     }
 
     /** For a read that is as good later, and of which a tenant can have only a few. */
@@ -67,6 +84,21 @@ public final class ReadMeter {
         return left > 0
                 ? Futures.sleep(loop, Math.ceilDiv(left, NANOS_PER_MILLI)).thenCompose(_ -> runAfterRest(tenant, read))
                 : CompletableFuture.completedFuture(run(tenant, read));
+    }
+
+    private long nanosSince(long began) {
+        return Math.min(READ_NANOS_MAX, loop.nanoTime() - began);
+    }
+
+    private static long nanosFor(long replyBytes) {
+        return NANOS_PER_BYTE * replyBytes + NANOS_PER_BYTE_BEYOND * Math.max(0, replyBytes - LONG_REPLY_BYTES);
+    }
+
+    private void requireRested(int tenant) {
+        if (restLeftNanos(tenant) > 0) {
+            throw new ServiceException(
+                    Failure.OVERLOADED, "this tenant's long reads take more than its share of a node");
+        }
     }
 
     private long restLeftNanos(int tenant) {

@@ -4,7 +4,9 @@ import io.idgraph.cluster.request.RequestPart;
 import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.event.EventCursor;
 import io.idgraph.graph.event.EventWeight;
+import io.idgraph.graph.event.Origin;
 import io.idgraph.graph.result.Outcomes;
+import io.idgraph.platform.Loop;
 import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.Futures;
 import io.idgraph.rpc.ServiceException;
@@ -30,6 +32,15 @@ public final class Write {
         this.spelling = spelling;
         this.arrivedAt = arrivedAt;
         weight = EventWeight.of(batch);
+    }
+
+    /** For events that nobody has sent. */
+    public static Write ofSystem(EventBatch events, String spelling, Loop loop) {
+        return new Write(
+                events.from(Origin.system(loop.wallMillis())),
+                new RequestPart(null, 0, events.count()),
+                spelling,
+                loop.millis());
     }
 
     /** Shares outcomes, which come in pieces and in order, among the parts they are for. */

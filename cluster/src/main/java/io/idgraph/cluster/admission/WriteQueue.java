@@ -120,6 +120,12 @@ public final class WriteQueue {
         failArrivedBefore(Long.MAX_VALUE);
     }
 
+    public void refuseAll(ServiceException why) {
+        for (Write write = next(); write != null; write = next()) {
+            write.result().completeExceptionally(why);
+        }
+    }
+
     private void failArrivedBefore(long time) {
         for (Lane lane : List.of(retractions, links)) {
             for (Write write = lane.head(); write != null && write.arrivedAt() < time; write = lane.head()) {

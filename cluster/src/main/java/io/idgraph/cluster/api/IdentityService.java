@@ -4,13 +4,16 @@ import io.idgraph.cluster.history.LogEntry;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.graph.answer.Resolution;
 import io.idgraph.graph.event.EventBatch;
+import io.idgraph.graph.event.Origin;
 import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.placement.Placement;
 import io.idgraph.graph.policy.PolicyChange;
 import io.idgraph.graph.profile.ProfileView;
-import io.idgraph.graph.result.Change;
 import io.idgraph.graph.result.Outcomes;
+import io.idgraph.wire.ByteReader;
+import io.idgraph.wire.ByteWriter;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -25,7 +28,15 @@ public interface IdentityService {
     CompletableFuture<TenantEntry> tenant(String name);
 
     /** Creates the tenant if it is new. */
-    CompletableFuture<TenantInfo> putTenant(String name, PolicyChange change);
+    CompletableFuture<TenantInfo> putTenant(String name, PolicyChange change, long key);
+
+    /** The key is as an {@link Origin} names it. */
+    default CompletableFuture<TenantInfo> putTenant(String name, PolicyChange change) {
+        return putTenant(name, change, Origin.SYSTEM);
+    }
+
+    /** Ends the tenant and revokes its keys. Its memory and disk are freed soon after. */
+    CompletableFuture<Void> delete(TenantEntry tenant);
 
     CompletableFuture<TenantInfo> describe(TenantEntry tenant);
 
@@ -37,7 +48,12 @@ public interface IdentityService {
     String fixedSpelling(TenantEntry tenant);
 
     /** Saves a batch of at least one event, which was normalised with the given spelling. */
-    CompletableFuture<Outcomes> write(TenantEntry tenant, String spelling, EventBatch batch);
+    default CompletableFuture<Outcomes> write(TenantEntry tenant, String spelling, EventBatch batch) {
+        return write(tenant, spelling, batch, false);
+    }
+
+    /** A part of a collector's request may wait for other collectors' parts; see {@code Linger}. */
+    CompletableFuture<Outcomes> write(TenantEntry tenant, String spelling, EventBatch batch, boolean mayLinger);
 
     default <R> CompletableFuture<R> read(TenantEntry tenant, Query<R> query, long atLeast) {
         return read(tenant, query, atLeast, Long.MAX_VALUE);
@@ -56,8 +72,11 @@ public interface IdentityService {
     /** Up to {@code limit} entries. Empty only at the end. */
     CompletableFuture<HistoryPage<LogEntry>> log(TenantEntry tenant, long after, int limit);
 
+    /** The same, of only the entries that did more than raise marks. */
+    CompletableFuture<HistoryPage<LogEntry>> effectiveLog(TenantEntry tenant, long after, int limit);
+
     /** Empty only at the end. The limit never cuts a position in two. */
-    CompletableFuture<HistoryPage<Change>> changes(TenantEntry tenant, long after, int limit);
+    CompletableFuture<ChangePage> changes(TenantEntry tenant, long after, int limit);
 
     /**
      * For a caller that has just found no changes. Gives a position beyond {@code seen} once there may be some, and
@@ -65,7 +84,25 @@ public interface IdentityService {
      */
     CompletableFuture<Long> awaitChange(TenantEntry tenant, long seen, long waitMillis);
 
+    /** Gives the tenants back, in order, once some are not quiet or the time is over. It never fails. */
+    CompletableFuture<List<Followed>> awaitChanges(List<Followed> tenants, long waitMillis);
+
     CompletableFuture<Export> export(TenantEntry tenant);
+
+    CompletableFuture<Backup> backup(TenantEntry tenant);
+
+    /**
+     * Takes a backup's file up to the end of its first frame, and gives the ticket for the other frames.
+     *
+     * @param partitions null for as many as the tenant had
+     */
+    CompletableFuture<String> beginRestore(String name, ByteReader start, @Nullable Integer partitions);
+
+    /** Takes the next frame, or one again. Completes with whether the tenant is now whole and has its name. */
+    CompletableFuture<Boolean> continueRestore(String name, String ticket, ByteReader frame);
+
+    /** Frees an unfinished restore under this name: the ticket's, or without one whichever there is. */
+    CompletableFuture<Void> abandonRestore(String name, @Nullable String ticket);
 
     /** Rebuilds a tenant that is set aside from its log, or with {@code discard} empties it. Repeat it until it is done. */
     CompletableFuture<RecoveryProgress> recover(TenantEntry tenant, boolean discard);
@@ -75,6 +112,16 @@ public interface IdentityService {
 
     /** The most recent, newest first. */
     CompletableFuture<List<Refusal>> refusals(TenantEntry tenant);
+
+    /** All that the rules remember at one prefix, as a file. Like an export, it holds memory on other nodes. */
+    interface Backup {
+        int FRAME_BYTES_MAX = 32 << 20;
+
+        /** The file up to the end of its next frame, or empty after the last. One call at a time. */
+        CompletableFuture<Optional<ByteWriter>> next();
+
+        void close();
+    }
 
     /** Every profile at one prefix. It holds memory on other nodes until it is closed or has lain idle. */
     interface Export {

@@ -7,6 +7,7 @@ import io.idgraph.graph.answer.Hotspots;
 import io.idgraph.graph.answer.ProfileAnswer;
 import io.idgraph.graph.answer.ProfileLinks;
 import io.idgraph.graph.answer.Resolution;
+import io.idgraph.graph.answer.Subject;
 import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.placement.ScatterGather;
 import io.idgraph.graph.query.ReadPlanner;
@@ -86,6 +87,19 @@ public final class Query<R> {
         return new Query<>(encoded, ask -> ask.blocked(cursor, limit), BlockedPage::writeTo, BlockedPage::read);
     }
 
+    public static Query<Subject> subject(Identifier member) {
+        var encoded = Kind.SUBJECT.start().raw(member.packed());
+        return new Query<>(encoded, ask -> ask.subject(member), Subject::writeTo, Subject::read);
+    }
+
+    public static Query<List<Identifier>> erasedAmong(List<Identifier> identifiers) {
+        return new Query<>(
+                Kind.ERASED.start().list(identifiers, Identifier::writeTo),
+                ask -> ask.erasedAmong(identifiers),
+                (erased, out) -> out.list(erased, Identifier::writeTo),
+                in -> in.list(Identifier::read));
+    }
+
     public static Query<Hotspots> hotspots() {
         return new Query<>(Kind.HOTSPOTS.start(), ReadPlanner::hotspots, Hotspots::writeTo, Hotspots::read);
     }
@@ -98,6 +112,8 @@ public final class Query<R> {
             case LINKS -> links(Identifier.read(in));
             case HELD -> held(in.optional(Identifier::read), in.optional(ByteReader::string), in.smallVarint());
             case BLOCKED -> blocked(in.optional(ByteReader::string), in.smallVarint());
+            case SUBJECT -> subject(Identifier.read(in));
+            case ERASED -> erasedAmong(in.list(Identifier::read));
             case HOTSPOTS -> hotspots();
         };
     }
@@ -156,6 +172,8 @@ public final class Query<R> {
         LINKS,
         HELD,
         BLOCKED,
+        SUBJECT,
+        ERASED,
         HOTSPOTS;
 
         ByteWriter start() {

@@ -53,6 +53,7 @@ public record Drafting(LeaderContext context) {
                         helpers.get(Math.floorMod(turn, Math.min(HELPERS_MAX, helpers.size()))),
                         Method.DRAFT_EPOCH,
                         request.list(batches, EventBatch::writeTo),
+                        Helpers.PATIENCE_MILLIS,
                         reply -> readDraft(reply, batches),
                         () -> draftHere(tenant, view, batches));
     }
@@ -62,8 +63,13 @@ public record Drafting(LeaderContext context) {
     }
 
     private CompletableFuture<Optional<EpochDraft>> draftHere(TenantRef tenant, View view, List<EventBatch> batches) {
+        return draftHere(tenant, view, batches, EpochPlanner.READ_SET_BYTES_MAX);
+    }
+
+    public CompletableFuture<Optional<EpochDraft>> draftHere(
+            TenantRef tenant, View view, List<EventBatch> batches, int readSetBytesMax) {
         return InquiryRunner.run(
-                new EpochPlanner(new Keys(tenant.seed()), view.placement(), batches),
+                new EpochPlanner(new Keys(tenant.seed()), view.placement(), batches, readSetBytesMax),
                 context.questions().forPlanner(tenant.id(), view, context.deadline()));
     }
 }

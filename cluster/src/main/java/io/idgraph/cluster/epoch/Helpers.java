@@ -10,10 +10,14 @@ import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Hands work that needs no state to other nodes, since a home's leader is what limits a spread tenant. Whatever a
@@ -25,16 +29,19 @@ public final class Helpers {
     /** Few, so that they keep their connections and compiled code. */
     private static final int NODES_MAX = 12;
 
-    private static final long PATIENCE_MILLIS = 400;
+    static final long PATIENCE_MILLIS = 400;
     private static final long SHUN_MILLIS = 3_000;
 
     private final Loop loop;
     private final Calls calls;
     private final Directory directory;
+    private final IntFunction<@Nullable String> leaderOf;
     private final int busyEpochBytes;
     private final Set<String> shunned = new HashSet<>();
 
-    public Helpers(Loop loop, Calls calls, Directory directory, int busyEpochBytes) {
+    public Helpers(
+            Loop loop, Calls calls, Directory directory, IntFunction<@Nullable String> leaderOf, int busyEpochBytes) {
+        this.leaderOf = leaderOf;
         this.loop = loop;
         this.calls = calls;
         this.directory = directory;
@@ -48,13 +55,23 @@ public final class Helpers {
         }
         List<String> busy = directory.nodesOf(home);
         // Starting after the home keeps different tenants from choosing the same nodes.
-        return slices.stream()
+        List<Integer> shards = slices.stream()
                 .sorted((a, b) -> Integer.compareUnsigned(a - home, b - home))
-                .flatMap(shard -> directory.nodesOf(shard).stream())
+                .toList();
+        // Leaders come first, since a node that is down or starved leads nothing.
+        return Stream.concat(
+                        shards.stream().flatMap(shard -> Stream.ofNullable(leaderOf.apply(shard))),
+                        shards.stream().flatMap(shard -> directory.nodesOf(shard).stream()))
                 .filter(node -> !busy.contains(node) && !shunned.contains(node) && !node.equals(calls.localNode()))
                 .distinct()
                 .limit(NODES_MAX)
                 .toList();
+    }
+
+    /** One of them in turn, for work that is always worth handing on. */
+    Optional<String> next(int home, List<Integer> slices, long turn) {
+        List<String> nodes = choose(home, slices, busyEpochBytes, 0);
+        return nodes.isEmpty() ? Optional.empty() : Optional.of(nodes.get(Math.floorMod(turn, nodes.size())));
     }
 
     /** The work may be done twice, here and there. */
@@ -62,9 +79,10 @@ public final class Helpers {
             String node,
             Method method,
             ByteWriter request,
+            long patienceMillis,
             Function<ByteReader, T> readReply,
             Supplier<CompletableFuture<T>> unaided) {
-        return calls.call(node, method, request, PATIENCE_MILLIS)
+        return calls.call(node, method, request, patienceMillis)
                 .thenApply(readReply)
                 .exceptionallyCompose(thrown -> {
                     ServiceException.of(thrown); // Reports a reply that could not be read.

@@ -32,13 +32,20 @@ final class EventSender {
 
     private final Beat beat;
     private final HomeRouter router;
+    private final LaneRouter lanes;
     private final GroupCalls groups;
     private final RequestIds idsByTenant;
     private final RequestIds idsByShard;
     private final Int2ObjectMap<Gathering> byTenant = new Int2ObjectLinkedOpenHashMap<>();
-    private boolean isSendDue;
 
-    EventSender(Beat beat, HomeRouter router, GroupCalls groups, RequestIds idsByTenant, RequestIds idsByShard) {
+    EventSender(
+            Beat beat,
+            HomeRouter router,
+            LaneRouter lanes,
+            GroupCalls groups,
+            RequestIds idsByTenant,
+            RequestIds idsByShard) {
+        this.lanes = lanes;
         this.beat = beat;
         this.router = router;
         this.groups = groups;
@@ -46,9 +53,10 @@ final class EventSender {
         this.idsByShard = idsByShard;
     }
 
-    CompletableFuture<Outcomes> send(TenantEntry tenant, String spelling, EventBatch batch, long deadline) {
-        var write = new Outgoing(tenant, spelling, batch, deadline, new CompletableFuture<>());
-        beat.countWrites(1);
+    CompletableFuture<Outcomes> send(
+            TenantEntry tenant, String spelling, EventBatch batch, boolean mayLinger, long deadline) {
+        var write = new Outgoing(tenant, spelling, batch, mayLinger, deadline, new CompletableFuture<>());
+        beat.countWrites(mayLinger ? 0 : 1);
         // Retractions go alone, since their tenant's queue puts them first.
         if (batch.hasLinks() && batch.byteSize() <= PART_BYTES_MAX) {
             gather(write);
@@ -59,8 +67,7 @@ final class EventSender {
     }
 
     private void gather(Outgoing write) {
-        if (!isSendDue) {
-            isSendDue = true;
+        if (byTenant.isEmpty()) {
             beat.at(Beat.Step.GATHER, this::sendGathered);
         }
         Gathering earlier = byTenant.computeIfAbsent(write.tenant.id(), _ -> new Gathering());
@@ -73,7 +80,7 @@ final class EventSender {
     }
 
     private void sendGathered() {
-        isSendDue = false;
+
         List<Gathering> due = List.copyOf(byTenant.values());
         byTenant.clear();
         Int2ObjectMap<Gathering> byShard = new Int2ObjectLinkedOpenHashMap<>();
@@ -113,7 +120,11 @@ final class EventSender {
         });
         EventBatch batch =
                 EventBatch.concat(writes.stream().map(Outgoing::batch).toList());
-        return new Outgoing(first.tenant, first.spelling, batch, first.deadline, all);
+        return new Outgoing(first.tenant, first.spelling, batch, mayAllLinger(writes), first.deadline, all);
+    }
+
+    private static boolean mayAllLinger(List<Outgoing> writes) {
+        return writes.stream().allMatch(Outgoing::mayLinger);
     }
 
     private void sendMixed(int shard, List<Outgoing> writes) {
@@ -122,7 +133,8 @@ final class EventSender {
         idsByShard
                 .open(shard, id -> {
                     ByteWriter request = new MixedBatch(id, parts).writeTo(new ByteWriter().varint(shard));
-                    request.list(writes, (write, out) -> out.string(write.spelling));
+                    request.list(writes, (write, out) -> out.string(write.spelling))
+                            .bool(mayAllLinger(writes));
                     return groups.toLeader(shard, Method.WRITE_MIXED, request, writes.getFirst().deadline);
                 })
                 .thenAccept(results -> writes.forEach(write -> settle(write, results)))
@@ -147,12 +159,15 @@ final class EventSender {
         idsByTenant
                 .open(
                         write.tenant.id(),
-                        id -> router.toLeader(
+                        id -> lanes.write(
                                 write.tenant,
-                                Method.WRITE_EVENTS,
-                                (out, _) -> write.batch.writeTo(id.writeTo(out).string(write.spelling)),
+                                write.batch,
+                                (out, _) -> id.writeTo(out)
+                                        .string(write.spelling)
+                                        .add(write.batch::writeTo)
+                                        .bool(write.mayLinger),
                                 write.deadline))
-                .thenAccept(reply -> write.result.complete(Outcomes.read(reply)))
+                .thenAccept(write.result::complete)
                 .exceptionally(thrown -> {
                     write.result.completeExceptionally(failure(thrown));
                     return null;
@@ -168,7 +183,12 @@ final class EventSender {
     }
 
     private record Outgoing(
-            TenantEntry tenant, String spelling, EventBatch batch, long deadline, CompletableFuture<Outcomes> result) {}
+            TenantEntry tenant,
+            String spelling,
+            EventBatch batch,
+            boolean mayLinger,
+            long deadline,
+            CompletableFuture<Outcomes> result) {}
 
     private static final class Gathering {
         List<Outgoing> writes = new ArrayList<>(1);

@@ -1,12 +1,18 @@
 package io.idgraph.cluster.gateway;
 
+import io.idgraph.cluster.api.ChangePage;
+import io.idgraph.cluster.api.Followed;
 import io.idgraph.cluster.api.HistoryPage;
 import io.idgraph.cluster.api.IdentityService;
 import io.idgraph.cluster.api.Query;
 import io.idgraph.cluster.api.RecoveryProgress;
 import io.idgraph.cluster.api.Refusal;
 import io.idgraph.cluster.api.TenantInfo;
+import io.idgraph.cluster.backup.BackupWriter;
+import io.idgraph.cluster.backup.Restorer;
+import io.idgraph.cluster.history.Feed;
 import io.idgraph.cluster.history.LogEntry;
+import io.idgraph.cluster.read.ExportPins;
 import io.idgraph.cluster.request.RequestIds;
 import io.idgraph.cluster.shard.Shards;
 import io.idgraph.cluster.slice.SliceQuestions;
@@ -14,10 +20,10 @@ import io.idgraph.control.api.Directory;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.graph.answer.Resolution;
 import io.idgraph.graph.event.EventBatch;
+import io.idgraph.graph.event.Origin;
 import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.placement.Placement;
 import io.idgraph.graph.policy.PolicyChange;
-import io.idgraph.graph.result.Change;
 import io.idgraph.graph.result.Outcomes;
 import io.idgraph.platform.Beat;
 import io.idgraph.platform.Loop;
@@ -25,17 +31,25 @@ import io.idgraph.rpc.Calls;
 import io.idgraph.rpc.Futures;
 import io.idgraph.rpc.GroupCalls;
 import io.idgraph.rpc.Method;
+import io.idgraph.rpc.ServiceException;
+import io.idgraph.wire.ByteReader;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Serves clients from any node by calling the shards that hold their tenant. */
 public final class Gateway implements IdentityService {
     /** Clients are promised an answer within 8 seconds. */
     static final long CALL_MILLIS_MAX = 6_500;
+
+    private static final long FORGET_MILLIS = 10_000;
+    private static final long LEARNING_MILLIS = 3_000;
+    private static final int QUESTIONS_AT_ONCE = 64;
 
     private final Loop loop;
     private final Calls calls;
@@ -49,8 +63,11 @@ public final class Gateway implements IdentityService {
     private final PolicyWriter policies;
     private final HistoryReader history;
     private final ChangeWatch changeWatch;
+    private final ChangeSurvey changeSurvey;
     private final Refusals refusals;
     private final Recovery recovery;
+    private final Deletion deletion;
+    private final Restorer restorer;
     private final Readers readers;
     private final Map<Integer, String> fixedSpellings = new ConcurrentHashMap<>();
     private long lookupsWaited;
@@ -62,21 +79,36 @@ public final class Gateway implements IdentityService {
             GroupCalls groups,
             Directory directory,
             SliceQuestions questions,
-            Shards shards) {
+            Shards shards,
+            Restorer restorer) {
+        this.restorer = restorer;
         this.loop = loop;
         this.calls = calls;
         this.directory = directory;
         router = new HomeRouter(loop, groups, directory);
         var requestIds = new RequestIds(loop, calls.localNode());
-        events = new EventSender(beat, router, groups, requestIds, new RequestIds(loop, calls.localNode()));
+        events = new EventSender(
+                beat,
+                router,
+                new LaneRouter(loop, router, groups),
+                groups,
+                requestIds,
+                new RequestIds(loop, calls.localNode()));
         policies = new PolicyWriter(
                 loop, directory, router, requestIds, (tenant, deadline) -> describe(tenant, LATEST, deadline));
         readers = new Readers(loop, calls, directory, router, questions, shards);
         history = new HistoryReader(loop, router, groups);
         changeWatch = new ChangeWatch(loop, router);
+        changeSurvey = new ChangeSurvey(loop, router, groups);
         recovery = new Recovery(
                 loop, directory, router, groups, history, (tenant, deadline) -> describe(tenant, LATEST, deadline));
         refusals = new Refusals(loop, calls, directory);
+        deletion = new Deletion(loop, directory, (tenant, deadline) -> describe(tenant, LATEST, deadline));
+        loop.every(FORGET_MILLIS, () -> {
+            fixedSpellings.keySet().removeIf(directory::hasEnded);
+            readers.forget(directory::hasEnded);
+            refusals.forget(directory::hasEnded);
+        });
     }
 
     @Override
@@ -85,8 +117,13 @@ public final class Gateway implements IdentityService {
     }
 
     @Override
-    public CompletableFuture<TenantInfo> putTenant(String name, PolicyChange change) {
-        return policies.put(name, change, deadline());
+    public CompletableFuture<TenantInfo> putTenant(String name, PolicyChange change, long key) {
+        return policies.put(name, change, new Origin(key, labelMillis()), deadline());
+    }
+
+    @Override
+    public CompletableFuture<Void> delete(TenantEntry tenant) {
+        return deletion.delete(tenant);
     }
 
     @Override
@@ -103,6 +140,30 @@ public final class Gateway implements IdentityService {
         return earlier == null || fixedSpelling(tenant) != null
                 ? sharedSpelling(tenant, deadline)
                 : earlier.thenCompose(_ -> sharedSpelling(tenant, deadline));
+    }
+
+    /** For as many as a few seconds allow. A collector's first request would otherwise wait for hundreds of questions. */
+    public CompletableFuture<?> learnSpellings(List<TenantEntry> tenants) {
+        Iterator<TenantEntry> next = tenants.iterator();
+        long deadline = loop.millis() + LEARNING_MILLIS;
+        return Futures.all(Stream.generate(() -> learnSpellings(next, deadline))
+                .limit(QUESTIONS_AT_ONCE)
+                .toList());
+    }
+
+    private CompletableFuture<Void> learnSpellings(Iterator<TenantEntry> tenants, long deadline) {
+        var done = new CompletableFuture<Void>();
+        learnNextSpelling(tenants, deadline, done);
+        return done;
+    }
+
+    private void learnNextSpelling(Iterator<TenantEntry> tenants, long deadline, CompletableFuture<Void> done) {
+        if (tenants.hasNext() && loop.millis() < deadline) {
+            Futures.whenDone(
+                    describe(tenants.next(), 0, deadline), loop, (_, _) -> learnNextSpelling(tenants, deadline, done));
+        } else {
+            done.complete(null);
+        }
     }
 
     private CompletableFuture<String> sharedSpelling(TenantEntry tenant, long deadline) {
@@ -136,8 +197,8 @@ public final class Gateway implements IdentityService {
     }
 
     @Override
-    public CompletableFuture<Outcomes> write(TenantEntry tenant, String spelling, EventBatch batch) {
-        return events.send(tenant, spelling, batch, deadline());
+    public CompletableFuture<Outcomes> write(TenantEntry tenant, String spelling, EventBatch batch, boolean mayLinger) {
+        return events.send(tenant, spelling, batch, mayLinger, deadline());
     }
 
     @Override
@@ -170,11 +231,16 @@ public final class Gateway implements IdentityService {
 
     @Override
     public CompletableFuture<HistoryPage<LogEntry>> log(TenantEntry tenant, long after, int limit) {
-        return history.log(tenant, after, limit);
+        return history.log(tenant, Feed.LOG, after, limit);
     }
 
     @Override
-    public CompletableFuture<HistoryPage<Change>> changes(TenantEntry tenant, long after, int limit) {
+    public CompletableFuture<HistoryPage<LogEntry>> effectiveLog(TenantEntry tenant, long after, int limit) {
+        return history.log(tenant, Feed.EFFECTIVE, after, limit);
+    }
+
+    @Override
+    public CompletableFuture<ChangePage> changes(TenantEntry tenant, long after, int limit) {
         return history.changes(tenant, readers.of(tenant).keys(), after, limit);
     }
 
@@ -183,14 +249,45 @@ public final class Gateway implements IdentityService {
         return changeWatch.await(tenant, seen, waitMillis);
     }
 
+    @Override
+    public CompletableFuture<List<Followed>> awaitChanges(List<Followed> tenants, long waitMillis) {
+        return changeSurvey.await(tenants, waitMillis);
+    }
+
     public void endWaits() {
+        changeSurvey.close();
         changeWatch.close();
     }
 
     @Override
     public CompletableFuture<Export> export(TenantEntry tenant) {
-        return router.toLeader(tenant, Method.OPEN_EXPORT, (_, _) -> {}, deadline())
-                .thenApply(opened -> new ExportStream(calls, opened));
+        return pin(tenant, ExportPins.Content.PROFILES).thenApply(opened -> new ExportStream(calls, opened));
+    }
+
+    @Override
+    public CompletableFuture<Backup> backup(TenantEntry tenant) {
+        return pin(tenant, ExportPins.Content.BACKUP)
+                .thenApply(opened -> new BackupWriter(
+                        calls, opened, tenant.seed(), loop.random().nextLong(), labelMillis()));
+    }
+
+    private CompletableFuture<ByteReader> pin(TenantEntry tenant, ExportPins.Content content) {
+        return router.toLeader(tenant, Method.OPEN_EXPORT, (out, _) -> out.constant(content), deadline());
+    }
+
+    @Override
+    public CompletableFuture<String> beginRestore(String name, ByteReader start, @Nullable Integer partitions) {
+        return Futures.attempt(() -> restorer.begin(name, start, partitions, deadline()));
+    }
+
+    @Override
+    public CompletableFuture<Boolean> continueRestore(String name, String ticket, ByteReader frame) {
+        return Futures.attempt(() -> restorer.take(name, ticket, frame, deadline()));
+    }
+
+    @Override
+    public CompletableFuture<Void> abandonRestore(String name, @Nullable String ticket) {
+        return Futures.attempt(() -> restorer.abandon(name, ticket, deadline()));
     }
 
     @Override
@@ -210,13 +307,24 @@ public final class Gateway implements IdentityService {
 
     private CompletableFuture<TenantInfo> describe(TenantEntry tenant, long atLeast, long deadline) {
         return router.call(tenant, Method.DESCRIBE_TENANT, (out, _) -> out.zigzag(atLeast), atLeast, deadline)
-                .thenApply(reply -> {
+                .thenCompose(reply -> {
                     var info = TenantInfo.read(reply);
                     if (info.counts().identifiers() > 0) {
                         fixedSpellings.put(tenant.id(), spellingOf(info));
                     }
-                    return info;
+                    return atLeast == LATEST
+                            ? history.bounds(tenant, info.history(), reply).thenApply(info::with)
+                            : CompletableFuture.completedFuture(info);
                 });
+    }
+
+    /** For a time that no rule reads, so that a doubtful clock need not stop the call. */
+    private long labelMillis() {
+        try {
+            return directory.nowMillis();
+        } catch (ServiceException clocksDisagree) {
+            return loop.wallMillis();
+        }
     }
 
     private static String spellingOf(TenantInfo info) {

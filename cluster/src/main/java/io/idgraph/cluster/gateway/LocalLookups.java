@@ -5,6 +5,7 @@ import io.idgraph.cluster.shard.Shards;
 import io.idgraph.cluster.shard.TenantReplica;
 import io.idgraph.cluster.slice.ReadPoint;
 import io.idgraph.cluster.state.HomeReplica;
+import io.idgraph.cluster.state.LookupState;
 import io.idgraph.cluster.state.SliceReplica;
 import io.idgraph.cluster.state.View;
 import io.idgraph.graph.answer.Resolution;
@@ -63,7 +64,7 @@ final class LocalLookups {
 
     /**
      * From a spread tenant's lookup table. A copy is true from its version up to its replica's reach, and so is the
-     * lack of an entry from the start, since identifiers never vanish. The answer is for the first position they share.
+     * lack of an entry from the last removal. The answer is for the first position they share.
      */
     @Nullable
     Resolution inSlices(ReadPoint point, List<Identifier> identifiers) {
@@ -76,13 +77,16 @@ final class LocalLookups {
         List<@Nullable ProfileView> profiles = new ArrayList<>(identifiers.size());
         for (Identifier identifier : identifiers) {
             LookupKey key = hasher.keyOf(identifier);
-            SliceReplica slice = sliceHaving(view, view.placement().shardOfKey(key.key()));
+            LookupState slice = sliceFor(point, view.placement().shardOfKey(key.key()));
             if (slice == null) {
                 return null;
             }
             reach = Math.min(reach, Math.max(view.position(), slice.position()));
             switch (LookupEntry.find(slice.records(), key)) {
-                case null -> profiles.add(null);
+                case null -> {
+                    asOf = Math.max(asOf, slice.records().lastRemoval());
+                    profiles.add(null);
+                }
                 case LookupEntry.Copy copy -> {
                     asOf = Math.max(asOf, copy.version());
                     profiles.add(copy.view(ids));
@@ -95,14 +99,21 @@ final class LocalLookups {
         return asOf <= reach ? new Resolution(asOf, profiles) : null;
     }
 
-    private @Nullable SliceReplica sliceHaving(View view, int shardId) {
+    /** The older of the slice's states that will do. */
+    private @Nullable LookupState sliceFor(ReadPoint point, int shardId) {
+        View view = point.view();
         Shard shard = shards.replicaIfAny(shardId);
         TenantReplica tenant = shard == null ? null : shard.tenant(tenantId);
-        return tenant != null
-                        && tenant.sliceHas(view.epochOf(shardId))
-                        && tenant.slice().holdsAllItHadAt(view.epoch())
-                ? tenant.slice()
-                : null;
+        if (tenant == null || !tenant.slice().holdsAllItHadAt(view.epoch())) {
+            return null;
+        }
+        SliceReplica slice = tenant.slice();
+        long epoch = view.epochOf(shardId);
+        LookupState prior = slice.priorLookupsHaving(epoch);
+        if (prior != null && prior.position() >= point.slicePositionMin()) {
+            return prior;
+        }
+        return tenant.sliceHas(epoch) ? new LookupState(slice.records(), slice.position()) : null;
     }
 
     private @Nullable Resolution inWhole(TenantReplica tenant, List<Identifier> identifiers) {

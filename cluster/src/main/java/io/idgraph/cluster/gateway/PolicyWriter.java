@@ -3,8 +3,10 @@ package io.idgraph.cluster.gateway;
 import io.idgraph.cluster.api.TenantInfo;
 import io.idgraph.cluster.request.RequestId;
 import io.idgraph.cluster.request.RequestIds;
+import io.idgraph.cluster.state.HomeOwnership;
 import io.idgraph.control.api.Directory;
 import io.idgraph.control.api.TenantEntry;
+import io.idgraph.graph.event.Origin;
 import io.idgraph.graph.policy.Policy;
 import io.idgraph.graph.policy.PolicyChange;
 import io.idgraph.platform.Loop;
@@ -23,18 +25,33 @@ record PolicyWriter(Loop loop, Directory directory, HomeRouter router, RequestId
     private static final long SPREAD_WAIT_MILLIS = 3_000;
     private static final long SPREAD_POLL_MILLIS = 25;
 
-    /** Shards are asked for last, since they are never given back and the home may refuse the change. */
-    CompletableFuture<TenantInfo> put(String name, PolicyChange change, long deadline) {
+    /** An existing tenant's shards are asked for last, since they are never given back and its home may refuse the change. */
+    CompletableFuture<TenantInfo> put(String name, PolicyChange change, Origin origin, long deadline) {
         long spreadBy = loop.millis() + SPREAD_WAIT_MILLIS;
         int partitions = Objects.requireNonNullElse(change.partitions(), 1);
         return Futures.attempt(() -> {
                     directory.requireRoomFor(name, partitions);
                     return refuseIfFirstAndUnfit(name, change, deadline);
                 })
-                .thenCompose(_ -> directory.ensureTenant(name, 1, deadline))
-                .thenCompose(tenant -> requestIds.open(tenant.id(), id -> save(tenant, id, change, deadline)))
-                .thenCompose(_ -> directory.ensureTenant(name, partitions, deadline))
+                .thenCompose(_ -> findOrCreate(name, partitions, deadline))
+                .thenCompose(tenant -> requestIds
+                        .open(tenant.id(), id -> save(tenant, id, change, origin, deadline))
+                        .thenCompose(_ -> directory.hasEnded(tenant.id())
+                                ? CompletableFuture.failedFuture(HomeOwnership.unknownTenant())
+                                : directory.ensureTenant(name, partitions, deadline)))
                 .thenCompose(tenant -> describeOnceSpread(tenant, partitions, spreadBy, deadline));
+    }
+
+    /** A new tenant's partitions decide which cell it goes to. */
+    private CompletableFuture<TenantEntry> findOrCreate(String name, int partitions, long deadline) {
+        if (partitions == 1) {
+            return directory.ensureTenant(name, 1, deadline);
+        }
+        return directory
+                .tenant(name, deadline)
+                .exceptionallyCompose(thrown -> ServiceException.of(thrown).failure() == Failure.UNKNOWN_TENANT
+                        ? directory.ensureTenant(name, partitions, deadline)
+                        : CompletableFuture.failedFuture(thrown));
     }
 
     /** The home would refuse it too, but only once the tenant has been created. */
@@ -52,14 +69,17 @@ record PolicyWriter(Loop loop, Directory directory, HomeRouter router, RequestId
                         : CompletableFuture.failedFuture(thrown));
     }
 
-    private CompletableFuture<Void> save(TenantEntry tenant, RequestId id, PolicyChange change, long deadline) {
+    private CompletableFuture<Void> save(
+            TenantEntry tenant, RequestId id, PolicyChange change, Origin origin, long deadline) {
         return position(tenant, deadline)
                 .thenCompose(seen -> router.toLeader(
                         tenant,
                         Method.CHANGE_POLICY,
                         (out, forwarded) -> id.writeTo(out.i64(tenant.seed()).bool(!forwarded))
                                 .add(change::writeTo)
-                                .varint(seen),
+                                .varint(seen)
+                                .varint(directory.positionPast(tenant.name()))
+                                .add(origin::writeTo),
                         deadline))
                 .thenAccept(_ -> {})
                 .exceptionallyCompose(thrown -> {
@@ -67,7 +87,7 @@ record PolicyWriter(Loop loop, Directory directory, HomeRouter router, RequestId
                         return CompletableFuture.failedFuture(thrown);
                     }
                     return loop.millis() < deadline
-                            ? save(tenant, id, change, deadline)
+                            ? save(tenant, id, change, origin, deadline)
                             : ServiceException.failed(Failure.UNAVAILABLE, "the policy kept changing");
                 });
     }

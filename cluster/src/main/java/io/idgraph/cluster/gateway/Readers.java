@@ -7,6 +7,7 @@ import io.idgraph.control.api.TenantEntry;
 import io.idgraph.platform.Loop;
 import io.idgraph.rpc.Calls;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.function.IntPredicate;
 
 /** This node's {@link TenantReader}s, one for each tenant that has been read through it. */
 final class Readers {
@@ -25,6 +26,10 @@ final class Readers {
     Readers(Loop loop, Calls calls, Directory directory, HomeRouter router, SliceQuestions questions, Shards shards) {
         context = new Context(
                 loop, router, questions, shards, new ViewRenewals(loop, calls, directory, router), new RoundPace(loop));
+    }
+
+    void forget(IntPredicate tenants) {
+        byTenant.keySet().removeIf(tenants);
     }
 
     TenantReader of(TenantEntry tenant) {

@@ -1,15 +1,18 @@
 package io.idgraph.cluster.gateway;
 
 import io.idgraph.cluster.api.RecoveryProgress;
+import io.idgraph.cluster.history.Feed;
 import io.idgraph.cluster.history.HistoryRecord;
 import io.idgraph.cluster.history.HistoryRequest;
 import io.idgraph.cluster.history.LogEntry;
+import io.idgraph.cluster.history.LogRecords;
 import io.idgraph.cluster.recovery.LogEnd;
 import io.idgraph.cluster.state.Address;
 import io.idgraph.cluster.state.Leap;
 import io.idgraph.cluster.state.TenantRef;
 import io.idgraph.control.api.Directory;
 import io.idgraph.control.api.TenantEntry;
+import io.idgraph.graph.event.Origin;
 import io.idgraph.graph.policy.Policy;
 import io.idgraph.platform.Loop;
 import io.idgraph.rpc.Failure;
@@ -84,7 +87,8 @@ record Recovery(
     }
 
     private CompletableFuture<List<HistoryRecord>> page(TenantEntry tenant, long after, long deadline) {
-        return history.page(tenant, new HistoryRequest(false, after, EVENTS_PER_PAGE), deadline)
+        return history.page(tenant, new HistoryRequest(Feed.LOG, after, EVENTS_PER_PAGE), deadline)
+                .thenApply(HistoryReader.Records::list)
                 .exceptionallyCompose(Recovery::explainMissingLog);
     }
 
@@ -96,7 +100,8 @@ record Recovery(
                 ServiceException.failed(
                         Failure.CONFLICT,
                         "the tenant's log is no longer kept whole, so it cannot be replayed; "
-                                + "with discard the tenant starts empty, and its events can be sent again");
+                                + "delete the tenant and restore a backup, or with discard let it start empty. "
+                                + "Then send its later events again");
             case OVERTAKEN -> ServiceException.failed(Failure.UNAVAILABLE, "another call is recovering the tenant");
             default -> CompletableFuture.failedFuture(failure);
         };
@@ -121,8 +126,8 @@ record Recovery(
         CompletableFuture<RecoveryProgress> finish() {
             Policy policy = Objects.requireNonNullElse(end.policy(), Policy.DEFAULT);
             long position = Leap.firstPositionAfter(end.position(), recovery.directory.nowMillis());
-            var last = new HistoryRecord(
-                    tenant.id(), position, 1, LogEntry.encode(policy, false).reader());
+            var origin = Origin.system(recovery.directory.nowMillis());
+            var last = LogRecords.of(tenant.id(), new LogEntry.OfPolicy(position, policy, false, origin));
             return send(List.of(last)).thenCompose(this::takeOver);
         }
 

@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntPredicate;
 
 /** Gathers each tenant's recent refusals from all gateways in the memory of its home's nodes. They are not logged. */
 final class Refusals {
@@ -48,6 +49,10 @@ final class Refusals {
         if (waiting.size() < KEPT_PER_TENANT) {
             waiting.addFirst(refusal);
         }
+    }
+
+    void forget(IntPredicate tenants) {
+        kept.keySet().removeIf(tenants::test);
     }
 
     CompletableFuture<List<Refusal>> recent(TenantEntry tenant) {

@@ -1,153 +1,211 @@
 package io.idgraph.cluster.history;
 
-import io.idgraph.replication.StateMachine.Snapshot;
+import io.idgraph.cluster.history.HistoryFile.Frames;
+import io.idgraph.replication.Attachment;
+import io.idgraph.rpc.ServiceException;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
-import it.unimi.dsi.fastutil.ints.Int2LongAVLTreeMap;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
-import java.util.ArrayDeque;
-import java.util.Deque;
-import java.util.Iterator;
+import it.unimi.dsi.fastutil.ints.IntLongBiConsumer;
+import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
+import java.util.concurrent.CompletableFuture;
 
-/** The newest records of all the tenants whose home is one shard: either their logs, or their changes. */
+/**
+ * One {@link Feed} of all the tenants of one shard replica. Records gather in a tail, which is sorted by tenant and
+ * written to a file off the loop. A checkpoint copies only the tail, and names the files.
+ */
 public final class History {
-    private static final int PAGE_BLOCKS_MAX = 16;
-    private static final int PAGE_BYTES_WANTED = 1 << 20;
+    private static final int PAGE_FRAMES_MAX = 128;
 
-    private final ScratchFile scratch;
-    private final long weightKept;
-    private final Deque<Block> blocks = new ArrayDeque<>();
-    private final Int2LongMap droppedThrough = new Int2LongAVLTreeMap();
-    private final Int2LongMap lastPositions = new Int2LongOpenHashMap();
-    private long weight;
-    private int openSnapshots;
+    /** From here on the replica waits for the disk. */
+    private static final int TAIL_BYTES_USUAL_MAX = 8 << 20;
 
-    public History(ScratchFile scratch, long weightKept) {
-        this.scratch = scratch;
-        this.weightKept = weightKept;
+    /** A disk that takes no writes is not waited for. From here on the replica gives up history, and not its heap. */
+    private static final int TAIL_BYTES_MAX = 32 << 20;
+
+    private final Feed feed;
+    private final byte[] label;
+    private final int fileBytes;
+    private final Int2LongMap droppedThrough = new Int2LongOpenHashMap();
+    private final HistoryFiles files;
+    private Tail tail = new Tail(0);
+
+    /** Empty unless it is being written. Its records are older than the tail's. */
+    private Tail flushing = new Tail(0);
+
+    /** The label begins each chunk, and the summary of each attachment. */
+    public History(HistoryContext context, Feed feed, byte[] label) {
+        this.feed = feed;
+        this.label = label;
+        fileBytes = context.retentionOf(feed).fileBytes();
+        files = new HistoryFiles(context, feed, label, droppedThrough);
     }
 
+    /** The content is copied. A tenant's records must come in order of position. */
     public void append(HistoryRecord record) {
-        Block last = blocks.peekLast();
-        if (last == null || !last.hasRoomFor(record)) {
-            dropOldBlocks();
-            if (last != null) {
-                last.moveToDisk();
-            }
-            last = new Block(scratch, last == null);
-            blocks.add(last);
+        if (tail.bytes() + record.content().remaining() > fileBytes) {
+            flush();
         }
-        last.add(record);
-        lastPositions.put(record.tenant(), record.lastPosition());
-        weight += record.weight();
+        tail.add(record);
+    }
+
+    public boolean waitsForDisk() {
+        return tail.bytes() > TAIL_BYTES_USUAL_MAX && flushing.bytes() > 0 && !files.isFailing();
     }
 
     /** Stops serving what the tenant has up to this position. */
     public void dropThrough(int tenant, long position) {
-        droppedThrough.put(tenant, Math.max(position, droppedThrough.get(tenant)));
+        droppedThrough.mergeLong(tenant, position, Math::max);
     }
 
-    /** Where the tenant's newest record ends, or 0. */
-    public long lastPosition(int tenant) {
-        return Math.max(lastPositions.get(tenant), droppedThrough.get(tenant));
+    /** Everything after this position is still here. */
+    public long droppedThrough(int tenant) {
+        return droppedThrough.get(tenant);
     }
 
-    /** Whether everything after this position is still here. */
-    public boolean keeps(int tenant, long after) {
-        return after >= droppedThrough.get(tenant);
+    /** Drops the tenant's records up to the position, and says whether their bytes are gone too. Ask until they are. */
+    public boolean purge(int tenant, long position) {
+        dropThrough(tenant, position);
+        boolean isInMemory = hasAnyThrough(flushing, tenant, position);
+        if (hasAnyThrough(tail, tenant, position)) {
+            isInMemory = true;
+            flush();
+        }
+        return files.purge(tenant, position) && !isInMemory;
     }
 
-    /**
-     * Writes the tenant's records that end in {@code (after, through]}, oldest first, until they weigh enough or
-     * fill a page. The first weighs nothing, since most of it may come before {@code after}.
-     */
-    public void page(int tenant, long after, long through, long weightWanted, ByteWriter out) {
-        long weightLeft = weightWanted;
-        boolean first = true;
-        int blocksLeft = PAGE_BLOCKS_MAX;
-        for (Block block : blocks) {
-            if (block.lastPositions().get(tenant) <= after) {
-                continue;
+    /** Each tenant that has or had records, with where one of them ends. The highest is where its newest does. */
+    public void forEachEnd(IntLongBiConsumer taker) {
+        droppedThrough.int2LongEntrySet().forEach(each -> taker.accept(each.getIntKey(), each.getLongValue()));
+        for (HistoryFile file : files.all()) {
+            Extents extents = file.extents();
+            for (int i = 0; i < extents.count(); i++) {
+                taker.accept(extents.tenant(i), extents.lastPosition(i));
             }
-            for (ByteReader in = block.read(); in.hasMore(); ) {
-                var record = HistoryRecord.read(in);
-                if (record.tenant() != tenant || record.lastPosition() <= after) {
-                    continue;
-                }
-                if (record.lastPosition() > through) {
-                    return;
-                }
-                record.writeTo(out);
-                weightLeft -= first ? 0 : record.weight();
-                first = false;
-                if (weightLeft <= 0 || out.size() >= PAGE_BYTES_WANTED) {
-                    return;
-                }
-            }
-            if (--blocksLeft == 0) {
-                return;
-            }
+        }
+        for (Tail records : List.of(flushing, tail)) {
+            records.byTenant().forEachRemaining(record -> taker.accept(record.tenant(), record.lastPosition()));
         }
     }
 
-    /** Each chunk is what was dropped (in the first chunk only), then records. */
-    public Snapshot snapshot() {
-        openSnapshots++;
-        var dropped = new ByteWriter()
-                .list(
-                        droppedThrough.int2LongEntrySet(),
-                        (entry, out) -> out.varint(entry.getIntKey()).varint(entry.getLongValue()));
-        Iterator<Block> remaining = List.copyOf(blocks).iterator();
-        int lastBlockBytes = blocks.isEmpty() ? 0 : blocks.getLast().read().remaining();
-        return new Snapshot() {
-            private ByteWriter header = dropped;
-
-            @Override
-            public byte @Nullable [] next() {
-                if (!remaining.hasNext()) {
-                    return null;
-                }
-                ByteReader records = remaining.next().read();
-                int length = remaining.hasNext() ? records.remaining() : lastBlockBytes;
-                byte[] chunk = header.raw(records.array(), 0, length).toBytes();
-                header = new ByteWriter().varint(0);
-                return chunk;
+    /** As of the call, though files are read later. It fails if they cannot be. */
+    public CompletableFuture<Page> page(int tenant, long after, long through, long weightWanted) {
+        var plan = new Page(tenant, after, through, weightWanted);
+        List<Frames> frames = framesFor(plan, tenant, through);
+        var inMemory = new Page(tenant, after, through, weightWanted);
+        if (plan.isCutShort()) {
+            inMemory.cutShort();
+        } else {
+            flushing.offer(tenant, inMemory::add);
+            tail.offer(tenant, inMemory::add);
+        }
+        if (frames.isEmpty()) {
+            return CompletableFuture.completedFuture(inMemory);
+        }
+        var read = new CompletableFuture<Page>();
+        files.read(frames, new Page(tenant, after, through, weightWanted), Page::add, inFiles -> {
+            if (inFiles == null) {
+                read.completeExceptionally(ServiceException.tryOtherNode());
+            } else {
+                read.complete(inFiles.followedBy(inMemory));
             }
-
-            @Override
-            public void close() {
-                openSnapshots--;
-            }
-        };
+        });
+        return read;
     }
 
+    public List<Attachment> attachments() {
+        return files.all().stream().map(HistoryFile::attachment).toList();
+    }
+
+    /** What {@link #attachments} lack. A chunk is the label, what has been dropped, and records. */
+    public ByteWriter chunk() {
+        var out = new ByteWriter(flushing.bytes() + tail.bytes()).raw(label);
+        out.list(
+                droppedThrough.int2LongEntrySet(),
+                (entry, to) -> to.varint(entry.getIntKey()).varint(entry.getLongValue()));
+        for (ByteReader records : List.of(flushing.reader(), tail.reader())) {
+            out.raw(records.array(), 0, records.remaining());
+        }
+        return out;
+    }
+
+    /** Takes what follows the label. */
     public void restore(ByteReader chunk) {
         for (int tenants = chunk.count(); tenants > 0; tenants--) {
-            droppedThrough.put(chunk.smallVarint(), chunk.varint());
+            dropThrough(chunk.smallVarint(), chunk.varint());
         }
         while (chunk.hasMore()) {
             append(HistoryRecord.read(chunk));
         }
     }
 
-    public void close() {
-        blocks.forEach(Block::free);
-        blocks.clear();
+    /** Takes what follows the summary's label. */
+    public void attach(Attachment attachment, ByteReader summary) {
+        files.attach(new HistoryFile(attachment, Extents.read(summary)));
     }
 
-    private void dropOldBlocks() {
-        while (openSnapshots == 0
-                && blocks.size() > 1
-                && weight - blocks.getFirst().weight() >= weightKept) {
-            Block oldest = blocks.removeFirst();
-            weight -= oldest.weight();
-            oldest.lastPositions()
-                    .int2LongEntrySet()
-                    .forEach(last -> dropThrough(last.getIntKey(), last.getLongValue()));
-            oldest.free();
+    public void close() {
+        files.close();
+    }
+
+    private List<Frames> framesFor(Page plan, int tenant, long through) {
+        List<Frames> wanted = new ArrayList<>();
+        int count = 0;
+        for (HistoryFile file : files.all()) {
+            if (count >= PAGE_FRAMES_MAX) {
+                plan.cutShort();
+            }
+            if (plan.isCutShort()) {
+                break;
+            }
+            Extents extents = file.extents();
+            Frames frames = file.framesOf(
+                    tenant,
+                    i -> extents.firstPosition(i) <= through
+                            && plan.reserve(extents.lastPosition(i), extents.weight(i), extents.bytes(i)));
+            if (!frames.offsets().isEmpty()) {
+                wanted.add(frames);
+                count += frames.offsets().size();
+            }
         }
+        return wanted;
+    }
+
+    private boolean hasAnyThrough(Tail records, int tenant, long position) {
+        var found = new boolean[1];
+        records.offer(tenant, oldest -> {
+            found[0] = feed.firstPosition(oldest) <= position;
+            return false;
+        });
+        return found[0];
+    }
+
+    /** While one file is being written the tail just grows, so a slow disk gets fewer and larger files. */
+    private void flush() {
+        if (flushing.bytes() == 0 && tail.bytes() > 0) {
+            Tail spare = flushing;
+            flushing = tail;
+            tail = spare;
+            writeFlushing();
+        } else if (tail.bytes() > TAIL_BYTES_MAX && files.isFailing()) {
+            tail.byTenant().forEachRemaining(record -> dropThrough(record.tenant(), record.lastPosition()));
+            tail.clear();
+        }
+    }
+
+    private void writeFlushing() {
+        files.add(flushing, written -> {
+            if (!written) {
+                writeFlushing();
+                return;
+            }
+            flushing = flushing.capacity() > 2 * fileBytes ? new Tail(fileBytes) : flushing;
+            flushing.clear();
+            if (tail.bytes() > fileBytes) {
+                flush();
+            }
+        });
     }
 }

@@ -1,12 +1,10 @@
 package io.idgraph.cluster.history;
 
 import io.idgraph.graph.event.Event;
-import io.idgraph.graph.event.EventBatch;
-import io.idgraph.graph.event.EventCursor;
+import io.idgraph.graph.event.Origin;
+import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.policy.Policy;
-import io.idgraph.wire.ByteReader;
-import io.idgraph.wire.ByteWriter;
-import java.util.ArrayList;
+import io.idgraph.graph.result.Effects;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -14,42 +12,27 @@ import org.jspecify.annotations.Nullable;
 public sealed interface LogEntry {
     long position();
 
-    /** The content of a {@link HistoryRecord} in the log. */
-    static ByteWriter encode(EventBatch batch) {
-        var content = new ByteWriter(batch.byteSize() + 16).bool(false);
-        batch.writeTo(content);
-        return content;
-    }
+    /** Null if an earlier release saved the entry. */
+    @Nullable
+    Origin origin();
 
-    static ByteWriter encode(Policy policy, boolean isUpgrade) {
-        var content = new ByteWriter().bool(true);
-        policy.writeTo(content);
-        return content.bool(isUpgrade);
-    }
-
-    /** Null if the record is of a policy. */
-    static @Nullable EventBatch eventsOf(HistoryRecord record) {
-        ByteReader in = record.content().fork();
-        return in.bool() ? null : EventBatch.of(in);
-    }
-
-    static List<LogEntry> decode(HistoryRecord record) {
-        ByteReader in = record.content();
-        if (in.bool()) {
-            return List.of(new OfPolicy(record.lastPosition(), Policy.read(in), in.hasMore() && in.bool()));
+    /** A saved event, normalised, with what it did to its pairs. */
+    record OfEvent(long position, Event event, @Nullable Origin origin, List<Effects.Noted> notes) implements LogEntry {
+        /** The pairs that it newly linked, or newly held. */
+        public List<List<Identifier>> pairs(Effects.Note note) {
+            return notes.stream()
+                    .filter(noted -> noted.note() == note)
+                    .map(noted -> List.of(
+                            event.identifiers().get(noted.first()),
+                            event.identifiers().get(noted.second())))
+                    .toList();
         }
-        var batch = EventBatch.of(in);
-        List<LogEntry> entries = new ArrayList<>(batch.count());
-        long position = record.lastPosition() - batch.count();
-        for (EventCursor cursor = batch.cursor(); cursor.next(); ) {
-            entries.add(new OfEvent(++position, cursor.event()));
-        }
-        return entries;
     }
-
-    /** A saved event, normalised. */
-    record OfEvent(long position, Event event) implements LogEntry {}
 
     /** The whole policy after a change. The upgrade's is where the current rules begin. */
-    record OfPolicy(long position, Policy policy, boolean isUpgrade) implements LogEntry {}
+    record OfPolicy(
+            long position,
+            Policy policy,
+            boolean isUpgrade,
+            @Nullable Origin origin) implements LogEntry {}
 }

@@ -1,5 +1,6 @@
 package io.idgraph.cluster.home;
 
+import io.idgraph.cluster.epoch.LaneCalls;
 import io.idgraph.cluster.request.Receipts;
 import io.idgraph.cluster.request.RequestId;
 import io.idgraph.cluster.request.RequestPart;
@@ -10,6 +11,7 @@ import io.idgraph.cluster.shard.TenantReplica;
 import io.idgraph.cluster.state.Address;
 import io.idgraph.cluster.state.TenantRef;
 import io.idgraph.graph.event.EventBatch;
+import io.idgraph.graph.event.Origin;
 import io.idgraph.graph.policy.PolicyChange;
 import io.idgraph.graph.result.Outcomes;
 import io.idgraph.rpc.Calls;
@@ -44,17 +46,25 @@ public final class HomeWrites {
         var id = RequestId.read(in);
         String spelling = in.string();
         var batch = EventBatch.of(in);
+        boolean mayLinger = in.bool();
         return home(shard, address.tenant())
-                .thenCompose(tenant -> writeUnsaved(shard, tenant, id, batch, spelling, fromPeer))
-                .thenApply(outcomes -> new ByteWriter().add(outcomes::writeTo));
+                .thenCompose(tenant -> writeUnsaved(shard, tenant, id, batch, spelling, fromPeer, mayLinger))
+                .thenApply(outcomes -> LaneCalls.reply(outcomes, sequencers.lanesOf(shard.id(), address.tenant())));
     }
 
     /** An earlier copy may have saved some or all of the events. If one is still on its way, the log voids the later. */
     private CompletableFuture<Outcomes> writeUnsaved(
-            Shard shard, TenantReplica tenant, RequestId id, EventBatch batch, String spelling, boolean fromPeer) {
+            Shard shard,
+            TenantReplica tenant,
+            RequestId id,
+            EventBatch batch,
+            String spelling,
+            boolean fromPeer,
+            boolean mayLinger) {
         Receipts receipts = tenant.ownership().require().receipts();
         int saved = receipts.savedEvents(id);
         if (saved == 0) {
+            sequencers.of(shard, tenant).requireNotInLanes(id);
             // Before the check, which costs too much to spend on a batch that will be refused.
             sequencers.of(shard, tenant).requireRoomFor(batch);
         }
@@ -64,7 +74,7 @@ public final class HomeWrites {
         }
         var request = new RequestPart(id, 0, batch.count());
         if (saved == 0) {
-            return sequencers.of(shard, tenant).write(batch, request, spelling);
+            return sequencers.of(shard, tenant).write(batch, request, spelling, mayLinger);
         }
         Outcomes earlier = receipts.outcomes(id);
         if (earlier == null) {
@@ -75,7 +85,7 @@ public final class HomeWrites {
         }
         return sequencers
                 .of(shard, tenant)
-                .write(batch.slice(saved, batch.count()), request.slice(saved, batch.count()), spelling)
+                .write(batch.slice(saved, batch.count()), request.slice(saved, batch.count()), spelling, false)
                 .thenApply(rest -> Outcomes.concat(List.of(earlier, rest)));
     }
 
@@ -86,7 +96,11 @@ public final class HomeWrites {
         var ref = new TenantRef(address.tenant(), in.i64());
         boolean mayCreate = in.bool();
         var id = RequestId.read(in);
-        var body = new ByteWriter().add(PolicyChange.read(in)::writeTo).varint(in.varint());
+        var body = new ByteWriter()
+                .add(PolicyChange.read(in)::writeTo)
+                .varint(in.varint())
+                .varint(in.varint());
+        Origin.read(in).writeTo(body);
         var command = Command.of(Command.Kind.POLICY, ref, body).carrying(List.of(new RequestPart(id, 0, 1)));
         CompletableFuture<?> saved = mayCreate && withHomeHere(shard, ref.id()) == null
                 ? shard.propose(command)

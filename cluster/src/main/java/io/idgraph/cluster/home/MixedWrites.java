@@ -45,6 +45,7 @@ public final class MixedWrites {
         Shard shard = shards.leader(in.smallVarint());
         var offered = MixedBatch.read(in);
         List<String> spellings = in.list(ByteReader::string);
+        boolean mayLinger = in.bool();
         if (spellings.size() != offered.parts().size()) {
             throw new MalformedException("a part lacks its spelling");
         }
@@ -66,7 +67,7 @@ public final class MixedWrites {
             }
             parts.add(taken != null ? part : new MixedBatch.Part(part.tenant(), null));
         }
-        return Futures.attempt(() -> shard.propose(new MixedBatch(offered.id(), parts)))
+        return Futures.attempt(() -> shard.propose(new MixedBatch(offered.id(), parts), mayLinger))
                 .whenCompleteAsync(
                         (_, thrown) -> admitted.forEach(part -> {
                             budget.charge(-part.bytes, -part.weight);

@@ -5,6 +5,7 @@ import io.idgraph.cluster.admission.WriteQueue;
 import io.idgraph.cluster.epoch.EpochSender;
 import io.idgraph.cluster.epoch.Epochs;
 import io.idgraph.cluster.epoch.LeaderContext;
+import io.idgraph.cluster.request.RequestId;
 import io.idgraph.cluster.request.RequestPart;
 import io.idgraph.cluster.shard.Command;
 import io.idgraph.cluster.shard.Shard;
@@ -16,13 +17,16 @@ import io.idgraph.cluster.state.Address;
 import io.idgraph.cluster.state.HomeReplica;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.graph.event.EventBatch;
+import io.idgraph.graph.event.Op;
 import io.idgraph.graph.placement.RangeMove;
 import io.idgraph.graph.placement.ScatterGather;
 import io.idgraph.graph.policy.Edition;
 import io.idgraph.graph.policy.PolicyChange;
 import io.idgraph.graph.query.ReadPlanner;
 import io.idgraph.graph.result.Outcomes;
+import io.idgraph.graph.state.Tidying;
 import io.idgraph.platform.InternalErrors;
+import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.Futures;
 import io.idgraph.rpc.ServiceException;
 import io.idgraph.wire.ByteWriter;
@@ -45,8 +49,13 @@ public final class Sequencer {
     private static final long RETRY_MILLIS = 50;
     private static final int CALM_BYTES_MAX = 2 << 10;
     private static final int EAGER_TICKS = 10;
+    /** Erasures free more than they take, unless they name nobody who exists. */
+    private static final long ERASURES_RESERVE_BYTES = 16 << 20;
+
     private static final long REST_PER_PAUSE = 2;
     private static final long REST_MILLIS_MAX = 1_000;
+    /** Lanes run near the home's limit, and so take long to catch up. */
+    private static final long LANES_REST_TIMES = 4;
 
     private final LeaderContext context;
     private final Shard shard;
@@ -57,6 +66,7 @@ public final class Sequencer {
     private final Epochs epochs;
     private final Handover handover;
     private final Repairer repairer;
+    private final Sweeper sweeper;
     private final GiantThreshold giantThreshold;
     private final ExclusiveTasks exclusiveTasks = new ExclusiveTasks();
 
@@ -67,7 +77,8 @@ public final class Sequencer {
     private boolean writesTurn;
     private boolean relocationDue;
     private long lastWritesAt;
-    private long movesRestUntil;
+    private long restUntil;
+    private long positionAtLastPause;
     private int bytesInFlight;
     private int bytesSinceTick;
     private int eagerTicks;
@@ -75,15 +86,21 @@ public final class Sequencer {
     /** The tenant's spelling while it is whole and nothing waits, so that a batch may go straight to the log. */
     private @Nullable String openForSpelling;
 
-    Sequencer(LeaderContext context, Shard shard, TenantReplica tenant, WriteQueue.NodeBudget budget) {
+    Sequencer(
+            LeaderContext context,
+            Shard shard,
+            TenantReplica tenant,
+            WriteQueue.NodeBudget budget,
+            SweepPace sweepPace) {
         this.context = context;
         this.shard = shard;
         this.tenant = tenant;
         turns = task -> context.loop().execute(() -> supervise(task));
         queue = new WriteQueue(context.loop(), budget);
-        sender = new EpochSender(context, shard.id(), tenant.ref());
+        sender = new EpochSender(context, shard.id(), tenant);
         epochs = new Epochs(context, shard, tenant, queue, sender, turns, this::epochsProgressed);
-        repairer = new Repairer(context.loop(), tenant.ref(), this, queue);
+        repairer = new Repairer(context.loop(), shard, tenant, this, queue);
+        sweeper = new Sweeper(context, tenant, this, sweepPace);
         giantThreshold = new GiantThreshold(context, tenant.ref(), this::commitExclusively);
         handover = new Handover(context, shard, tenant);
     }
@@ -98,6 +115,9 @@ public final class Sequencer {
         long room = Math.min(
                 context.capacity().room(shard.id(), tenant.ref().id(), batch.hasLinks()),
                 sender.rooms().least(tenant.ownership().require(), batch.hasLinks()));
+        if (room <= 0 && !batch.hasLinks() && batch.hasOnly(Op.ERASE)) {
+            room += ERASURES_RESERVE_BYTES;
+        }
         queue.requireRoomFor(batch, weight, room);
     }
 
@@ -122,13 +142,37 @@ public final class Sequencer {
         }
     }
 
-    CompletableFuture<Outcomes> write(EventBatch batch, RequestPart request, String spelling) {
+    CompletableFuture<Outcomes> write(EventBatch batch, RequestPart request, String spelling, boolean mayLinger) {
         var write = new Write(batch, request, spelling, context.loop().millis());
         requireRoomFor(batch, write.weight());
         queue.add(write);
+        epochs.noteWrite(mayLinger);
         eagerTicks = EAGER_TICKS;
         advance();
         return write.result();
+    }
+
+    /** Queues a sweep's events, for which there is always room. */
+    Write append(HomeReplica home, EventBatch events) {
+        Write write = Write.ofSystem(events, home.spelling(), context.loop());
+        queue.add(write);
+        advance();
+        return write;
+    }
+
+    CompletableFuture<?> tidy(Tidying tidying) {
+        CompletableFuture<?> result = exclusiveTasks.addChange(home -> {
+            if (home.isWhole()) {
+                return shard.propose(
+                                Command.of(Command.Kind.TIDY, tenant.ref(), new ByteWriter().add(tidying::writeTo)))
+                        .thenAccept(_ -> {});
+            }
+            return sender.owesNothing(home)
+                    ? epochs.tidy(home, tidying)
+                    : ServiceException.failed(Failure.OVERTAKEN, "a slice is behind");
+        });
+        advance();
+        return result;
     }
 
     /** Runs a read while nothing changes the tenant and every slice is up to date. */
@@ -152,6 +196,18 @@ public final class Sequencer {
                 : context.questions()
                         .forReader(new Address(shard.id(), tenant.ref().id()), point, false, context.deadline());
         return InquiryRunner.run(opener.apply(point.planner(tenant.keys())), asker);
+    }
+
+    /** The gateway then asks again, by when the receipts will know. */
+    void requireNotInLanes(RequestId id) {
+        if (epochs.isInLanes(id)) {
+            throw ServiceException.tryOtherNode();
+        }
+    }
+
+    /** Those that gateways should send to. */
+    List<Integer> lanes() {
+        return epochs.lanes();
     }
 
     public long deliveredEpoch() {
@@ -182,7 +238,17 @@ public final class Sequencer {
         HomeReplica home = tenant.ownership().active();
         if (home != null) {
             repairer.look(home);
+            // A new leader may still be running its log, and be at a policy that has since been changed.
+            if (caughtUp) {
+                sweeper.look(home);
+            }
             giantThreshold.look(home);
+            if (!home.isWhole()) {
+                epochs.reviewLanes(
+                        home,
+                        context.capacity().room(shard.id(), tenant.ref().id(), true) > 0
+                                && sender.rooms().least(home, true) > 0);
+            }
             TenantEntry wish = wish();
             relocationDue = wish != null
                     && (wish.wantedHome() != shard.id()
@@ -194,6 +260,7 @@ public final class Sequencer {
 
     void close() {
         closed = true;
+        sweeper.close();
         openForSpelling = null;
         epochs.dropDrafts();
         turnAway();
@@ -234,7 +301,7 @@ public final class Sequencer {
             step(this::upgrade);
             return;
         }
-        boolean choresDue = !exclusiveTasks.isEmpty() || repairer.isDue() || mayRelocate();
+        boolean choresDue = !exclusiveTasks.isEmpty() || mayRepair() || mayRelocate();
         if (writesTurn || !choresDue) {
             lastWritesAt = context.loop().millis();
             writesTurn = false;
@@ -293,6 +360,7 @@ public final class Sequencer {
             caughtUp = true;
             HomeReplica home = tenant.ownership().active();
             if (home != null) {
+                sweeper.withdrawIfOutdated(home);
                 Futures.detach(sender.deliver(home));
                 return CompletableFuture.completedFuture(null);
             }
@@ -308,9 +376,10 @@ public final class Sequencer {
     private CompletableFuture<?> doChores(HomeReplica home) {
         return sender.deliver(home)
                 .thenCompose(_ -> exclusiveTasks.runAll(home))
+                .whenComplete((_, _) -> sweeper.withdrawIfOutdated(home))
                 .thenCompose(_ -> mayRelocate() ? relocate(home) : CompletableFuture.completedFuture(null))
-                .thenCompose(_ -> repairer.isDue() && tenant.ownership().active() != null
-                        ? repairer.start(home)
+                .thenCompose(_ -> mayRepair() && tenant.ownership().active() != null
+                        ? repairer.start(home).thenRun(() -> restIfWritesWait(home))
                         : CompletableFuture.completedFuture(null));
     }
 
@@ -322,10 +391,10 @@ public final class Sequencer {
         TenantEntry wish = wish();
         RangeMove move = wish == null ? null : nextMove(home, wish);
         if (move != null) {
-            return epochs.move(home, move).thenRun(this::restIfWritesWait);
+            return epochs.move(home, move).thenRun(() -> restIfWritesWait(home));
         }
         if (wish != null && needsLookupTable(home, wish)) {
-            return epochs.fillLookupTable(home).thenRun(this::restIfWritesWait);
+            return epochs.fillLookupTable(home).thenRun(() -> restIfWritesWait(home));
         }
         relocationDue = false;
         return wish != null && wish.wantedHome() != shard.id()
@@ -342,14 +411,27 @@ public final class Sequencer {
     }
 
     private boolean mayRelocate() {
-        return relocationDue && context.loop().millis() >= movesRestUntil;
+        return relocationDue && !isResting();
     }
 
-    /** A move empties every stage of the epochs. If that has left many writes waiting, they get most of the time. */
-    private void restIfWritesWait() {
+    private boolean mayRepair() {
+        return repairer.isDue() && (lanes().isEmpty() || !isResting());
+    }
+
+    private boolean isResting() {
+        return context.loop().millis() < restUntil;
+    }
+
+    /** A pause empties every stage of the epochs. If that has left many writes waiting, they get most of the time. */
+    private void restIfWritesWait(HomeReplica home) {
         long now = context.loop().millis();
-        if (queue.bytes() > context.settings().busyEpochBytes()) {
-            movesRestUntil = now + Math.min(REST_MILLIS_MAX, REST_PER_PAUSE * (now - lastWritesAt));
+        // What waits at the lanes cannot be seen from here, but it has moved the position since the last pause.
+        boolean eventsFlow = home.rules().position() != positionAtLastPause;
+        positionAtLastPause = home.rules().position();
+        if (eventsFlow && !lanes().isEmpty()) {
+            restUntil = now + LANES_REST_TIMES * Math.min(REST_MILLIS_MAX / 2, REST_PER_PAUSE * (now - lastWritesAt));
+        } else if (queue.bytes() > context.settings().busyEpochBytes()) {
+            restUntil = now + Math.min(REST_MILLIS_MAX, REST_PER_PAUSE * (now - lastWritesAt));
         }
     }
 

@@ -32,10 +32,12 @@ public final class Sequencers {
     private final LeaderContext context;
     private final WriteQueue.NodeBudget budget = new WriteQueue.NodeBudget();
     private final SortedMap<Integer, Term> terms = new TreeMap<>();
+    private final SweepPace sweepPace;
     private int ticks;
 
     public Sequencers(LeaderContext context) {
         this.context = context;
+        sweepPace = new SweepPace(context.loop());
         context.loop().every(TICK_MILLIS, () -> {
             ticks++;
             List.copyOf(terms.values()).forEach(this::tick);
@@ -61,7 +63,7 @@ public final class Sequencers {
     public Sequencer of(Shard shard, TenantReplica tenant) {
         return termOf(shard)
                 .sequencers
-                .computeIfAbsent(tenant.ref().id(), _ -> new Sequencer(context, shard, tenant, budget));
+                .computeIfAbsent(tenant.ref().id(), _ -> new Sequencer(context, shard, tenant, budget, sweepPace));
     }
 
     /** By tenant. One that is new here may have none yet. */
@@ -69,7 +71,14 @@ public final class Sequencers {
         return termOf(shard).sequencers::get;
     }
 
-    WriteQueue.NodeBudget budget() {
+    /** The tenant's lanes, for the reply to a write. By then this node may no longer lead. */
+    List<Integer> lanesOf(int shard, int tenant) {
+        Term term = terms.get(shard);
+        Sequencer sequencer = term == null ? null : term.sequencers.get(tenant);
+        return sequencer == null ? List.of() : sequencer.lanes();
+    }
+
+    public WriteQueue.NodeBudget budget() {
         return budget;
     }
 
@@ -85,6 +94,10 @@ public final class Sequencers {
         long news = term.shard.activity() + context.directory().version();
         term.ticksWithoutNews = news == term.news ? term.ticksWithoutNews + 1 : 0;
         term.news = news;
+        if (term.droppedSeen != term.shard.droppedCount()) {
+            term.droppedSeen = term.shard.droppedCount();
+            IntList.of(term.sequencers.keySet().toIntArray()).forEach((int id) -> closeIfStopped(term, id));
+        }
         boolean isIdle = term.ticksWithoutNews > 2 * TICKS_PER_CALM_TICK && ticks % TICKS_PER_IDLE_TICK != 0;
         int[] ids = isIdle ? term.restless.toIntArray() : term.shard.tenantIds();
         term.restless.clear();
@@ -100,12 +113,18 @@ public final class Sequencers {
             }
             TenantReplica tenant = term.shard.tenant(id);
             if (tenant == null) {
-                // It has been set aside.
-                Optional.ofNullable(term.sequencers.remove(id)).ifPresent(Sequencer::close);
+                closeIfStopped(term, id);
             } else if (needsSequencer(term, tenant)) {
                 of(term.shard, tenant).tick();
                 askForPartitions(tenant);
             }
+        }
+    }
+
+    /** Once its tenant has been set aside or dropped. */
+    private static void closeIfStopped(Term term, int tenantId) {
+        if (term.shard.tenant(tenantId) == null) {
+            Optional.ofNullable(term.sequencers.remove(tenantId)).ifPresent(Sequencer::close);
         }
     }
 
@@ -127,7 +146,8 @@ public final class Sequencers {
         int partitions = home == null ? 1 : home.rules().policy().partitions();
         TenantEntry wish =
                 partitions > 1 ? context.directory().cachedTenant(tenant.ref().id()) : null;
-        if (wish != null) {
+        // A restored tenant takes writes before every node has heard that it has its name.
+        if (wish != null && !wish.isStandIn()) {
             Futures.detach(context.directory().ensureTenant(wish.name(), partitions, context.deadline()));
         }
     }
@@ -140,6 +160,7 @@ public final class Sequencers {
         final IntList restless = new IntArrayList();
 
         long news;
+        int droppedSeen;
         int ticksWithoutNews;
 
         Term(Shard shard) {

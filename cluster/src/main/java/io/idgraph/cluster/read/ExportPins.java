@@ -6,7 +6,9 @@ import io.idgraph.cluster.slice.SliceQuestions;
 import io.idgraph.cluster.state.Address;
 import io.idgraph.cluster.state.HomeReplica;
 import io.idgraph.graph.query.ProfileExport;
+import io.idgraph.graph.slice.Scan;
 import io.idgraph.graph.slice.Slice;
+import io.idgraph.graph.state.Home;
 import io.idgraph.platform.Loop;
 import io.idgraph.rpc.Calls;
 import io.idgraph.rpc.Failure;
@@ -23,8 +25,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongFunction;
+import java.util.function.LongSupplier;
 
-/** Holds slices' profiles as they were at one instant, for an export to pull page by page. */
+/** Holds slices as they were at one instant, for an export or a backup to pull page by page. */
 public final class ExportPins {
     private static final int PINS_PER_TENANT_MAX = 16;
     private static final long NODE_ASIDE_BYTES_MAX = 128 << 20;
@@ -37,6 +41,12 @@ public final class ExportPins {
     private final Calls calls;
     private final Map<Long, Pinned> pinned = new LinkedHashMap<>();
 
+    /** The ordinal travels between nodes. */
+    public enum Content {
+        PROFILES,
+        BACKUP
+    }
+
     public ExportPins(Loop loop, Calls calls, GroupCalls groups, SliceQuestions questions, ReadMeter meter) {
         this.loop = loop;
         this.groups = groups;
@@ -45,7 +55,8 @@ public final class ExportPins {
                 Method.PIN_EXPORT,
                 (_, in) -> questions
                         .sliceAtExactly(Address.read(in), in.varint())
-                        .thenApply(tenant -> pinSlice(tenant).writeTo(new ByteWriter())));
+                        .thenApply(tenant ->
+                                pinSlice(tenant, in.constant(Content.values())).writeTo(new ByteWriter())));
         calls.serve(Method.PULL_EXPORT, (_, in) -> {
             long id = in.i64();
             int page = in.smallVarint();
@@ -57,17 +68,19 @@ public final class ExportPins {
         });
     }
 
-    /** Pins all of a tenant. The caller must keep it from changing until this completes. */
-    public CompletableFuture<List<Pin>> pinAll(int homeShard, TenantReplica tenant, HomeReplica home, long deadline) {
+    /** Pins all of a tenant, the home first. The caller must keep it from changing until this completes. */
+    public CompletableFuture<List<Pin>> pinAll(
+            int homeShard, TenantReplica tenant, HomeReplica home, Content content, long deadline) {
         List<CompletableFuture<Pin>> pins = new ArrayList<>();
-        pins.add(CompletableFuture.completedFuture(pin(tenant, home.rules().giants())));
+        pins.add(CompletableFuture.completedFuture(pinHome(tenant, home.rules(), content)));
         for (int shard : home.view().placement().shards()) {
             var request = new Address(shard, tenant.ref().id())
                     .request()
-                    .varint(home.view().epochOf(shard));
+                    .varint(home.view().epochOf(shard))
+                    .constant(content);
             pins.add(
                     shard == homeShard
-                            ? Futures.attempt(() -> CompletableFuture.completedFuture(pinSlice(tenant)))
+                            ? Futures.attempt(() -> CompletableFuture.completedFuture(pinSlice(tenant, content)))
                             : groups.toLeader(shard, Method.PIN_EXPORT, request, deadline)
                                     .thenApply(Pin::read));
         }
@@ -81,18 +94,38 @@ public final class ExportPins {
                 .thenApply(_ -> pins.stream().map(CompletableFuture::join).toList());
     }
 
-    private Pin pinSlice(TenantReplica tenant) {
-        return pin(tenant, tenant.slice().records());
+    private Pin pinHome(TenantReplica tenant, Home home, Content content) {
+        return content == Content.PROFILES
+                ? pinProfiles(tenant, home.giants())
+                : pin(tenant, home.bytes(), _ -> new Pinned(tenant.ref().id(), BackupPages.ofHome(home), () -> 0));
     }
 
-    private Pin pin(TenantReplica tenant, Slice slice) {
+    /** What a backup's scan puts aside is in the node's pool, and counts there. */
+    private Pin pinSlice(TenantReplica tenant, Content content) {
+        Slice slice = tenant.slice().records();
+        return content == Content.PROFILES
+                ? pinProfiles(tenant, slice)
+                : pin(
+                        tenant,
+                        slice.bytesWithoutLookups(),
+                        _ -> new Pinned(tenant.ref().id(), slice.scanWithoutLookups(), () -> 0));
+    }
+
+    private Pin pinProfiles(TenantReplica tenant, Slice slice) {
         int tenantId = tenant.ref().id();
-        makeRoom(tenantId);
+        return pin(tenant, 0, id -> {
+            var profiles = new ProfileExport(slice, bytes -> mayPutAside(id, tenantId, bytes));
+            return new Pinned(tenantId, profiles, profiles::bytesAside);
+        });
+    }
+
+    private Pin pin(TenantReplica tenant, long aboutBytes, LongFunction<Pinned> open) {
+        makeRoom(tenant.ref().id());
         long id = loop.random().nextLong();
-        var added = new Pinned(tenantId, new ProfileExport(slice, bytes -> mayPutAside(id, tenantId, bytes)));
+        Pinned added = open.apply(id);
         pinned.put(id, added);
         keepAlive(id, added);
-        return new Pin(calls.localNode(), id);
+        return new Pin(calls.localNode(), id, aboutBytes);
     }
 
     /** A tenant's exports may hold no more than they leave free. */
@@ -103,7 +136,7 @@ public final class ExportPins {
         long claimed = 2 * bytes;
         for (var other : pinned.entrySet()) {
             int times = other.getKey() == id ? 0 : other.getValue().tenant == tenantId ? 2 : 1;
-            claimed += times * other.getValue().profiles.bytesAside();
+            claimed += times * other.getValue().bytesAside.getAsLong();
         }
         return claimed <= NODE_ASIDE_BYTES_MAX;
     }
@@ -131,7 +164,7 @@ public final class ExportPins {
         }
         if (page == source.pagesRead) {
             try {
-                source.lastPage = new ByteWriter().optional(source.profiles.next(), (bytes, out) -> out.blob(bytes));
+                source.lastPage = new ByteWriter().optional(source.pages.next(), (bytes, out) -> out.blob(bytes));
             } catch (IllegalStateException lost) {
                 release(id);
                 throw new ServiceException(Failure.GONE, String.valueOf(lost.getMessage()));
@@ -164,18 +197,18 @@ public final class ExportPins {
         Pinned source = pinned.remove(id);
         if (source != null) {
             source.expiry.cancel();
-            source.profiles.close();
+            source.pages.close();
         }
     }
 
-    /** Where to pull one part of an export from. */
-    public record Pin(String node, long id) {
+    /** Where to pull one part from. Only a backup's has a guess at its size. */
+    public record Pin(String node, long id, long aboutBytes) {
         public static Pin read(ByteReader in) {
-            return new Pin(in.string(), in.i64());
+            return new Pin(in.string(), in.i64(), in.varint());
         }
 
         public ByteWriter writeTo(ByteWriter out) {
-            return out.string(node).i64(id);
+            return out.string(node).i64(id).varint(aboutBytes);
         }
 
         /** If the call is lost, the pin expires. */
@@ -186,15 +219,17 @@ public final class ExportPins {
 
     private static final class Pinned {
         final int tenant;
-        final ProfileExport profiles;
+        final Scan pages;
+        final LongSupplier bytesAside;
         int pagesRead;
         long usedAtMillis;
         ByteWriter lastPage = new ByteWriter(0);
         Loop.Timer expiry = () -> {};
 
-        Pinned(int tenant, ProfileExport profiles) {
+        Pinned(int tenant, Scan pages, LongSupplier bytesAside) {
             this.tenant = tenant;
-            this.profiles = profiles;
+            this.pages = pages;
+            this.bytesAside = bytesAside;
         }
     }
 }

@@ -12,6 +12,7 @@ import io.idgraph.cluster.shard.TenantReplica;
 import io.idgraph.cluster.slice.InquiryRunner;
 import io.idgraph.cluster.slice.SliceQuestions;
 import io.idgraph.cluster.state.Address;
+import io.idgraph.cluster.state.FormerHome;
 import io.idgraph.cluster.state.HomeReplica;
 import io.idgraph.cluster.state.Publication;
 import io.idgraph.cluster.state.View;
@@ -20,7 +21,9 @@ import io.idgraph.graph.profile.ProfileIds;
 import io.idgraph.graph.query.ReadPlanner;
 import io.idgraph.graph.query.WholeResolution;
 import io.idgraph.graph.state.Home;
+import io.idgraph.graph.state.Leftovers;
 import io.idgraph.rpc.Calls;
+import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.Method;
 import io.idgraph.rpc.ServiceException;
 import io.idgraph.wire.ByteReader;
@@ -36,6 +39,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Serves the start of every read: picks the position it is for, and answers it outright for a whole tenant. */
 public final class HomeReads {
+
+    private static final long TIDYING_MILLIS_MAX = 4_000;
 
     private final LeaderContext context;
     private final Shards shards;
@@ -54,21 +59,31 @@ public final class HomeReads {
         calls.serve(Method.READ, (_, in) -> read(in));
         calls.serve(Method.VIEW, (_, in) -> view(in));
         calls.serve(Method.READ_EXCLUSIVELY, (_, in) -> readExclusively(Address.read(in), Query.read(in)));
-        calls.serve(Method.OPEN_EXPORT, (_, in) -> openExport(Address.read(in)));
+        calls.serve(
+                Method.OPEN_EXPORT, (_, in) -> openExport(Address.read(in), in.constant(ExportPins.Content.values())));
     }
 
     private CompletableFuture<ByteWriter> describe(ByteReader in) {
         var address = Address.read(in);
-        return whenReadable(address, in.zigzag(), (_, home) -> {
-            Home rules = home.rules();
-            var info = new TenantInfo(
-                    rules.policy(),
-                    rules.position(),
-                    rules.counts(),
-                    address.shard(),
-                    home.view().placement().shards());
-            return CompletableFuture.completedFuture(info.writeTo(new ByteWriter()));
-        });
+        return whenReadable(
+                address,
+                in.zigzag(),
+                (_, home) -> CompletableFuture.completedFuture(describe(address, home)
+                        .list(home.formerHomes(), FormerHome::writeTo)
+                        .add(home.laneEnds()::writeTo)));
+    }
+
+    private ByteWriter describe(Address address, HomeReplica home) {
+        Home rules = home.rules();
+        var info = new TenantInfo(
+                rules.policy(),
+                rules.position(),
+                rules.counts(),
+                address.shard(),
+                home.view().placement().shards(),
+                shards.replica(address.shard()).histories().boundsOf(address.tenant()),
+                home.erasures().purgedTo());
+        return info.writeTo(new ByteWriter());
     }
 
     /**
@@ -165,17 +180,34 @@ public final class HomeReads {
         });
     }
 
-    private CompletableFuture<ByteWriter> openExport(Address address) {
+    private CompletableFuture<ByteWriter> openExport(Address address, ExportPins.Content content) {
         return whenReadable(
                 address,
                 IdentityService.LATEST,
-                (tenant, _) -> sequencers
-                        .of(shards.leader(address.shard()), tenant)
-                        .readExclusively(home -> {
-                            var reply = new ByteWriter().varint(home.rules().position());
-                            return exports.pinAll(address.shard(), tenant, home, context.deadline())
-                                    .thenApply(pins -> reply.list(pins, ExportPins.Pin::writeTo));
-                        }));
+                (tenant, home) -> content == ExportPins.Content.BACKUP
+                        ? untilErasuresAreTidied(tenant, home).thenCompose(_ -> pin(address, tenant, content))
+                        : pin(address, tenant, content));
+    }
+
+    /** A backup copies the records themselves, and a held pair spells its erased end until it is tidied. */
+    private static CompletableFuture<Void> untilErasuresAreTidied(TenantReplica tenant, HomeReplica home) {
+        Leftovers leftovers = home.rules().leftovers();
+        long erasure = leftovers.lastErasure();
+        return tenant.until(() -> !leftovers.hasDeadPairsThrough(erasure), TIDYING_MILLIS_MAX)
+                .thenAccept(isTidy -> {
+                    if (!isTidy) {
+                        throw new ServiceException(
+                                Failure.UNAVAILABLE, "an erasure is still being tidied up after; try again");
+                    }
+                });
+    }
+
+    private CompletableFuture<ByteWriter> pin(Address address, TenantReplica tenant, ExportPins.Content content) {
+        return sequencers.of(shards.leader(address.shard()), tenant).readExclusively(home -> {
+            ByteWriter reply = describe(address, home);
+            return exports.pinAll(address.shard(), tenant, home, content, context.deadline())
+                    .thenApply(pins -> reply.list(pins, ExportPins.Pin::writeTo));
+        });
     }
 
     private CompletableFuture<ByteWriter> whenReadable(

@@ -1,5 +1,6 @@
 package io.idgraph.cluster.recovery;
 
+import io.idgraph.cluster.history.Feed;
 import io.idgraph.cluster.history.HistoryRecord;
 import io.idgraph.cluster.shard.Command;
 import io.idgraph.cluster.shard.Shard;
@@ -53,8 +54,10 @@ public record LogReplay(Shards shards) {
                 .thenCompose(reached -> {
                     List<CompletableFuture<?>> replayed = new ArrayList<>();
                     long after = reached;
-                    for (HistoryRecord record : records) {
-                        if (record.lastPosition() > after) {
+                    for (HistoryRecord sent : records) {
+                        // Each replica cuts a batch into records where it paused.
+                        HistoryRecord record = Feed.LOG.after(sent, after);
+                        if (record != null) {
                             var body = new ByteWriter().varint(after).add(record::writeTo);
                             replayed.add(shard.propose(Command.of(Command.Kind.REPLAY, standIn, body)));
                             after = record.lastPosition();

@@ -29,6 +29,11 @@ public final class Receipts {
         return ledger.result(id);
     }
 
+    /** Whether these requests are all open, with none of their events in the log. */
+    public boolean areUnsaved(List<RequestPart> parts) {
+        return parts.stream().map(RequestPart::id).allMatch(id -> id != null && savedEvents(id) == 0);
+    }
+
     /** Throws unless each part starts just where its request stands. */
     public void requireUnsaved(List<RequestPart> parts) {
         if (parts.isEmpty()) {
@@ -70,6 +75,10 @@ public final class Receipts {
 
     public void policyChangedAt(long position) {
         policyPosition = position;
+    }
+
+    public void keepResultsOffDisk() {
+        ledger.keepResultsOffDisk();
     }
 
     public void writeTo(ByteWriter out) {

@@ -59,7 +59,7 @@ public final class RequestLedger<R> {
             makeRoomFor(id.node());
         }
         lives.putLast(id.life(), life);
-        life.add(id, new Receipt(saved, recent.keep(result, writeResult)));
+        life.add(id, new Receipt(saved, recent.keep(result, writeResult), true));
     }
 
     /** Replicas do this at different points of their logs, so it changes nothing that they must agree on. */
@@ -67,7 +67,15 @@ public final class RequestLedger<R> {
         Life life = lives.get(id.life());
         if (life != null) {
             life.receipts.computeIfPresent(
-                    id.number(), (_, filed) -> new Receipt(filed.saved, recent.keep(result, writeResult)));
+                    id.number(),
+                    (_, filed) -> new Receipt(filed.saved, recent.keep(result, writeResult), filed.mayBeStored));
+        }
+    }
+
+    /** The results of the requests so far may spell erased values, in their held pairs. */
+    public void keepResultsOffDisk() {
+        for (Life life : lives.values()) {
+            life.receipts.replaceAll((_, receipt) -> new Receipt(receipt.saved, receipt.resultKey, false));
         }
     }
 
@@ -77,7 +85,7 @@ public final class RequestLedger<R> {
             out.i64(id).i32(life.node).varint(life.oldestOpen).varint(life.receipts.size());
             life.receipts.forEach((number, receipt) -> out.varint(number)
                     .varint(receipt.saved)
-                    .optional(recent.find(receipt.resultKey, readResult), writeResult));
+                    .optional(receipt.mayBeStored ? recent.find(receipt.resultKey, readResult) : null, writeResult));
         });
     }
 
@@ -89,7 +97,8 @@ public final class RequestLedger<R> {
             life.oldestOpen = in.varint();
             for (int left = in.count(); left > 0; left--) {
                 life.receipts.put(
-                        in.varint(), new Receipt(in.smallVarint(), recent.keep(in.optional(readResult), writeResult)));
+                        in.varint(),
+                        new Receipt(in.smallVarint(), recent.keep(in.optional(readResult), writeResult), true));
             }
         }
     }
@@ -110,7 +119,7 @@ public final class RequestLedger<R> {
         return life == null ? null : life.receipts.get(id.number());
     }
 
-    private record Receipt(int saved, long resultKey) {}
+    private record Receipt(int saved, long resultKey, boolean mayBeStored) {}
 
     /** The requests of one gateway between its start and its end. */
     private static final class Life {

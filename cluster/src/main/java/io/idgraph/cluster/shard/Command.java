@@ -89,7 +89,10 @@ public record Command(Kind kind, TenantRef tenant, byte[] requestBytes, byte[] a
     public enum Kind {
         /** An {@code EventBatch} of a tenant whose only slice is on its home. Gives its {@code Outcomes}. */
         EVENTS,
-        /** A {@code PolicyChange}, and the position its sender saw. Creates the tenant if it is new to the shard. */
+        /**
+         * A {@code PolicyChange}, the position its sender saw, one that a new tenant must begin past, and its
+         * {@code Origin}. Creates the tenant if it is new to the shard.
+         */
         POLICY,
         /** An {@link EpochHeader} and its plan. Gives the {@code Outcomes} of each batch. */
         EPOCH,
@@ -109,9 +112,21 @@ public record Command(Kind kind, TenantRef tenant, byte[] requestBytes, byte[] a
         LEAP,
         /** A cause, in words. The tenant takes no later command on this shard. It does not wait its turn. */
         SET_ASIDE,
-        /** Frees all that the shard has of a tenant that has been replaced. It does not wait its turn. */
+        /** Frees all that the shard has of a tenant that has ended. It does not wait its turn. */
         DROP,
         /** The position that it follows, and a {@code HistoryRecord} of another tenant's log. */
-        REPLAY
+        REPLAY,
+        /** A {@code Tidying} of a tenant whose only slice is on its home. */
+        TIDY,
+        /** A position through which history and files are purged, and an epoch through which the home keeps none. */
+        PURGE,
+        /** A position through which all the tenant's replicas have purged. */
+        PURGED,
+        /** A {@code SavedBatches.Entry} of a lane. */
+        LANE_SAVE,
+        /** An {@link EpochHeader}, the two numbers of an {@code Overlap}, and a {@code LaneEpoch}. */
+        LANE_EPOCH,
+        /** Makes a tenant of the home and the slices that a restore has sent: see {@code Restored}. */
+        RESTORED
     }
 }

@@ -2,21 +2,30 @@ package io.idgraph.cluster.shard;
 
 import io.idgraph.cluster.history.HistoryRecord;
 import io.idgraph.cluster.history.LogEntry;
+import io.idgraph.cluster.history.LogRecords;
+import io.idgraph.cluster.history.LogWriter;
 import io.idgraph.cluster.request.RequestPart;
 import io.idgraph.cluster.state.EpochHeader;
 import io.idgraph.cluster.state.HomeOwnership;
 import io.idgraph.cluster.state.HomeReplica;
 import io.idgraph.cluster.state.Leap;
+import io.idgraph.cluster.state.Restored;
+import io.idgraph.cluster.state.SavedBatches;
 import io.idgraph.cluster.state.SliceReplica;
 import io.idgraph.cluster.transfer.Chunk;
+import io.idgraph.graph.epoch.EpochPlan;
 import io.idgraph.graph.epoch.EpochRun;
 import io.idgraph.graph.event.EventBatch;
+import io.idgraph.graph.event.Origin;
 import io.idgraph.graph.policy.PolicyChange;
 import io.idgraph.graph.result.Decided;
 import io.idgraph.graph.result.Outcomes;
 import io.idgraph.graph.rules.Rules;
+import io.idgraph.graph.rules.Tidier;
 import io.idgraph.graph.state.Home;
 import io.idgraph.graph.state.RepairProgress;
+import io.idgraph.graph.state.Tidying;
+import io.idgraph.graph.table.Keys;
 import io.idgraph.graph.table.Memory;
 import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.ServiceException;
@@ -32,7 +41,7 @@ import org.jspecify.annotations.Nullable;
  * Gives each {@link Command} of one tenant its effect, the long ones in steps. A command that cannot apply throws a
  * {@link ServiceException} before changing anything, on every replica alike.
  */
-final class CommandRunner {
+final class CommandRunner implements LogWriter.Home {
     private static final int BYTES_PER_WORK_UNIT = 16;
 
     /** Reading a plan only copies it. Charged like a write set, every full epoch would be rested as an overrun. */
@@ -42,6 +51,7 @@ final class CommandRunner {
     private final SliceReplica slice;
     private final HomeOwnership ownership;
     private final Histories histories;
+    private final DiskPurges purges;
     private final Memory memory;
 
     private int nextEvent;
@@ -50,7 +60,14 @@ final class CommandRunner {
     private List<Outcomes> outcomes = new ArrayList<>();
     private long work;
 
-    CommandRunner(int tenant, SliceReplica slice, HomeOwnership ownership, Histories histories, Memory memory) {
+    CommandRunner(
+            int tenant,
+            SliceReplica slice,
+            HomeOwnership ownership,
+            Histories histories,
+            DiskPurges purges,
+            Memory memory) {
+        this.purges = purges;
         this.tenant = tenant;
         this.slice = slice;
         this.ownership = ownership;
@@ -105,15 +122,19 @@ final class CommandRunner {
 
     private void run(Command command, long budget, long freshAt) {
         if ((nextEvent != 0 && command.kind() != Command.Kind.EVENTS && command.kind() != Command.Kind.REPLAY)
-                || (epochRun != null && command.kind() != Command.Kind.EPOCH)) {
+                || (epochRun != null
+                        && command.kind() != Command.Kind.EPOCH
+                        && command.kind() != Command.Kind.LANE_EPOCH)) {
             throw new MalformedException("a checkpoint's half-run command is of another kind");
         }
         ByteReader body = command.body();
         switch (command.kind()) {
             case EVENTS -> stepEvents(EventBatch.of(body), budget);
-            case EPOCH -> stepEpoch(EpochHeader.read(body), body, budget, freshAt);
+            case EPOCH, LANE_EPOCH -> stepEpoch(command.kind(), body, budget, freshAt);
+            case LANE_SAVE -> slice.lane().add(SavedBatches.Entry.read(body));
             case POLICY -> changePolicy(PolicyChange.read(body), body);
             case WRITE_SET -> slice.receive(Chunk.read(body));
+            case TIDY -> work += Tidier.run(wholeHome().rules(), slice.records(), Tidying.read(body));
             case REPAIRS_DONE -> ownership.require().rules().repairsDone(RepairProgress.read(body));
             case MOVE_GIANT_LINE -> ownership.require().rules().giantLine().moveTo(body.smallVarint());
             case HAND_OVER -> ownership.handOver(EpochHeader.read(body), slice);
@@ -121,6 +142,9 @@ final class CommandRunner {
             case FORGET -> ownership.forget(body.smallVarint());
             case LEAP -> resumeAfterLoss(Leap.read(body));
             case REPLAY -> replay(body.varint(), HistoryRecord.read(body), budget);
+            case RESTORED -> finishRestore(Restored.read(body));
+            case PURGE -> purge(body.varint(), body.varint());
+            case PURGED -> ownership.require().erasures().purgedThrough(body.varint());
             case SET_ASIDE, DROP -> throw new MalformedException("a command that is never queued");
         }
     }
@@ -131,7 +155,26 @@ final class CommandRunner {
             return EventBatch.of(body);
         }
         body.varint();
-        return Objects.requireNonNull(LogEntry.eventsOf(HistoryRecord.read(body)));
+        return Objects.requireNonNull(LogRecords.eventsOf(HistoryRecord.read(body)));
+    }
+
+    private void purge(long position, long forgottenEpoch) {
+        slice.lane().forgetDraftsBefore(forgottenEpoch);
+        HomeReplica home = ownership.active();
+        if (home != null) {
+            home.recent().forgetThrough(forgottenEpoch);
+        }
+        purges.order(tenant, position);
+    }
+
+    @Override
+    public Keys keys() {
+        return ownership.require().rules().keys();
+    }
+
+    @Override
+    public void erased(long position, long receivedAt) {
+        ownership.require().erasures().add(position, receivedAt);
     }
 
     private void resumeAfterLoss(Leap leap) {
@@ -141,18 +184,34 @@ final class CommandRunner {
         }
     }
 
+    /** The entry takes the tenant past every position that clients may have seen, as soon as it has its name. */
+    private void finishRestore(Restored restored) {
+        if (ownership.finishRestore(restored)) {
+            HomeReplica home = ownership.require();
+            histories.beginAt(tenant, home.rules().position());
+            if (home.rules().leftovers().lastErasure() > 0) {
+                // The backup may have held pairs of an erased identifier that only a sweep will find.
+                home.erasures().add(home.rules().position(), restored.origin().receivedAt());
+            }
+            home.takePendingLeap();
+            home.rules()
+                    .replacePolicy(restored.policyChange().applyTo(home.rules().policy()));
+            policyChanged(home, false, restored.origin());
+        }
+    }
+
     private void replay(long after, HistoryRecord record, long budget) {
         HomeReplica home = ownership.requireOrCreate();
-        EventBatch events = LogEntry.eventsOf(record);
+        EventBatch events = LogRecords.eventsOf(record);
         if (isBetweenCommands()) {
             home.prepareReplay(after, record.lastPosition() - (events == null ? 1 : events.count()));
         }
         if (events != null) {
             stepEvents(events, budget);
-        } else if (LogEntry.decode(record).getFirst() instanceof LogEntry.OfPolicy entry) {
+        } else if (LogRecords.decode(record).getFirst() instanceof LogEntry.OfPolicy entry) {
             home.takePendingLeap();
             home.rules().replacePolicy(entry.policy());
-            policyChanged(home, entry.isUpgrade());
+            policyChanged(home, entry.isUpgrade(), entry.origin());
         }
     }
 
@@ -193,14 +252,22 @@ final class CommandRunner {
         if (nextEvent < batch.count()) {
             decideEvents(batch, budget);
         }
+        if (nextEvent > batch.count()) {
+            throw new MalformedException("a batch holds more events than it says");
+        }
         nextEvent %= batch.count();
     }
 
-    private void decideEvents(EventBatch batch, long budget) {
+    private HomeReplica wholeHome() {
         HomeReplica home = ownership.require();
         if (!home.isWhole()) {
             throw new ServiceException(Failure.OVERTAKEN, "the tenant has spread");
         }
+        return home;
+    }
+
+    private void decideEvents(EventBatch batch, long budget) {
+        HomeReplica home = wholeHome();
         home.takePendingLeap();
         Decided piece = Rules.decide(home.rules(), slice.records(), batch, nextEvent, null, budget);
         eventIsPaused = home.rules().isMidEvent();
@@ -209,16 +276,20 @@ final class CommandRunner {
         nextEvent += piece.eventCount();
     }
 
-    private void stepEpoch(EpochHeader header, ByteReader plan, long budget, long freshAt) {
+    private void stepEpoch(Command.Kind kind, ByteReader entry, long budget, long freshAt) {
+        var header = EpochHeader.read(entry);
         HomeReplica home = ownership.require();
         EpochRun run = epochRun;
         if (run == null) {
-            work += plan.remaining() / PLAN_BYTES_PER_WORK_UNIT;
-            run = new EpochRun(home.rules(), home.view().placement(), memory, home.beginEpoch(header, plan, freshAt));
+            work += entry.remaining() / PLAN_BYTES_PER_WORK_UNIT;
+            EpochPlan plan = kind == Command.Kind.EPOCH
+                    ? home.beginEpoch(header, entry, freshAt)
+                    : home.beginLaneEpoch(header, entry, freshAt);
+            run = new EpochRun(home.rules(), home.view().placement(), memory, plan);
             epochRun = run;
         }
         if (run.step(budget, this::record)) {
-            home.finishEpoch(header, run.placement(), run.writeSets(), slice);
+            home.finishEpoch(header, run, slice);
             run.close();
             epochRun = null;
         }
@@ -226,16 +297,19 @@ final class CommandRunner {
 
     private void record(EventBatch batch, int firstEvent, Decided piece) {
         if (piece.eventCount() > 0) {
-            histories.decided(tenant, batch, firstEvent, piece);
+            histories.decided(tenant, this, batch, firstEvent, piece);
             outcomes.add(piece.outcomes());
         }
         work += piece.work();
     }
 
-    private void changePolicy(PolicyChange change, ByteReader positionSeen) {
+    private void changePolicy(PolicyChange change, ByteReader positions) {
         HomeReplica home = ownership.requireOrCreate();
-        if (positionSeen.hasMore()) { // Version 1 has none.
-            home.receipts().requireNoPolicyAfter(positionSeen.varint());
+        if (positions.hasMore()) { // Version 1 has none.
+            home.receipts().requireNoPolicyAfter(positions.varint());
+        }
+        if (positions.hasMore()) { // Version 2 ends here.
+            home.beginPast(positions.varint());
         }
         Home rules = home.rules();
         String objection = rules.objectionTo(change);
@@ -244,13 +318,15 @@ final class CommandRunner {
         }
         home.takePendingLeap();
         rules.changePolicy(change);
-        policyChanged(home, change.upgradeAt() != null);
+        Long upgradeAt = change.upgradeAt();
+        Origin sender = positions.hasMore() ? Origin.read(positions) : null;
+        policyChanged(home, upgradeAt != null, upgradeAt != null ? Origin.system(upgradeAt) : sender);
     }
 
-    private void policyChanged(HomeReplica home, boolean isUpgrade) {
+    private void policyChanged(HomeReplica home, boolean isUpgrade, @Nullable Origin origin) {
         Home rules = home.rules();
         home.recent().interrupt();
         home.receipts().policyChangedAt(rules.position());
-        histories.policyChanged(tenant, rules.position(), rules.policy(), isUpgrade);
+        histories.policyChanged(tenant, new LogEntry.OfPolicy(rules.position(), rules.policy(), isUpgrade, origin));
     }
 }

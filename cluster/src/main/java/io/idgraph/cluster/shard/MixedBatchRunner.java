@@ -11,6 +11,8 @@ import io.idgraph.rpc.Futures;
 import io.idgraph.rpc.ServiceException;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -19,7 +21,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
-/** Hands the parts of each committed {@link MixedBatch} to their tenants, once, and gathers their results. */
+/** Hands the parts of committed {@link MixedBatch}es to their tenants, once, and gathers their results. */
 final class MixedBatchRunner {
     private static final int USUAL_RESULT_BYTES = 16;
 
@@ -32,32 +34,42 @@ final class MixedBatchRunner {
         this.tenants = tenants;
     }
 
-    /** A later copy changes nothing, and gets the results of the first. */
-    CompletableFuture<byte[]> accept(MixedBatch batch, long logFreshAt) {
-        RequestId id = batch.id();
-        if (ledger.saved(id) != 0) {
-            return resultsOfEarlierCopy(id);
+    /**
+     * Takes batches that follow each other in one entry, and adds the results of each to the list. A later copy changes
+     * nothing, and gets the results of the first.
+     */
+    void accept(List<MixedBatch> batches, long logFreshAt, List<CompletableFuture<?>> results) {
+        Int2ObjectMap<Joined> byTenant = new Int2ObjectLinkedOpenHashMap<>();
+        List<FirstCopy> firstCopies = new ArrayList<>(batches.size());
+        for (MixedBatch batch : batches) {
+            if (ledger.saved(batch.id()) != 0) {
+                results.add(resultsOfEarlierCopy(batch.id()));
+                continue;
+            }
+            ledger.file(batch.id(), 1, null);
+            var first = new FirstCopy(batch.id(), new ArrayList<>(batch.parts().size()), new CompletableFuture<>());
+            for (MixedBatch.Part part : batch.parts()) {
+                EventBatch events = part.events();
+                first.shares.add(
+                        events == null
+                                ? null
+                                : byTenant.computeIfAbsent(part.tenant(), Joined::new)
+                                        .add(events));
+            }
+            running.put(first.id, first.results);
+            results.add(first.results);
+            firstCopies.add(first);
         }
-        ledger.file(id, 1, null);
-        List<@Nullable CompletableFuture<List<Outcomes>>> parts =
-                new ArrayList<>(batch.parts().size());
-        for (MixedBatch.Part part : batch.parts()) {
-            EventBatch events = part.events();
-            TenantReplica tenant = events == null ? null : tenants.apply(part.tenant());
-            parts.add(
-                    events == null || tenant == null
-                            ? null
-                            : tenant.accept(Command.ofEvents(tenant.ref(), events), logFreshAt));
-        }
-        CompletableFuture<byte[]> results = Futures.allEnded(parts).thenApply(_ -> finish(id, parts));
-        if (!results.isDone()) {
-            running.put(id, results);
-        }
-        return results;
+        byTenant.values().forEach(joined -> joined.start(tenants.apply(joined.tenantId), logFreshAt));
+        firstCopies.forEach(this::finishOnceRun);
     }
 
     void writeTo(ByteWriter out) {
         ledger.writeTo(out);
+    }
+
+    void keepResultsOffDisk() {
+        ledger.keepResultsOffDisk();
     }
 
     void restore(ByteReader in) {
@@ -73,24 +85,64 @@ final class MixedBatchRunner {
                 id, ServiceException.failed(Failure.CONFLICT, "the events may be saved, but their results were lost"));
     }
 
-    private byte[] finish(RequestId id, List<@Nullable CompletableFuture<List<Outcomes>>> parts) {
-        var out = new ByteWriter(parts.size() * USUAL_RESULT_BYTES);
-        parts.forEach(part -> writeResult(part, out));
+    private void finishOnceRun(FirstCopy batch) {
+        List<@Nullable CompletableFuture<?>> runs = new ArrayList<>(batch.shares.size());
+        batch.shares.forEach(share -> runs.add(share == null ? null : share.of.outcomes));
+        Futures.forward(Futures.allEnded(runs).thenApply(_ -> finish(batch)), batch.results);
+    }
+
+    private byte[] finish(FirstCopy batch) {
+        var out = new ByteWriter(batch.shares.size() * USUAL_RESULT_BYTES);
+        batch.shares.forEach(share -> writeResult(share, out));
         byte[] bytes = out.toBytes();
-        running.remove(id);
-        ledger.addResult(id, bytes);
+        running.remove(batch.id);
+        ledger.addResult(batch.id, bytes);
         return bytes;
     }
 
-    private static void writeResult(@Nullable CompletableFuture<List<Outcomes>> part, ByteWriter out) {
-        if (part == null) {
+    private static void writeResult(@Nullable Share share, ByteWriter out) {
+        CompletableFuture<Outcomes> run = share == null ? null : share.of.outcomes;
+        if (share == null || run == null) {
             out.constant(MixedBatch.Fate.DECLINED);
-        } else if (!part.isCompletedExceptionally()) {
-            Outcomes.concat(part.resultNow()).writeTo(out.constant(MixedBatch.Fate.SAVED));
+        } else if (!run.isCompletedExceptionally()) {
+            run.resultNow().slice(share.from, share.to).writeTo(out.constant(MixedBatch.Fate.SAVED));
         } else {
-            Failure failure = ServiceException.of(part.exceptionNow()).failure();
+            Failure failure = ServiceException.of(run.exceptionNow()).failure();
             boolean wasVoid = failure == Failure.OVERTAKEN || failure == Failure.HOME_MOVED;
             out.constant(wasVoid ? MixedBatch.Fate.DECLINED : MixedBatch.Fate.IN_DOUBT);
+        }
+    }
+
+    /** A share is null for a part that the leader declined. */
+    private record FirstCopy(RequestId id, List<@Nullable Share> shares, CompletableFuture<byte[]> results) {}
+
+    private record Share(Joined of, int from, int to) {}
+
+    /** One tenant's parts as one batch, so that the rules wait for all their cache misses at once. */
+    private static final class Joined {
+        final int tenantId;
+        private final List<EventBatch> parts = new ArrayList<>();
+        private int count;
+
+        /** Stays null if the tenant is not on this shard. */
+        @Nullable
+        CompletableFuture<Outcomes> outcomes;
+
+        Joined(int tenantId) {
+            this.tenantId = tenantId;
+        }
+
+        Share add(EventBatch events) {
+            parts.add(events);
+            count += events.count();
+            return new Share(this, count - events.count(), count);
+        }
+
+        void start(@Nullable TenantReplica tenant, long logFreshAt) {
+            if (tenant != null) {
+                outcomes = tenant.accept(Command.ofEvents(tenant.ref(), EventBatch.concat(parts)), logFreshAt)
+                        .thenApply(Outcomes::concat);
+            }
         }
     }
 }

@@ -1,6 +1,8 @@
 package io.idgraph.cluster.shard;
 
 import io.idgraph.platform.Beat;
+import io.idgraph.platform.Linger;
+import io.idgraph.platform.Loop;
 import io.idgraph.replication.Group;
 import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.Futures;
@@ -20,26 +22,67 @@ final class Proposer {
     private static final int ENTRY_BYTES_WANTED = 1 << 20;
     private static final int COMMAND_BYTES_MAX = Group.ENTRY_BYTES_MAX - ENTRY_BYTES_WANTED;
 
+    private static final int LINGERING_BYTES_MAX = 256 << 10;
+
+    private final Loop loop;
     private final Beat beat;
+    private final Linger linger;
+    private final List<Proposal<?>> lingering = new ArrayList<>();
     private final Group group;
     private final Deque<Proposal<?>> waiting = new ArrayDeque<>();
     private int entriesInFlight;
     private boolean flushScheduled;
+    private long lingeringBytes;
+    private Loop.Timer turn = () -> {};
 
-    Proposer(Beat beat, Group group) {
+    Proposer(Loop loop, Beat beat, Group group) {
+        this.loop = loop;
+        linger = beat.newLinger();
         this.beat = beat;
         this.group = group;
     }
 
-    /** The result is what {@link Shard#apply} gives for the bytes written, which may be fewer than stated. */
-    <R> CompletableFuture<R> propose(int bytesMax, Consumer<ByteWriter> command) {
+    /**
+     * The result is what {@link Shard#apply} gives for the bytes written, which may be fewer than stated. A command that
+     * may not linger takes along those that do.
+     */
+    <R> CompletableFuture<R> propose(int bytesMax, Consumer<ByteWriter> command, boolean mayLinger) {
         if (bytesMax > COMMAND_BYTES_MAX) {
             return ServiceException.failed(Failure.TOO_LARGE, "the write is too large for one entry of the log");
         }
         var proposal = new Proposal<R>(bytesMax, command, new CompletableFuture<>());
-        waiting.add(proposal);
-        scheduleFlush();
+        if (mayLinger) {
+            addLingering(proposal);
+        } else {
+            endLinger();
+            waiting.add(proposal);
+            scheduleFlush();
+        }
         return proposal.result();
+    }
+
+    private void addLingering(Proposal<?> proposal) {
+        linger.countRequest();
+        lingering.add(proposal);
+        lingeringBytes += proposal.bytesMax();
+        long waitMillis = linger.millisUntilTurn();
+        if (waitMillis == 0 || lingeringBytes >= LINGERING_BYTES_MAX) {
+            endLinger();
+        } else if (lingering.size() == 1) {
+            turn = loop.schedule(waitMillis, this::endLinger);
+        }
+    }
+
+    private void endLinger() {
+        if (lingering.isEmpty()) {
+            return;
+        }
+        turn.cancel();
+        linger.tookTurn();
+        waiting.addAll(lingering);
+        lingering.clear();
+        lingeringBytes = 0;
+        scheduleFlush();
     }
 
     private void scheduleFlush() {

@@ -1,5 +1,6 @@
 package io.idgraph.cluster.shard;
 
+import io.idgraph.cluster.history.Feed;
 import io.idgraph.cluster.request.MixedBatch;
 import io.idgraph.cluster.state.HomeOwnership;
 import io.idgraph.cluster.state.Leap;
@@ -7,6 +8,7 @@ import io.idgraph.cluster.state.TenantRef;
 import io.idgraph.cluster.transfer.Fragments;
 import io.idgraph.cluster.transfer.Snapshots;
 import io.idgraph.graph.result.Outcomes;
+import io.idgraph.replication.Attachment;
 import io.idgraph.replication.Group;
 import io.idgraph.replication.StateMachine;
 import io.idgraph.replication.StateMachine.Snapshot;
@@ -29,11 +31,17 @@ import org.jspecify.annotations.Nullable;
 
 /** One replica of one shard: hands each committed command to its tenant, and checkpoints them all together. */
 public final class Shard implements StateMachine {
-    private static final int FORMAT_VERSION = 3;
+    /** Of a checkpoint, and so of the records in a backup. */
+    public static final int FORMAT_VERSION = 3;
+
     private static final Section[] SECTIONS = Section.values();
+    private static final Feed[] FEEDS = Feed.values();
 
     /** As in live traffic. A backfill's log takes about three times as long to replay, and a split's far longer. */
     private static final int LOG_BYTES_PER_WORK_UNIT = 36;
+
+    /** A snapshot keeps dropped tenants in memory, for a minute or more. Past this share of it, it begins again. */
+    private static final int DROPPED_ONE_IN_MAX = 8;
 
     private final int id;
     private final ShardContext context;
@@ -41,9 +49,10 @@ public final class Shard implements StateMachine {
     private final Histories histories;
     private final Int2ObjectMap<TenantReplica> tenants = new Int2ObjectLinkedOpenHashMap<>();
     private final SortedMap<Integer, TenantReplica> setAside = new TreeMap<>();
-    private final List<TenantReplica> droppedInSnapshot = new ArrayList<>();
+    private final DroppedTenants dropped = new DroppedTenants();
     private final Containment containment;
     private final MixedBatchRunner mixedBatches;
+    private final DiskPurges purges;
     private final Fragments.Joiner fragments = new Fragments.Joiner();
     private @Nullable Group group;
     private @Nullable Proposer proposer;
@@ -52,15 +61,21 @@ public final class Shard implements StateMachine {
     private long activity = 1;
     private long bytes;
     private long bytesAtActivity;
-    private int openSnapshots;
+    private long bytesDroppedSinceSnapshot;
 
     Shard(int id, ShardContext context, Map<Integer, FailedCommand> failedByTenant, Listener listener) {
         containment = new Containment(this::group, failedByTenant);
         this.id = id;
         this.context = context;
         this.listener = listener;
-        histories = new Histories(context);
+        histories = new Histories(
+                context.ofHistories(id, this::historyIsDamaged),
+                feed -> Section.HISTORY.label().constant(feed).toBytes());
         mixedBatches = new MixedBatchRunner(context.recentResults(), tenants::get);
+        purges = new DiskPurges(context.loop(), histories, tenants::get, () -> {
+            mixedBatches.keepResultsOffDisk();
+            return group().scrub();
+        });
     }
 
     public int id() {
@@ -93,6 +108,10 @@ public final class Shard implements StateMachine {
         return histories;
     }
 
+    public DiskPurges purges() {
+        return purges;
+    }
+
     public Collection<TenantReplica> tenants() {
         return tenants.values();
     }
@@ -100,6 +119,10 @@ public final class Shard implements StateMachine {
     /** A copy. */
     public int[] tenantIds() {
         return tenants.keySet().toIntArray();
+    }
+
+    public int droppedCount() {
+        return dropped.count();
     }
 
     public Collection<TenantReplica> tenantsSetAside() {
@@ -128,7 +151,8 @@ public final class Shard implements StateMachine {
         if (!command.concernsSetAside()) {
             requireNotSetAside(command.tenant().id());
         }
-        return Objects.requireNonNull(proposer).propose(command.byteSize(), command::writeTo);
+        context.beat().countWrites(1);
+        return Objects.requireNonNull(proposer).propose(command.byteSize(), command::writeTo, false);
     }
 
     /** Stops the tenant on this shard for good. The cause ends the sentence "it is set aside, since". */
@@ -138,10 +162,11 @@ public final class Shard implements StateMachine {
     }
 
     /** Completes once every part has run here, with a {@link MixedBatch.Fate} for each. */
-    public CompletableFuture<byte[]> propose(MixedBatch batch) {
+    public CompletableFuture<byte[]> propose(MixedBatch batch, boolean mayLinger) {
         GroupCalls.requireLeader(group);
+        context.beat().countWrites(mayLinger ? 0 : batch.parts().size());
         return Objects.requireNonNull(proposer)
-                .propose(1 + batch.byteSize(), out -> batch.writeTo(out.u8(Command.MIXED_BATCH)));
+                .propose(1 + batch.byteSize(), out -> batch.writeTo(out.u8(Command.MIXED_BATCH)), mayLinger);
     }
 
     /** Completes once this leader has run all that was committed for the tenant before the call. */
@@ -199,17 +224,15 @@ public final class Shard implements StateMachine {
         var in = new ByteReader(entry);
         in.requireVersion("an entry of a shard's log", Command.FORMAT_VERSION);
         while (in.hasMore()) {
-            if (in.skipIf(Command.MIXED_BATCH)) {
-                var batch = MixedBatch.read(in);
-                context.beat().countWrites(batch.parts().size());
-                results.add(mixedBatches.accept(batch, freshAt));
+            List<MixedBatch> row = new ArrayList<>();
+            while (in.hasMore() && in.skipIf(Command.MIXED_BATCH)) {
+                row.add(MixedBatch.read(in));
+            }
+            if (row.isEmpty()) {
+                results.add(accept(Command.read(in), freshAt));
+
             } else {
-                var command = Command.read(in);
-                context.beat().countWrites(1);
-                if (command.kind() == Command.Kind.DROP) {
-                    drop(command.tenant().id());
-                }
-                results.add(tenantFor(command.tenant()).accept(command, freshAt));
+                mixedBatches.accept(row, freshAt, results);
             }
         }
         return new Proposer.Accepted(results);
@@ -221,8 +244,13 @@ public final class Shard implements StateMachine {
     }
 
     @Override
+    public boolean waitsForDisk() {
+        return histories.waitsForDisk();
+    }
+
+    @Override
     public long replayBytes() {
-        return (histories.work() - workAtSnapshot) * LOG_BYTES_PER_WORK_UNIT;
+        return (histories.work() - workAtSnapshot) * LOG_BYTES_PER_WORK_UNIT + bytesDroppedSinceSnapshot;
     }
 
     @Override
@@ -232,23 +260,26 @@ public final class Shard implements StateMachine {
             return Snapshots.endless();
         }
         workAtSnapshot = histories.work();
-        openSnapshots++;
-        List<Snapshot> parts = new ArrayList<>();
+        bytesDroppedSinceSnapshot = 0;
+        dropped.snapshotOpened();
+        // First, so that the copies of their tails die young.
+        List<Snapshot> parts = new ArrayList<>(List.of(histories.snapshot()));
         for (TenantReplica tenant : tenants.values()) {
             parts.add(Snapshots.labelled(tenant.ref().writeTo(Section.TENANT.label()), tenant.snapshot()));
         }
         parts.add(Snapshots.of(Section.MIXED_RECEIPTS.label().add(mixedBatches::writeTo)));
+        parts.add(Snapshots.of(Section.PURGES.label().add(purges::writeTo)));
+        parts.add(Snapshots.of(Section.DROPPED.label().add(dropped::writeTo)));
         if (leap != null) {
             parts.add(Snapshots.of(Section.LEAP.label().add(leap::writeTo)));
         }
-        parts.add(Snapshots.labelled(Section.LOG.label(), histories.log().snapshot()));
-        parts.add(
-                Snapshots.labelled(Section.CHANGES.label(), histories.changes().snapshot()));
-        parts.add(Snapshots.onClose(() -> {
-            openSnapshots--;
-            freeDropped();
-        }));
-        return Snapshots.cut(Snapshots.concat(parts), context.settings().chunkBytes(), Section.FRAGMENT.label());
+
+        parts.add(Snapshots.onClose(dropped::snapshotClosed));
+        long droppedMax = bytes() / DROPPED_ONE_IN_MAX;
+        return Snapshots.whole(
+                histories.attachments(),
+                () -> bytesDroppedSinceSnapshot > droppedMax,
+                Snapshots.cut(Snapshots.concat(parts), context.settings().chunkBytes(), Section.FRAGMENT.label()));
     }
 
     /** The waiting commands may have been answered already, so they run first and keep their positions. */
@@ -267,11 +298,29 @@ public final class Shard implements StateMachine {
         in.requireVersion("a shard's checkpoint", FORMAT_VERSION);
         switch (in.constant(SECTIONS)) {
             case TENANT -> tenantFor(TenantRef.read(in)).restore(in);
-            case LOG -> histories.log().restore(in);
-            case CHANGES -> histories.changes().restore(in);
+            case PURGES -> purges.restore(in);
+            case HISTORY -> histories.of(in.constant(FEEDS)).restore(in);
+            case OLD_LOG -> histories.restoreFromEarlierRelease(Feed.LOG, in);
+            case OLD_CHANGES -> histories.restoreFromEarlierRelease(Feed.CHANGES, in);
             case MIXED_RECEIPTS -> mixedBatches.restore(in);
+            case DROPPED -> dropped.restore(in);
             case LEAP -> leap = Leap.read(in);
             case FRAGMENT -> restoreFragment(in.bool(), in.raw(in.remaining()));
+        }
+    }
+
+    @Override
+    public void attach(Attachment attachment, byte[] summary) {
+        var in = new ByteReader(summary);
+        in.requireVersion("a shard's history", FORMAT_VERSION);
+        in.constant(SECTIONS);
+        histories.of(in.constant(FEEDS)).attach(attachment, in);
+    }
+
+    /** If the checkpoint names the file, loading it finds the damage, and the replica fetches another. */
+    private void historyIsDamaged() {
+        if (group != null) {
+            group.reloadState();
         }
     }
 
@@ -285,7 +334,11 @@ public final class Shard implements StateMachine {
     @Override
     public void start(Group started) {
         group = started;
-        proposer = new Proposer(context.beat(), started);
+        histories.start();
+        purges.start();
+        // A restart may have cut these short, and a fetched checkpoint skips the entry that began them.
+        dropped.forEach(purges::purgeAll);
+        proposer = new Proposer(context.loop(), context.beat(), started);
         tenants.values().stream().filter(TenantReplica::hasWork).forEach(context.scheduler()::wake);
         listener.started(this);
     }
@@ -302,6 +355,7 @@ public final class Shard implements StateMachine {
         tenants.values().forEach(TenantReplica::close);
         tenants.clear();
         histories.close();
+        purges.close();
         group = null;
     }
 
@@ -321,26 +375,33 @@ public final class Shard implements StateMachine {
 
     /** A follower may be the only replica on which the tenant has failed. */
     private void requireNotSetAside(int tenantId) {
+        if (dropped.contains(tenantId)) {
+            throw HomeOwnership.unknownTenant();
+        }
         TenantReplica tenant = setAside.isEmpty() ? null : setAside.get(tenantId);
         if (tenant != null) {
             throw group().isLeader() ? tenant.setAsideFailure() : ServiceException.tryOtherNode();
         }
     }
 
-    /** An empty replica takes its place, and turns late commands away. */
-    private void drop(int tenantId) {
-        TenantReplica dropped = tenants.remove(tenantId);
-        if (dropped != null) {
-            dropped.stop();
-            droppedInSnapshot.add(dropped);
-            freeDropped();
+    private CompletableFuture<List<Outcomes>> accept(Command command, long freshAt) {
+        if (command.kind() == Command.Kind.DROP) {
+            drop(command.tenant().id());
+            return CompletableFuture.completedFuture(List.of());
         }
+        return dropped.contains(command.tenant().id())
+                ? CompletableFuture.failedFuture(HomeOwnership.unknownTenant())
+                : tenantFor(command.tenant()).accept(command, freshAt);
     }
 
-    private void freeDropped() {
-        if (openSnapshots == 0) {
-            droppedInSnapshot.forEach(TenantReplica::close);
-            droppedInSnapshot.clear();
+    private void drop(int tenantId) {
+        dropped.add(tenantId);
+        setAside.remove(tenantId);
+        TenantReplica tenant = tenants.remove(tenantId);
+        purges.purgeAll(tenantId);
+        if (tenant != null) {
+            bytesDroppedSinceSnapshot += tenant.bytes();
+            dropped.free(tenant);
         }
     }
 
@@ -360,12 +421,16 @@ public final class Shard implements StateMachine {
     /** The ordinal is stored. */
     private enum Section {
         TENANT,
-        LOG,
-        CHANGES,
+        /** This and the next are in versions 1 and 2 only. */
+        OLD_LOG,
+        OLD_CHANGES,
         /** Part of another chunk, such as a giant profile, that would not fit in a message. */
         FRAGMENT,
         LEAP,
-        MIXED_RECEIPTS;
+        MIXED_RECEIPTS,
+        DROPPED,
+        HISTORY,
+        PURGES;
 
         ByteWriter label() {
             return new ByteWriter().u8(FORMAT_VERSION).constant(this);

@@ -21,6 +21,7 @@ import io.idgraph.graph.profile.Profile;
  *     With 0 every entry is a pointer, which saves a write for each member when a profile changes, but costs most
  *     lookups a hop: choose that for tenants that are written far more than read. A tenant keeps the size that it was
  *     spread with. See journal/lookup-entries.md
+ * @param laneRepeatsPerSecond from this many repeated links a second, a spread tenant gets lanes
  */
 public record ShardSettings(
         long eventsKept,
@@ -31,7 +32,11 @@ public record ShardSettings(
         int localQuestionBytes,
         int busyEpochBytes,
         int lowGiantLine,
-        int copiedProfileSizeMax) {
+        int copiedProfileSizeMax,
+        int laneRepeatsPerSecond) {
+    /** About half of what a home can take by itself. */
+    private static final int LANE_REPEATS_PER_SECOND = 200_000;
+
     public ShardSettings {
         if (eventsKept < 1 || workPerTurn < 1 || epochEventsMax < 1 || chunkBytes < 1) {
             throw new IllegalArgumentException("every shard setting must be positive");
@@ -43,12 +48,21 @@ public record ShardSettings(
 
     public static ShardSettings defaults() {
         return new ShardSettings(
-                1_000_000, 1_000, 30_000, 2 << 20, Runtime.getRuntime().maxMemory() / 2, 16 << 10, 400 << 10, 64, 64);
+                1_000_000,
+                1_000,
+                30_000,
+                2 << 20,
+                Runtime.getRuntime().maxMemory() / 2,
+                16 << 10,
+                400 << 10,
+                64,
+                64,
+                LANE_REPEATS_PER_SECOND);
     }
 
     /** So small that a short test meets half-run batches, split requests and moves of many steps. */
     public static ShardSettings tiny() {
-        return new ShardSettings(1_000_000, 5, 12, 400, Long.MAX_VALUE, 24, 0, 1, 3);
+        return new ShardSettings(1_000_000, 5, 12, 400, Long.MAX_VALUE, 24, 0, 1, 3, LANE_REPEATS_PER_SECOND);
     }
 
     public ShardSettings withEventsKept(long events) {
@@ -61,7 +75,8 @@ public record ShardSettings(
                 localQuestionBytes,
                 busyEpochBytes,
                 lowGiantLine,
-                copiedProfileSizeMax);
+                copiedProfileSizeMax,
+                laneRepeatsPerSecond);
     }
 
     public ShardSettings withCopiedProfileSizeMax(int members) {
@@ -74,7 +89,8 @@ public record ShardSettings(
                 localQuestionBytes,
                 busyEpochBytes,
                 lowGiantLine,
-                members);
+                members,
+                laneRepeatsPerSecond);
     }
 
     public ShardSettings withLocalQuestionBytes(int bytes) {
@@ -87,6 +103,21 @@ public record ShardSettings(
                 bytes,
                 busyEpochBytes,
                 lowGiantLine,
-                copiedProfileSizeMax);
+                copiedProfileSizeMax,
+                laneRepeatsPerSecond);
+    }
+
+    public ShardSettings withLaneRepeatsPerSecond(int repeats) {
+        return new ShardSettings(
+                eventsKept,
+                workPerTurn,
+                epochEventsMax,
+                chunkBytes,
+                heapBytesMax,
+                localQuestionBytes,
+                busyEpochBytes,
+                lowGiantLine,
+                copiedProfileSizeMax,
+                repeats);
     }
 }

@@ -1,10 +1,13 @@
 package io.idgraph.cluster.shard;
 
+import io.idgraph.cluster.history.Feed;
+import io.idgraph.cluster.history.LogRecords;
 import io.idgraph.cluster.request.Receipts;
 import io.idgraph.cluster.shard.JobQueue.Job;
 import io.idgraph.cluster.state.HomeOwnership;
 import io.idgraph.cluster.state.HomeReplica;
 import io.idgraph.cluster.state.Leap;
+import io.idgraph.cluster.state.SavedBatches;
 import io.idgraph.cluster.state.SliceReplica;
 import io.idgraph.cluster.state.TenantRef;
 import io.idgraph.cluster.transfer.Snapshots;
@@ -41,8 +44,6 @@ public final class TenantReplica implements WorkScheduler.Worker {
     /** Events that take no more of the tables can still add a little to the heap. */
     private static final long UNCOUNTED_WORK_MAX = 500;
 
-    private static final String REPLACED = "a recovered tenant has replaced it";
-
     private final Shard shard;
     private final TenantRef ref;
     private final Keys keys;
@@ -73,11 +74,15 @@ public final class TenantReplica implements WorkScheduler.Worker {
 
         scheduler = context.scheduler();
         memory = context.memory();
-        slice = new SliceReplica(new Slice(keys, context.memory()));
+        slice = new SliceReplica(
+                context.loop(),
+                new Slice(keys, context.memory()),
+                new SavedBatches((repeats, last) ->
+                        shard.histories().of(Feed.REPEATS).append(LogRecords.of(ref.id(), repeats, last))));
         ownership = new HomeOwnership(() -> new HomeReplica(
                 shard.id(), new Home(keys, context.memory()), new Receipts(context.recentResults()), shard.leap()));
 
-        runner = new CommandRunner(ref.id(), slice, ownership, shard.histories(), context.memory());
+        runner = new CommandRunner(ref.id(), slice, ownership, shard.histories(), shard.purges(), context.memory());
         waiters = new Waiters(context.loop());
     }
 
@@ -104,10 +109,6 @@ public final class TenantReplica implements WorkScheduler.Worker {
 
     public boolean isSetAsideForGood() {
         return setAsideForGood;
-    }
-
-    public boolean isDropped() {
-        return REPLACED.equals(whySetAside);
     }
 
     public ServiceException setAsideFailure() {
@@ -168,11 +169,8 @@ public final class TenantReplica implements WorkScheduler.Worker {
     }
 
     CompletableFuture<List<Outcomes>> accept(Command command, long logFreshAt) {
-        if (command.kind() == Command.Kind.SET_ASIDE || command.kind() == Command.Kind.DROP) {
-            setAsideForGood(
-                    command.kind() == Command.Kind.DROP
-                            ? REPLACED
-                            : command.body().string());
+        if (command.kind() == Command.Kind.SET_ASIDE) {
+            setAsideForGood(command.body().string());
             return CompletableFuture.completedFuture(List.of());
         }
         if (setAsideForGood && !command.concernsSetAside()) {
@@ -215,13 +213,15 @@ public final class TenantReplica implements WorkScheduler.Worker {
         }
     }
 
-    /** Runs nothing more, but keeps its memory. */
-    void stop() {
-        park(new ServiceException(Failure.UNAVAILABLE, "the replica was replaced"));
+    /** Runs nothing more and answers nothing more, but keeps its memory. */
+    void stopForDrop() {
+        whySetAside = "it has ended";
+        waiters.closeForGood();
+        park(new ServiceException(Failure.UNAVAILABLE, "the tenant has been deleted or replaced"));
     }
 
     void close() {
-        stop();
+        park(new ServiceException(Failure.UNAVAILABLE, "the replica was replaced"));
         runner.close();
         ownership.close();
         slice.records().close();
@@ -252,6 +252,9 @@ public final class TenantReplica implements WorkScheduler.Worker {
                 Part.SLICE.label(Snapshots.of(slice.records().scan())),
                 Part.HOME.label(ownership.snapshotHome()),
                 Part.RUNNING.label(Snapshots.of(running))));
+        if (!slice.lane().isEmpty()) {
+            parts.add(Part.LANE.label(Snapshots.of(new ByteWriter().add(slice.lane()::writeTo))));
+        }
         if (setAsideForGood) {
             parts.add(Part.SET_ASIDE.label(Snapshots.of(new ByteWriter().string(Objects.requireNonNull(whySetAside)))));
         }
@@ -279,6 +282,7 @@ public final class TenantReplica implements WorkScheduler.Worker {
             case RUNNING -> runner.readProgress(in);
             case COMMAND -> jobs.add(Command.read(in), Long.MIN_VALUE);
             case SET_ASIDE -> setAsideForGood(in.string());
+            case LANE -> slice.lane().restore(in);
         }
     }
 
@@ -354,7 +358,8 @@ public final class TenantReplica implements WorkScheduler.Worker {
         HOME,
         RUNNING,
         COMMAND,
-        SET_ASIDE;
+        SET_ASIDE,
+        LANE;
 
         Snapshot label(Snapshot part) {
             return Snapshots.labelled(new ByteWriter(1).constant(this), part);

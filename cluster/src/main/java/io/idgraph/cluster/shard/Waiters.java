@@ -15,12 +15,17 @@ final class Waiters {
     private final Loop loop;
     private final Set<Waiter> waiting = new LinkedHashSet<>();
 
+    private boolean closedForGood;
+
     Waiters(Loop loop) {
         this.loop = loop;
     }
 
     /** Completes with whether the condition came true in time. */
     CompletableFuture<Boolean> until(BooleanSupplier condition, long timeoutMillis) {
+        if (closedForGood) {
+            return CompletableFuture.failedFuture(ServiceException.tryOtherNode());
+        }
         if (condition.getAsBoolean()) {
             return CompletableFuture.completedFuture(true);
         }
@@ -43,6 +48,12 @@ final class Waiters {
                 waiter.met().complete(true);
             }
         }
+    }
+
+    /** For a replica that is about to be emptied, and would then seem to show that it has no records. */
+    void closeForGood() {
+        closedForGood = true;
+        close();
     }
 
     void close() {

@@ -71,11 +71,7 @@ public final class WorkScheduler {
     }
 
     private long run(Worker worker) {
-        long began = loop.nanoTime();
         long work = worker.work(budget);
-        boolean tooLong = loop.nanoTime() - began > TURN_NANOS_MAX;
-        budget = Math.clamp(
-                tooLong ? budget / 2 : budget + budget / 8 + 1, Math.ceilDiv(workPerTurn, BUDGET_CUT_MAX), workPerTurn);
         arrived.workers.remove(worker);
         long restMillis = work / workPerTurn >= TURNS_IN_AN_OVERRUN ? chargeOverrun(worker, work) : 0;
         if (restMillis > 0) {
@@ -115,9 +111,16 @@ public final class WorkScheduler {
         }
 
         void takeTurn() {
+            long began = loop.nanoTime();
             long workLeft = budget;
             while (workLeft > 0 && !workers.isEmpty()) {
                 workLeft -= run(workers.removeFirst());
+            }
+            if (loop.nanoTime() - began > TURN_NANOS_MAX) {
+                budget = Math.max(budget / 2, Math.ceilDiv(workPerTurn, BUDGET_CUT_MAX));
+            } else if (workLeft <= 0) {
+                // Only a full turn shows that there is time for more. A neighbour's short one says nothing.
+                budget = Math.min(workPerTurn, budget + budget / 8 + 1);
             }
         }
 

@@ -48,6 +48,11 @@ public final class HomeOwnership {
         return moves.completedSerial();
     }
 
+    /** Only for looking at. */
+    public ChunkReceiver arrivals() {
+        return moves;
+    }
+
     public int successor() {
         return successor;
     }
@@ -136,6 +141,19 @@ public final class HomeOwnership {
         if (chunk.last()) {
             phase = Phase.ACTIVE;
         }
+    }
+
+    /** Puts in office the home that a restore has sent. False for a repeat. */
+    public boolean finishRestore(Restored restored) {
+        if (phase != Phase.ARRIVING) {
+            return false;
+        }
+        if (restored.homeEnd().serial() != moves.completedSerial() + 1 || !moves.admit(restored.homeEnd())) {
+            throw new ServiceException(Failure.INVALID, "the end of a restore does not fit the rest");
+        }
+        phase = Phase.ACTIVE;
+        require().finishRestore(restored);
+        return true;
     }
 
     public long bytes() {

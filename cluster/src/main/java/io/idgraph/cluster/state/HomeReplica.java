@@ -4,14 +4,21 @@ import io.idgraph.cluster.request.Receipts;
 import io.idgraph.cluster.transfer.Snapshots;
 import io.idgraph.graph.epoch.EpochDraft;
 import io.idgraph.graph.epoch.EpochPlan;
+import io.idgraph.graph.epoch.EpochRun;
+import io.idgraph.graph.epoch.LaneEpoch;
+import io.idgraph.graph.epoch.LaneShare;
+import io.idgraph.graph.epoch.LookupCopies;
+import io.idgraph.graph.epoch.WriteSetIndex;
 import io.idgraph.graph.placement.Placement;
 import io.idgraph.graph.state.Home;
+import io.idgraph.graph.state.LookupCoverage;
 import io.idgraph.replication.StateMachine.Snapshot;
 import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.ServiceException;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
@@ -26,7 +33,9 @@ public final class HomeReplica {
     private final List<FormerHome> formerHomes = new ArrayList<>();
     private final RecentEpochs recent = new RecentEpochs();
     private final LostPositions lost = new LostPositions();
+    private LaneEnds laneEnds = new LaneEnds(new TreeMap<>());
     private View view;
+    private final Erasures erasures = new Erasures();
 
     /** Asked for every batch, and four cache misses away in the view. */
     private boolean isOnlySlice = true;
@@ -44,6 +53,14 @@ public final class HomeReplica {
         this.receipts = receipts;
         this.pendingLeap = leap;
         this.view = new View(0, leap == null ? 0 : leap.pastEpoch(0), 0, Placement.single(shard), new TreeMap<>());
+    }
+
+    /** The first chunk of a home that has no past on this cluster. See {@link #snapshot}. */
+    public static byte[] emptyLedger(int shard) {
+        var ledger = new ByteWriter();
+        new View(0, 0, 0, Placement.single(shard), new TreeMap<>()).writeTo(ledger, View.NO_PLACEMENT_KNOWN);
+        Outbox.empty(0).writeTo(ledger.list(List.<FormerHome>of(), FormerHome::writeTo));
+        return ledger.toBytes();
     }
 
     public Home rules() {
@@ -79,12 +96,20 @@ public final class HomeReplica {
         return isOnlySlice && !rules.lookupCoverage().hasBegun();
     }
 
+    public Erasures erasures() {
+        return erasures;
+    }
+
     public RecentEpochs recent() {
         return recent;
     }
 
     public List<FormerHome> formerHomes() {
         return formerHomes;
+    }
+
+    public LaneEnds laneEnds() {
+        return laneEnds;
     }
 
     public int moves() {
@@ -104,24 +129,65 @@ public final class HomeReplica {
         EpochPlan plan = EpochPlan.read(entry);
         if (entry.hasMore()) {
             Overlap overlap = Overlap.read(entry);
-            if (overlap.missed() > recent.size() || view.epoch() - overlap.missed() < view.placedEpoch()) {
-                throw outdated();
-            }
-            plan = new EpochDraft(plan, overlap.footprint()).finish(rules.keys(), recent.last(overlap.missed()));
-            recent.forgetThrough(overlap.neededAfter());
-            recent.began(view(), positionAfter(plan.events()), overlap.footprint(), freshAt);
+            plan = new EpochDraft(plan, overlap.footprint()).finish(rules.keys(), missedEpochs(overlap.missed()));
+            began(new EpochDraft(plan, overlap.footprint()), overlap.neededAfter(), freshAt);
         } else {
             recent.forgetThrough(view.epoch());
         }
-        if (header.losing() == EpochHeader.NO_SHARD && !plan.fillsLookupTable()) {
+        if (header.losing() == EpochHeader.NO_SHARD && !plan.takesNoPosition()) {
             takePendingLeap();
         }
         return plan;
     }
 
-    public void finishEpoch(
-            EpochHeader header, Placement placement, Map<Integer, ByteReader> mutations, SliceReplica own) {
-        addEpoch(view.epoch() + 1, header, placement, mutations, own);
+    /** The same for an epoch of lanes. */
+    public EpochPlan beginLaneEpoch(EpochHeader header, ByteReader entry, long freshAt) {
+        requireAt(header);
+        view = view();
+        List<WriteSetIndex> missed = missedEpochs(entry.smallVarint());
+        long neededAfter = entry.varint();
+        EpochDraft merged = LaneEpoch.read(entry).finish(rules.keys(), missed).orElseThrow(HomeReplica::outdated);
+        began(merged, neededAfter, freshAt);
+        takePendingLeap();
+        return merged.plan();
+    }
+
+    private List<WriteSetIndex> missedEpochs(int missed) {
+        if (missed > Math.min(recent.size(), SavedBatches.MISSED_EPOCHS_MAX)
+                || view.epoch() - missed < view.placedEpoch()) {
+            throw outdated();
+        }
+        return recent.last(missed);
+    }
+
+    private void began(EpochDraft finished, long neededAfter, long freshAt) {
+        recent.forgetThrough(neededAfter);
+        recent.began(view(), positionAfter(finished.plan().events()), finished, freshAt);
+    }
+
+    public void finishEpoch(EpochHeader header, EpochRun run, SliceReplica own) {
+        addEpoch(
+                view.epoch() + 1,
+                header,
+                run.placement(),
+                run.writeSets(),
+                filings(run.plan()),
+                run.lackedCopies(),
+                own);
+        run.plan().shares().forEach(share -> laneEnds.byLane().put(share.lane(), rules.position()));
+    }
+
+    /** By lane, for an epoch that has just run. */
+    private Map<Integer, Filing> filings(EpochPlan plan) {
+        Map<Integer, Filing> filings = new TreeMap<>();
+        long after = rules.position() - plan.events();
+        int first = 0;
+        for (LaneShare share : plan.shares()) {
+            BitSet repeats = plan.settledAmong(first, share.events());
+            filings.put(share.lane(), new Filing(share.ticket(), after + first, repeats, view.epoch() - recent.size()));
+            first += share.events();
+        }
+        return filings;
     }
 
     /**
@@ -133,7 +199,14 @@ public final class HomeReplica {
         recent.interrupt();
         Map<Integer, ByteReader> nothing = new TreeMap<>();
         view.placement().shards().forEach(slice -> nothing.put(slice, noMutations()));
-        addEpoch(leap.pastEpoch(view.epoch()), EpochHeader.after(view()), view.placement(), nothing, own);
+        addEpoch(
+                leap.pastEpoch(view.epoch()),
+                EpochHeader.after(view()),
+                view.placement(),
+                nothing,
+                Map.of(),
+                null,
+                own);
     }
 
     /** Where the tenant will be after its next entries. */
@@ -150,9 +223,13 @@ public final class HomeReplica {
         }
     }
 
+    public boolean hasLost(long position) {
+        return lost.contains(position) || (position > rules.position() && position <= positionAfter(0));
+    }
+
     /** Whoever has followed the log to a lost position holds changes that the tenant no longer has. */
     public void requireNotLost(long position) {
-        if (lost.contains(position) || (position > rules.position() && position <= positionAfter(0))) {
+        if (hasLost(position)) {
             throw new ServiceException(
                     Failure.GONE,
                     "position " + position + " was lost when the tenant went back to an earlier state; "
@@ -188,6 +265,23 @@ public final class HomeReplica {
         return epochs;
     }
 
+    /** Takes over the slices that a restore has filled. */
+    void finishRestore(Restored restored) {
+        var sliceEpochs = new TreeMap<Integer, Long>();
+        restored.placement().shards().forEach(slice -> sliceEpochs.put(slice, restored.epoch()));
+        setView(new View(rules.position(), restored.epoch(), restored.epoch(), restored.placement(), sliceEpochs));
+        recent.forgetThrough(restored.epoch());
+        rules.setLookupCoverage(LookupCoverage.NONE);
+        pendingLeap = Leap.to(restored.positionPast());
+    }
+
+    /** A tenant that has no entry yet will have its first past this position, which a {@link Leap} gave. */
+    public void beginPast(long position) {
+        if (rules.position() == 0 && position > positionAfter(0)) {
+            pendingLeap = Leap.to(position);
+        }
+    }
+
     /** To be called before anything that takes a position. */
     public void takePendingLeap() {
         if (pendingLeap != null) {
@@ -197,11 +291,21 @@ public final class HomeReplica {
         }
     }
 
-    /** This shard's own part is applied at once, and the others wait in the outbox. */
+    /** The write sets wait in the outbox. This shard's own is applied at once, if it is whole and the next. */
     private void addEpoch(
-            long epoch, EpochHeader header, Placement placement, Map<Integer, ByteReader> mutations, SliceReplica own) {
+            long epoch,
+            EpochHeader header,
+            Placement placement,
+            Map<Integer, ByteReader> mutations,
+            Map<Integer, Filing> filings,
+            LookupCopies.@Nullable Rule lackedCopies,
+            SliceReplica own) {
         boolean movesRange = header.losing() != EpochHeader.NO_SHARD;
         var written = new TreeMap<>(mutations);
+        filings.keySet().forEach(lane -> written.putIfAbsent(lane, noMutations()));
+        if (lackedCopies != null) {
+            placement.shards().forEach(slice -> written.putIfAbsent(slice, noMutations()));
+        }
         if (movesRange) {
             written.putIfAbsent(header.losing(), noMutations());
             written.putIfAbsent(header.gaining(), noMutations());
@@ -214,10 +318,17 @@ public final class HomeReplica {
             outbox.writeSets()
                     .put(
                             target,
-                            WriteSet.encode(rules.position(), target == header.losing(), view.epochOf(target), bytes));
+                            new WriteSet(
+                                            rules.position(),
+                                            target == header.losing(),
+                                            view.epochOf(target),
+                                            filings.get(target),
+                                            lackedCopies,
+                                            bytes)
+                                    .toBytes());
         });
         byte[] ownPart = outbox.writeSets().get(shard);
-        if (ownPart != null) {
+        if (ownPart != null && lackedCopies == null && own.epoch() >= view.epochOf(shard)) {
             own.take(epoch, WriteSet.read(new ByteReader(ownPart)));
         }
         setView(new View(rules.position(), epoch, movesRange ? epoch : view.placedEpoch(), placement, sliceEpochs));
@@ -225,7 +336,14 @@ public final class HomeReplica {
 
     /** Ends with an empty epoch on the own slice, by which the successor can tell a replica that has everything. */
     void handOver(SliceReplica own) {
-        finishEpoch(EpochHeader.after(view()), view.placement(), Map.of(shard, noMutations()), own);
+        addEpoch(
+                view.epoch() + 1,
+                EpochHeader.after(view()),
+                view.placement(),
+                Map.of(shard, noMutations()),
+                Map.of(),
+                null,
+                own);
         recent.forgetThrough(view.epoch());
         formerHomes.add(new FormerHome(shard, rules.position()));
     }
@@ -240,6 +358,8 @@ public final class HomeReplica {
         recent.writeTo(ledger);
         ledger.optional(pendingLeap, Leap::writeTo);
         lost.writeTo(ledger);
+        laneEnds.writeTo(ledger);
+        erasures.writeTo(ledger);
         users++;
         return Snapshots.concat(
                 List.of(Snapshots.of(ledger), Snapshots.of(rules.scan()), Snapshots.onClose(this::release)));
@@ -271,6 +391,8 @@ public final class HomeReplica {
         }
         if (in.hasMore()) { // Version 2 ends here.
             lost.restore(in);
+            laneEnds = LaneEnds.read(in);
+            erasures.restore(in);
         }
     }
 

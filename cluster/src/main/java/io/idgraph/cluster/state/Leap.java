@@ -31,9 +31,24 @@ public record Leap(long seconds) {
         return (seconds + 1) * POSITIONS_PER_SECOND + 1;
     }
 
+    /** A leap beyond all that a tenant at this position gives out in its last moments. */
+    public static Leap past(long position, long wallMillis) {
+        return to(firstPositionAfter(position + POSITIONS_PER_SECOND, wallMillis));
+    }
+
+    /** The inverse of {@link #position}. */
+    public static Leap to(long position) {
+        return new Leap(position / POSITIONS_PER_SECOND);
+    }
+
+    /** Where it takes a tenant that is not ahead of it. */
+    public long position() {
+        return seconds * POSITIONS_PER_SECOND;
+    }
+
     /** The leap that left this gap in a log, or null if none can have. */
     static @Nullable Leap between(long from, long to) {
-        return Stream.of(new Leap(to / POSITIONS_PER_SECOND), new Leap(0))
+        return Stream.of(to(to), new Leap(0))
                 .filter(leap -> leap.pastPosition(from) == to)
                 .findFirst()
                 .orElse(null);
@@ -52,7 +67,7 @@ public record Leap(long seconds) {
     }
 
     long pastPosition(long position) {
-        return Counters.leap(position, seconds * POSITIONS_PER_SECOND, LEAST);
+        return Counters.leap(position, position(), LEAST);
     }
 
     void applyTo(Home rules) {

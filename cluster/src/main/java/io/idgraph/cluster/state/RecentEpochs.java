@@ -1,5 +1,6 @@
 package io.idgraph.cluster.state;
 
+import io.idgraph.graph.epoch.EpochDraft;
 import io.idgraph.graph.epoch.Footprint;
 import io.idgraph.graph.epoch.WriteSetIndex;
 import io.idgraph.wire.ByteReader;
@@ -21,6 +22,23 @@ public final class RecentEpochs {
     /** Of epochs of events that follow one another at once, up to the newest that has begun. */
     private final List<Trace> traces = new ArrayList<>();
 
+    private long settledRepeats;
+    private boolean lastHadLanes;
+
+    /** In all the epochs that this replica has run since it started. */
+    public long settledRepeats() {
+        return settledRepeats;
+    }
+
+    public boolean lastHadLanes() {
+        return lastHadLanes;
+    }
+
+    /** What all the {@link #outboxes} wrote. */
+    public List<WriteSetIndex> written() {
+        return last(size());
+    }
+
     /** Oldest first. Every slice has the epochs before them. */
     public List<Outbox> outboxes() {
         return List.copyOf(outboxes);
@@ -34,6 +52,15 @@ public final class RecentEpochs {
         return traces.stream()
                 .filter(trace -> trace.before().position() >= atLeast && trace.freshAt() >= freshAtLeast)
                 .map(Trace::before)
+                .findFirst()
+                .orElse(null);
+    }
+
+    /** The view that asks of the slices only this epoch, if epochs of events lead from there to the present. */
+    public @Nullable View viewAt(long epoch) {
+        return traces.stream()
+                .map(Trace::before)
+                .filter(view -> view.epoch() == epoch)
                 .findFirst()
                 .orElse(null);
     }
@@ -77,7 +104,7 @@ public final class RecentEpochs {
         return relaxed;
     }
 
-    int size() {
+    public int size() {
         return outboxes.size();
     }
 
@@ -89,15 +116,17 @@ public final class RecentEpochs {
                 .toList();
     }
 
-    void began(View before, long endPosition, Footprint footprint, long freshAt) {
-        traces.add(new Trace(before, endPosition, footprint, freshAt));
+    void began(View before, long endPosition, EpochDraft finished, long freshAt) {
+        traces.add(new Trace(before, endPosition, finished.footprint(), freshAt));
+        settledRepeats += finished.plan().settledRepeats();
+        lastHadLanes = !finished.plan().shares().isEmpty();
     }
 
     void ended(Outbox outbox) {
         outboxes.add(outbox);
     }
 
-    void forgetThrough(long epoch) {
+    public void forgetThrough(long epoch) {
         outboxes.removeIf(outbox -> outbox.epoch() <= epoch);
         writtenByEpoch.headMap(epoch, true).clear();
         traces.removeIf(trace -> trace.before().epoch() < epoch);

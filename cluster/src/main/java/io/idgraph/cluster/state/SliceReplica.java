@@ -5,16 +5,20 @@ import io.idgraph.cluster.transfer.ChunkReceiver;
 import io.idgraph.cluster.transfer.Fragments;
 import io.idgraph.graph.slice.Mutations;
 import io.idgraph.graph.slice.Slice;
+import io.idgraph.platform.Loop;
 import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.ServiceException;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import io.idgraph.wire.MalformedException;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A tenant's records on one shard, and how far they have got. */
 public final class SliceReplica {
     private final Slice records;
+    private final SavedBatches lane;
+    private final PriorLookups prior;
     private final ChunkReceiver writeSets = new ChunkReceiver();
     private final Fragments.Joiner arriving = new Fragments.Joiner();
     private ByteReader unapplied = new ByteReader(new byte[0]);
@@ -25,8 +29,19 @@ public final class SliceReplica {
     private long leapFromEpoch;
     private long leapToEpoch;
 
-    public SliceReplica(Slice records) {
+    public SliceReplica(Loop loop, Slice records, SavedBatches lane) {
+        prior = new PriorLookups(loop, records);
         this.records = records;
+        this.lane = lane;
+    }
+
+    public SavedBatches lane() {
+        return lane;
+    }
+
+    /** For a slice that is being restored, and has a write set in every epoch. */
+    public static byte[] restoredWriteSet(long position, long epoch, ByteReader mutations) {
+        return new WriteSet(position, false, epoch - 1, null, null, mutations).toBytes();
     }
 
     public Slice records() {
@@ -52,9 +67,19 @@ public final class SliceReplica {
         return position;
     }
 
+    /** The lookup table before the last write set, if it is still kept and had this epoch. It is never half changed. */
+    public @Nullable LookupState priorLookupsHaving(long epoch) {
+        return has(epoch) ? prior.having(epoch) : null;
+    }
+
     /** False if a range has left since then, when a missing record would prove nothing. */
     public boolean holdsAllItHadAt(long viewEpoch) {
         return lostRangeEpoch <= viewEpoch;
+    }
+
+    /** Whether the chunk begins a write set that has overtaken the one before it. */
+    public boolean isEarly(Chunk chunk) {
+        return chunk.index() == 0 && WriteSet.afterEpochOf(new ByteReader(chunk.bytes())) > epoch();
     }
 
     /** Takes a chunk of the {@link WriteSet} of an epoch. After the last, it waits for {@link #applySome}. */
@@ -81,9 +106,14 @@ public final class SliceReplica {
             leapFromEpoch = writeSet.afterEpoch();
             leapToEpoch = epoch;
         }
+        prior.keepBefore(writeSet, position);
         writeSets.skipTo(epoch);
         unapplied = writeSet.mutations();
         position = writeSet.position();
+        if (writeSet.filing() != null) {
+            lane.file(writeSet.filing());
+        }
+        lane.forgetDraftsBefore(epoch - SavedBatches.MISSED_EPOCHS_MAX);
         if (writeSet.losesRange()) {
             lostRangeEpoch = epoch;
         }
@@ -113,7 +143,11 @@ public final class SliceReplica {
     /** Chunks are cut anywhere, so a write set can be checked only here, once it is whole. */
     private WriteSet checkArrived(byte[] whole, long epochBefore) {
         try {
-            Mutations.checkWriteSet(WriteSet.read(new ByteReader(whole)).mutations());
+            WriteSet unchecked = WriteSet.read(new ByteReader(whole));
+            if (unchecked.lackedCopies() != null) {
+                throw new MalformedException("a write set is not whole");
+            }
+            Mutations.checkWriteSet(unchecked.mutations());
         } catch (MalformedException flaw) {
             throw writeSets.reject(epochBefore);
         }

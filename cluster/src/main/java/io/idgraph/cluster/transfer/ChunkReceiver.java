@@ -19,13 +19,21 @@ public final class ChunkReceiver {
         completedSerial = serial;
     }
 
+    /** That of the last chunk admitted. */
+    public long attempt() {
+        return attempt;
+    }
+
+    public boolean wouldSkipSome(Chunk chunk) {
+        return chunk.serial() > completedSerial && chunk.index() > expectedIndex(chunk);
+    }
+
     /** False for a repeat. When a chunk of index 0 is admitted, the caller discards any earlier attempt. */
     public boolean admit(Chunk chunk) {
-        int expected = chunk.attempt() == attempt ? nextIndex : 0;
-        if (chunk.serial() <= completedSerial || chunk.index() < expected) {
+        if (chunk.serial() <= completedSerial || chunk.index() < expectedIndex(chunk)) {
             return false;
         }
-        if (chunk.index() > expected) {
+        if (wouldSkipSome(chunk)) {
             throw new ServiceException(Failure.OVERTAKEN, "another sender came between");
         }
         attempt = chunk.attempt();
@@ -55,5 +63,9 @@ public final class ChunkReceiver {
         completedSerial = in.varint();
         attempt = in.i64();
         nextIndex = in.smallVarint();
+    }
+
+    private int expectedIndex(Chunk chunk) {
+        return chunk.attempt() == attempt ? nextIndex : 0;
     }
 }

@@ -1,10 +1,12 @@
 package io.idgraph.cluster.transfer;
 
 import io.idgraph.graph.slice.Scan;
+import io.idgraph.replication.Attachment;
 import io.idgraph.replication.StateMachine.Snapshot;
 import io.idgraph.wire.ByteWriter;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Builds one snapshot out of many parts, all begun at the same instant. */
@@ -27,6 +29,31 @@ public final class Snapshots {
 
     public static Snapshot onClose(Runnable action) {
         return of(() -> null, action);
+    }
+
+    /** Adds to the chunks what only a machine's outermost snapshot is asked. */
+    public static Snapshot whole(List<Attachment> attachments, BooleanSupplier isObsolete, Snapshot whole) {
+        return new Snapshot() {
+            @Override
+            public List<Attachment> attachments() {
+                return attachments;
+            }
+
+            @Override
+            public byte @Nullable [] next() {
+                return whole.next();
+            }
+
+            @Override
+            public boolean isObsolete() {
+                return isObsolete.getAsBoolean();
+            }
+
+            @Override
+            public void close() {
+                whole.close();
+            }
+        };
     }
 
     /** Puts the label before each chunk, so that restoring can tell whose it is. */

@@ -6,7 +6,6 @@ import static io.idgraph.cluster.TestCluster.operator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
-import io.idgraph.cluster.history.ScratchFile;
 import io.idgraph.cluster.request.RecentResults;
 import io.idgraph.cluster.request.RequestId;
 import io.idgraph.cluster.request.RequestPart;
@@ -15,15 +14,20 @@ import io.idgraph.cluster.slice.InquiryRunner.Answer;
 import io.idgraph.cluster.state.EpochHeader;
 import io.idgraph.cluster.state.Leap;
 import io.idgraph.cluster.state.Overlap;
+import io.idgraph.cluster.state.SavedBatches;
 import io.idgraph.cluster.state.TenantRef;
 import io.idgraph.cluster.state.View;
 import io.idgraph.cluster.transfer.Snapshots;
 import io.idgraph.graph.epoch.EpochDraft;
 import io.idgraph.graph.epoch.EpochPlanner;
 import io.idgraph.graph.epoch.EpochResponder;
+import io.idgraph.graph.epoch.LaneDraft;
+import io.idgraph.graph.epoch.LaneEpoch;
 import io.idgraph.graph.event.Event;
 import io.idgraph.graph.event.EventBatch;
+import io.idgraph.graph.event.Flags;
 import io.idgraph.graph.event.Op;
+import io.idgraph.graph.event.Origin;
 import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.identifier.Kind;
 import io.idgraph.graph.policy.PolicyChange;
@@ -33,25 +37,28 @@ import io.idgraph.graph.query.ProfileExport;
 import io.idgraph.graph.slice.Scan;
 import io.idgraph.graph.slice.Table;
 import io.idgraph.graph.state.Home;
+import io.idgraph.graph.state.Tidying;
 import io.idgraph.graph.table.Keys;
 import io.idgraph.graph.table.Memory;
 import io.idgraph.platform.Loop;
 import io.idgraph.platform.Platform;
+import io.idgraph.replication.ReplicationSettings;
 import io.idgraph.replication.StateMachine.Snapshot;
+import io.idgraph.replication.log.NodeStore;
 import io.idgraph.simulated.Mutator;
 import io.idgraph.simulated.World;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
-import java.io.IOException;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -67,7 +74,7 @@ class ReplicaFuzzTest {
     private static final int GIANT_LINE = 3;
     private static final int CHUNK_BYTES = 32;
     private static final ShardSettings SETTINGS =
-            new ShardSettings(1_000, 1, 12, CHUNK_BYTES, Long.MAX_VALUE, 0, 0, GIANT_LINE, 3);
+            new ShardSettings(1_000, 1, 12, CHUNK_BYTES, Long.MAX_VALUE, 0, 0, GIANT_LINE, 3, Integer.MAX_VALUE);
 
     private static final EventBatch FIRST = batch(
             link(1, "login:a", "cookie:a1", "cookie:a2", "cookie:a3"),
@@ -86,6 +93,12 @@ class ReplicaFuzzTest {
             link(3, "login:held", "cookie:c"),
             link(3, "cookie:a2", "cookie:b2"));
 
+    private static final EventBatch REMOVALS = batch(
+            operator(Op.BLOCK, "b", 2, "cookie:b3"),
+            new Event(Op.ERASE, "e", 2, identifiers("login:held", "cookie:b3"), Flags.ONLY_NAMED | Flags.SUPPRESS),
+            link(2, "cookie:b3", "cookie:b2"),
+            operator(Op.EXPIRE, "cookie", 2, "cookie:a3"));
+
     private final ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
     private final SplittableRandom random = new SplittableRandom(1);
     private final Mutator mutator = new Mutator(random);
@@ -94,7 +107,16 @@ class ReplicaFuzzTest {
 
     @Test
     void commands() {
-        List<byte[]> log = soundLog().stream()
+        fuzzLog(soundLog());
+    }
+
+    @Test
+    void commandsOfLanesAndOfForgetting() {
+        fuzzLog(logOfLanesAndForgetting());
+    }
+
+    private void fuzzLog(List<Command> sound) {
+        List<byte[]> log = sound.stream()
                 .map(command -> new ByteWriter().add(command::writeTo).toBytes())
                 .toList();
 
@@ -107,8 +129,17 @@ class ReplicaFuzzTest {
 
     @Test
     void checkpointsTakenAtAnyStep() {
+        fuzzCheckpoints(soundLog());
+    }
+
+    @Test
+    void checkpointsOfLanesAndOfForgetting() {
+        fuzzCheckpoints(logOfLanesAndForgetting());
+    }
+
+    private void fuzzCheckpoints(List<Command> log) {
         TenantReplica original = newReplica();
-        soundLog().forEach(command -> original.accept(command, 0));
+        log.forEach(command -> original.accept(command, 0));
         List<List<byte[]>> checkpoints = new ArrayList<>();
         while (original.hasWork()) {
             original.work(1);
@@ -192,12 +223,7 @@ class ReplicaFuzzTest {
     private List<Command> soundLog() {
         TenantReplica replica = newReplica();
         List<Command> log = new ArrayList<>();
-        Consumer<Command> commit = command -> {
-            log.add(command);
-            var result = replica.accept(command, 0);
-            replica.finishWork();
-            assertThat(result).isCompleted();
-        };
+        Consumer<Command> commit = committer(replica, log);
         var policy = new ByteWriter().add(PolicyChange.NONE::writeTo).varint(0);
         commit.accept(Command.of(Command.Kind.POLICY, TENANT, policy).carrying(request(0, 1)));
         commit.accept(Command.of(Command.Kind.MOVE_GIANT_LINE, TENANT, new ByteWriter().varint(GIANT_LINE)));
@@ -213,6 +239,48 @@ class ReplicaFuzzTest {
                         + replica.slice().records().size(Table.PROFILES));
         commit.accept(epoch(replica, early, 1));
         return log;
+    }
+
+    private List<Command> logOfLanesAndForgetting() {
+        TenantReplica replica = newReplica();
+        List<Command> log = new ArrayList<>();
+        Consumer<Command> commit = committer(replica, log);
+        var expiry = PolicyChange.NONE.withForgetting(Map.of("cookie", 1), 0);
+        commit.accept(command(Command.Kind.POLICY, expiry::writeTo));
+        commit.accept(command(Command.Kind.EVENTS, FIRST::writeTo));
+        Home rules = replica.ownership().require().rules();
+        commit.accept(command(Command.Kind.EVENTS, REMOVALS.from(Origin.system(5))::writeTo));
+        var tidying = new Tidying(
+                rules.leftovers().deadPairs(9), rules.leftovers().sweep().next(5));
+        assertThat(tidying.chores()).isNotEmpty();
+        commit.accept(command(Command.Kind.TIDY, tidying::writeTo));
+        commit.accept(
+                command(Command.Kind.PURGE, out -> out.varint(rules.position()).varint(0)));
+        commit.accept(command(Command.Kind.PURGED, out -> out.varint(rules.position())));
+
+        View view = replica.ownership().require().view();
+        var saved = new SavedBatches.Entry(77, view.epoch(), List.of(REPEATS_AND_A_JOIN));
+        commit.accept(command(Command.Kind.LANE_SAVE, saved::writeTo));
+        var lane = new LaneDraft(replica.keys(), view.placement(), draft(replica, REPEATS_AND_A_JOIN), 1, 77);
+        var epoch = new LaneEpoch(List.of(new LaneEpoch.Part(lane.offer(), lane.recall(LongSet.of()))));
+        commit.accept(command(
+                Command.Kind.LANE_EPOCH,
+                out -> epoch.writeTo(
+                        EpochHeader.after(view).writeTo(out).varint(0).varint(0))));
+        return log;
+    }
+
+    private static Consumer<Command> committer(TenantReplica replica, List<Command> log) {
+        return command -> {
+            log.add(command);
+            var result = replica.accept(command, 0);
+            replica.finishWork();
+            assertThat(result).isCompleted();
+        };
+    }
+
+    private static Command command(Command.Kind kind, Consumer<ByteWriter> body) {
+        return Command.of(kind, TENANT, new ByteWriter().add(body));
     }
 
     private static EpochDraft draft(TenantReplica replica, EventBatch batch) {
@@ -248,18 +316,14 @@ class ReplicaFuzzTest {
     private ShardContext newNode() {
         Platform platform = new World(1).addMachine("n0").start();
         Loop loop = platform.loop();
-        try {
-            return new ShardContext(
-                    loop,
-                    platform.beat(),
-                    SETTINGS,
-                    memory,
-                    new ScratchFile(platform.disk(), Assertions::fail),
-                    new WorkScheduler(loop, 1),
-                    new RecentResults());
-        } catch (IOException e) {
-            throw new AssertionError(e);
-        }
+        return new ShardContext(
+                loop,
+                platform.beat(),
+                SETTINGS,
+                memory,
+                new NodeStore(platform, ReplicationSettings.tiny()).attachments(),
+                new WorkScheduler(loop, 1),
+                new RecentResults());
     }
 
     private static void finishAndRead(TenantReplica replica) {

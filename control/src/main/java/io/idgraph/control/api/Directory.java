@@ -30,8 +30,38 @@ public interface Directory {
     /** The stand-in takes the tenant's name, and so its keys. Completes once every reachable node knows. */
     CompletableFuture<Void> replace(TenantEntry tenant, TenantEntry standIn, long deadline);
 
-    /** Whether a later tenant has taken this one's place, so that its records may be freed. */
-    boolean isReplaced(int id, long seed);
+    /**
+     * Ends the tenant and revokes its keys. Completes once every reachable node knows.
+     *
+     * @param position one that it will never reach
+     */
+    CompletableFuture<Void> delete(TenantEntry tenant, long position, long deadline);
+
+    /**
+     * Makes a stand-in for a tenant that does not exist, in place of any that the name has. Fails with {@code CONFLICT}
+     * if it does exist.
+     *
+     * @param position {@link #positionPast} will be at least this
+     */
+    CompletableFuture<TenantEntry> beginRestore(String name, long seed, int shards, long position, long deadline);
+
+    /** That stand-in, or the tenant that it has become. Fails with {@code CONFLICT} if it has ended. */
+    CompletableFuture<TenantEntry> restoring(String name, int id, long deadline);
+
+    /** The stand-in takes its name. */
+    CompletableFuture<Void> finishRestore(TenantEntry standIn, long deadline);
+
+    /** Ends the name's stand-in, if it has that ID or the ID is 0. Fails with {@code NOT_FOUND} if there is none. */
+    CompletableFuture<Void> abandonRestore(String name, int id, long deadline);
+
+    /** The most shards that a tenant may ask for in a cluster of this size. */
+    int partitionsMax();
+
+    /** Whether the tenant has been deleted or replaced, so that its records may be freed. */
+    boolean hasEnded(int id);
+
+    /** Where a new tenant of this name is to begin: past any deleted one, and past other restores. Usually 0. */
+    long positionPast(String name);
     /** Notes, for placement, that this node was asked to read from the tenant. */
     void countLookup(int tenant);
 

@@ -14,6 +14,9 @@ public interface NodeHealth {
         return whyNotReady() == null;
     }
 
+    /** Whether it has yet to be ready for the first time. */
+    boolean isStarting();
+
     /** Whether it has heard from no other node for most of a second, so that waiting for one would be in vain. */
     boolean isCutOff();
 

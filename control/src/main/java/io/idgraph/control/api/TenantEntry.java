@@ -13,7 +13,12 @@ public record TenantEntry(int id, String name, long seed, int home, int wantedHo
     /** Ends a stand-in's name. No other name can have it. */
     public static final String STAND_IN_SUFFIX = "~";
 
-    /** Whether it is being built to replace another tenant. Clients cannot reach it, and it is left where it is. */
+    /** The name that it has, or as a stand-in is to take. */
+    public String clientName() {
+        return isStandIn() ? name.substring(0, name.length() - STAND_IN_SUFFIX.length()) : name;
+    }
+
+    /** Whether it is being recovered or restored. Clients cannot reach it, and it is left where it is. */
     public boolean isStandIn() {
         return name.endsWith(STAND_IN_SUFFIX);
     }

@@ -45,7 +45,7 @@ public final class ApiKeys {
     void revoke(KeyHash hash) {
         KeyEntry key = byHash.remove(hash);
         if (key != null) {
-            byTenant.getOrDefault(key.tenant(), new ArrayList<>()).remove(key);
+            byTenant.computeIfPresent(key.tenant(), (_, keys) -> keys.remove(key) && keys.isEmpty() ? null : keys);
             revoked.add(hash);
             if (revoked.size() > REVOKED_KEPT) {
                 revoked.removeFirst();

@@ -1,8 +1,10 @@
 package io.idgraph.control.catalog;
 
+import io.idgraph.control.api.KeyEntry;
 import io.idgraph.control.api.NodeInfo;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.control.catalog.NodeEntry.Standing;
+import io.idgraph.platform.LoopIds;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import java.util.ArrayDeque;
@@ -39,6 +41,7 @@ public final class Catalog {
     private final Map<String, TenantRecord> standInsByName = new HashMap<>();
     private final ApiKeys keys = new ApiKeys();
     private final Cells cells = new Cells();
+    private final EndedTenants ended = new EndedTenants();
     private final Deque<Change> recent = new ArrayDeque<>();
     private int storedFormat = FORMAT;
     private long version;
@@ -51,12 +54,13 @@ public final class Catalog {
         var catalog = new Catalog();
         catalog.storedFormat = in.requireVersion("the directory", FORMAT);
         catalog.version = in.varint();
-        in.list(NodeEntry::read).forEach(node -> catalog.nodes.put(node.id(), node));
+        in.list(item -> NodeEntry.read(item, catalog.storedFormat)).forEach(node -> catalog.nodes.put(node.id(), node));
         in.list(ShardEntry::read).forEach(shard -> catalog.groups.put(shard.id(), shard));
         in.list(TenantRecord::read).forEach(catalog::put);
         catalog.keys.restore(in, catalog.storedFormat);
         if (catalog.storedFormat > 1) {
             catalog.cells.restore(in);
+            catalog.ended.restore(in);
         }
         return catalog;
     }
@@ -75,6 +79,7 @@ public final class Catalog {
         out.list(tenants.values(), TenantRecord::writeTo);
         keys.writeTo(out);
         cells.writeTo(out);
+        ended.writeTo(out);
         return out;
     }
 
@@ -105,12 +110,23 @@ public final class Catalog {
         return Collections.unmodifiableCollection(nodes.values());
     }
 
+    /** The IDs of all the loops of a node. */
+    public List<String> loopsOf(String node) {
+        return nodes.keySet().stream().filter(id -> LoopIds.shareNode(id, node)).toList();
+    }
+
+    /** Each loop counts as one. */
     public int activeNodeCount() {
         return (int) nodes.values().stream().filter(NodeEntry::isActive).count();
     }
 
     public boolean canSpareNode() {
-        return activeNodeCount() > ShardEntry.REPLICAS;
+        return nodes.values().stream()
+                        .filter(NodeEntry::isActive)
+                        .map(loop -> LoopIds.nodeOf(loop.id()))
+                        .distinct()
+                        .count()
+                > ShardEntry.REPLICAS;
     }
 
     public @Nullable ShardEntry group(int id) {
@@ -133,7 +149,7 @@ public final class Catalog {
     }
 
     public int nextShardId() {
-        return nextId(groups);
+        return nextId(groups.isEmpty() ? 0 : groups.lastKey());
     }
 
     public @Nullable TenantRecord tenant(int id) {
@@ -143,6 +159,11 @@ public final class Catalog {
     public @Nullable TenantRecord standInFor(int tenantId) {
         TenantRecord tenant = tenant(tenantId);
         return tenant == null ? null : standInsByName.get(tenant.entry().name() + TenantEntry.STAND_IN_SUFFIX);
+    }
+
+    /** The stand-in of an unfinished restore under this name. */
+    public @Nullable TenantRecord restoreOf(String name) {
+        return tenant(name) == null ? standInsByName.get(name + TenantEntry.STAND_IN_SUFFIX) : null;
     }
 
     /** Never a stand-in. */
@@ -159,6 +180,10 @@ public final class Catalog {
         return cells;
     }
 
+    public EndedTenants ended() {
+        return ended;
+    }
+
     public ApiKeys keys() {
         return keys;
     }
@@ -168,7 +193,7 @@ public final class Catalog {
             case Change.NodeJoined(var info, long incarnation) -> join(info, incarnation);
             case Change.NodeDraining(var id) -> {
                 if (canSpareNode()) {
-                    advance(id, Standing.ACTIVE, Standing.DRAINING);
+                    loopsOf(id).forEach(loop -> advance(loop, Standing.ACTIVE, Standing.DRAINING));
                 }
             }
             case Change.NodeRetired(var id) -> advance(id, Standing.DRAINING, Standing.RETIRED);
@@ -199,7 +224,16 @@ public final class Catalog {
             }
             case Change.StandInAsked(int id, int inPlaceOf) -> makeStandIn(id, inPlaceOf);
             case Change.TenantReplaced(int id, int standIn) -> replace(id, standIn);
-            case Change.KeyCreated(var key) -> keys.add(key);
+            case Change.PartitionsAsked(int id, int partitions) -> widen(tenant(id), partitions);
+            case Change.TenantDeleted(int id, long position) -> delete(id, position);
+            case Change.RestoreAsked asked -> beginRestore(asked);
+            case Change.TenantRestored(int id) -> finishRestore(restoreWith(id));
+            case Change.RestoreAbandoned(int id) -> end(restoreWith(id));
+            case Change.KeyCreated(var key) -> {
+                if (key.tenant().equals(KeyEntry.EVERY_TENANT) || tenant(key.tenant()) != null) {
+                    keys.add(key);
+                }
+            }
             case Change.KeyRevoked(var hash) -> keys.revoke(hash);
         }
         version++;
@@ -221,8 +255,12 @@ public final class Catalog {
         encoded = null;
     }
 
-    private int nextId(NavigableMap<Integer, ?> used) {
-        return 1 + Math.max(used.isEmpty() ? 0 : used.lastKey(), (int) (version >>> LOSS_SHIFT) * IDS_PER_LOSS);
+    private int nextTenantId() {
+        return nextId(Math.max(ended.highestId(), tenants.isEmpty() ? 0 : tenants.lastKey()));
+    }
+
+    private int nextId(int highestUsed) {
+        return 1 + Math.max(highestUsed, (int) (version >>> LOSS_SHIFT) * IDS_PER_LOSS);
     }
 
     /** A retired node's ID may be used again, but only with another disk. */
@@ -234,6 +272,12 @@ public final class Catalog {
             cells.admit(info, nodes.values());
         }
         nodes.put(info.id(), new NodeEntry(info, incarnation, standing));
+        if (old != null) {
+            // With a new disk, a node may come back smaller.
+            loopsOf(info.id()).stream()
+                    .filter(loop -> LoopIds.indexOf(loop) >= info.loops())
+                    .forEach(loop -> advance(loop, Standing.ACTIVE, Standing.DRAINING));
+        }
     }
 
     private void advance(String id, Standing from, Standing to) {
@@ -243,10 +287,11 @@ public final class Catalog {
     private void ask(Change.TenantAsked asked) {
         TenantRecord old = tenant(asked.name());
         if (old != null) {
-            put(new TenantRecord(old.entry(), Math.max(old.partitions(), asked.partitions()), old.homeMoves()));
-        } else if (tenants.size() < TENANTS_MAX) {
+            widen(old, asked.partitions());
+        } else if (tenants.size() < TENANTS_MAX && !asked.name().endsWith(TenantEntry.STAND_IN_SUFFIX)) {
+            end(restoreOf(asked.name()));
             int home = asked.home();
-            var entry = new TenantEntry(nextId(tenants), asked.name(), asked.seed(), home, home, List.of(home));
+            var entry = new TenantEntry(nextTenantId(), asked.name(), asked.seed(), home, home, List.of(home));
             put(new TenantRecord(entry, asked.partitions(), 0));
         }
     }
@@ -259,8 +304,8 @@ public final class Catalog {
             TenantEntry old = tenant.entry();
             int home = old.wantedHome();
             var entry = new TenantEntry(
-                    nextId(tenants), old.name() + TenantEntry.STAND_IN_SUFFIX, old.seed(), home, home, List.of(home));
-            tenants.remove(inPlaceOf);
+                    nextTenantId(), old.name() + TenantEntry.STAND_IN_SUFFIX, old.seed(), home, home, List.of(home));
+            end(earlier);
             put(new TenantRecord(entry, 1, 0));
         }
     }
@@ -271,6 +316,7 @@ public final class Catalog {
         if (tenant != null && standIn != null && standIn.entry().id() == standInId) {
             TenantEntry made = standIn.entry();
             tenants.remove(tenantId);
+            ended.add(tenantId);
             standInsByName.remove(made.name());
             var entry = new TenantEntry(
                     standInId, tenant.entry().name(), made.seed(), made.home(), made.home(), List.of(made.home()));
@@ -278,9 +324,67 @@ public final class Catalog {
         }
     }
 
+    private void widen(@Nullable TenantRecord tenant, int partitions) {
+        if (tenant != null) {
+            put(new TenantRecord(tenant.entry(), Math.max(tenant.partitions(), partitions), tenant.homeMoves()));
+        }
+    }
+
+    private void delete(int tenantId, long position) {
+        TenantRecord tenant = tenant(tenantId);
+        if (tenant != null) {
+            String name = tenant.entry().name();
+            end(standInFor(tenantId));
+            end(tenant);
+            keys.of(name).forEach(key -> keys.revoke(key.hash()));
+            ended.noteDeletion(name, position, version + 1);
+        }
+    }
+
+    private void beginRestore(Change.RestoreAsked asked) {
+        TenantRecord earlier = restoreOf(asked.name());
+        if (tenant(asked.name()) == null
+                && asked.inPlaceOf() == (earlier == null ? 0 : earlier.entry().id())) {
+            end(earlier);
+            ended.noteRestore(asked.name(), asked.seed(), asked.position());
+            int home = asked.home();
+            var entry = new TenantEntry(
+                    nextTenantId(),
+                    asked.name() + TenantEntry.STAND_IN_SUFFIX,
+                    asked.seed(),
+                    home,
+                    home,
+                    List.of(home));
+            put(new TenantRecord(entry, asked.partitions(), 0));
+        }
+    }
+
+    private @Nullable TenantRecord restoreWith(int id) {
+        TenantRecord tenant = tenant(id);
+        return tenant == null ? null : restoreOf(tenant.entry().clientName());
+    }
+
+    private void finishRestore(@Nullable TenantRecord standIn) {
+        if (standIn != null) {
+            standInsByName.remove(standIn.entry().name());
+            put(standIn.withClientName());
+        }
+    }
+
+    private void end(@Nullable TenantRecord tenant) {
+        if (tenant != null) {
+            tenants.remove(tenant.entry().id());
+            namesOf(tenant).remove(tenant.entry().name());
+            ended.add(tenant.entry().id());
+        }
+    }
+
     private void put(TenantRecord tenant) {
         tenants.put(tenant.entry().id(), tenant);
-        (tenant.entry().isStandIn() ? standInsByName : tenantsByName)
-                .put(tenant.entry().name(), tenant);
+        namesOf(tenant).put(tenant.entry().name(), tenant);
+    }
+
+    private Map<String, TenantRecord> namesOf(TenantRecord tenant) {
+        return tenant.entry().isStandIn() ? standInsByName : tenantsByName;
     }
 }

@@ -40,6 +40,28 @@ public sealed interface Change {
     /** The tenant ends, and its stand-in takes its name. */
     record TenantReplaced(int tenant, int standIn) implements Change {}
 
+    /** Like {@link TenantAsked}, but it never creates one. */
+    record PartitionsAsked(int tenant, int partitions) implements Change {}
+
+    /** The tenant ends, with its keys. The next one of its name begins past this position. */
+    record TenantDeleted(int tenant, long position) implements Change {}
+
+    /**
+     * Makes a stand-in for a tenant that does not exist, if the one that the name has is {@code inPlaceOf}, or if it has
+     * none and that is 0. The tenant will begin past this position.
+     */
+    record RestoreAsked(String name, long seed, int home, int partitions, long position, int inPlaceOf)
+            implements Change {
+        public RestoreAsked at(int chosenHome) {
+            return new RestoreAsked(name, seed, chosenHome, partitions, position, inPlaceOf);
+        }
+    }
+
+    /** The stand-in of a restore takes its name. */
+    record TenantRestored(int standIn) implements Change {}
+
+    record RestoreAbandoned(int standIn) implements Change {}
+
     record CellAssigned(int cell, List<String> nodes, List<Integer> shards) implements Change {}
 
     record KeyCreated(KeyEntry key) implements Change {}
@@ -49,7 +71,8 @@ public sealed interface Change {
     static Change read(ByteReader in) {
         int tag = in.u8();
         return switch (tag) {
-            case 0 -> new NodeJoined(NodeInfo.read(in), in.i64());
+            case 0 -> new NodeJoined(NodeInfo.readWithoutLoops(in), in.i64());
+            case 30 -> new NodeJoined(NodeInfo.read(in), in.i64());
             case 1 -> new NodeDraining(in.string());
             case 2 -> new NodeRetired(in.string());
             case 3 -> new ShardCreated(ShardEntry.read(in));
@@ -63,6 +86,13 @@ public sealed interface Change {
             case 11 -> new KeyCreated(KeyEntry.read(in));
             case 20 -> new StandInAsked(in.smallVarint(), in.smallVarint());
             case 21 -> new TenantReplaced(in.smallVarint(), in.smallVarint());
+            case 22 -> new PartitionsAsked(in.smallVarint(), in.smallVarint());
+            case 23 -> new TenantDeleted(in.smallVarint(), in.varint());
+            case 24 ->
+                new RestoreAsked(
+                        in.string(), in.i64(), in.smallVarint(), in.smallVarint(), in.varint(), in.smallVarint());
+            case 25 -> new TenantRestored(in.smallVarint());
+            case 26 -> new RestoreAbandoned(in.smallVarint());
             case 12 -> new CellAssigned(in.smallVarint(), Lists.readNodes(in), Lists.readShards(in));
             default -> throw new MalformedException("unknown catalog change " + tag);
         };
@@ -71,7 +101,7 @@ public sealed interface Change {
     default void writeTo(ByteWriter out) {
         switch (this) {
             case NodeJoined(var info, long incarnation) -> {
-                info.writeTo(out.u8(0));
+                info.writeTo(out.u8(30));
                 out.i64(incarnation);
             }
             case NodeDraining(var node) -> out.u8(1).string(node);
@@ -94,6 +124,20 @@ public sealed interface Change {
                 out.u8(20).varint(tenant).varint(inPlaceOf);
             case TenantReplaced(int tenant, int standIn) ->
                 out.u8(21).varint(tenant).varint(standIn);
+            case PartitionsAsked(int tenant, int partitions) ->
+                out.u8(22).varint(tenant).varint(partitions);
+            case TenantDeleted(int tenant, long position) ->
+                out.u8(23).varint(tenant).varint(position);
+            case RestoreAsked(var name, long seed, int home, int partitions, long position, int inPlaceOf) ->
+                out.u8(24)
+                        .string(name)
+                        .i64(seed)
+                        .varint(home)
+                        .varint(partitions)
+                        .varint(position)
+                        .varint(inPlaceOf);
+            case TenantRestored(int standIn) -> out.u8(25).varint(standIn);
+            case RestoreAbandoned(int standIn) -> out.u8(26).varint(standIn);
             case KeyRevoked(var hash) -> hash.writeTo(out.u8(10));
         }
     }

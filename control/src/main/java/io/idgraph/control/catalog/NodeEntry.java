@@ -15,8 +15,11 @@ public record NodeEntry(NodeInfo info, long incarnation, Standing standing) {
         return new NodeEntry(new NodeInfo(id, "", "", "", 0, 0), NO_DISK, Standing.ACTIVE);
     }
 
-    static NodeEntry read(ByteReader in) {
-        return new NodeEntry(NodeInfo.read(in), in.i64(), in.constant(Standing.values()));
+    static NodeEntry read(ByteReader in, int format) {
+        return new NodeEntry(
+                format > 1 ? NodeInfo.read(in) : NodeInfo.readWithoutLoops(in),
+                in.i64(),
+                in.constant(Standing.values()));
     }
 
     void writeTo(ByteWriter out) {

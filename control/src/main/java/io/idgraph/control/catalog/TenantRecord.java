@@ -33,6 +33,12 @@ public record TenantRecord(TenantEntry entry, int partitions, int homeMoves) {
         return new TenantRecord(placed(entry.home(), wantedHome, wantedShards), partitions, homeMoves);
     }
 
+    TenantRecord withClientName() {
+        var named = new TenantEntry(
+                entry.id(), entry.clientName(), entry.seed(), entry.home(), entry.wantedHome(), entry.wantedShards());
+        return new TenantRecord(named, partitions, homeMoves);
+    }
+
     private TenantEntry placed(int home, int wantedHome, List<Integer> wantedShards) {
         return new TenantEntry(entry.id(), entry.name(), entry.seed(), home, wantedHome, List.copyOf(wantedShards));
     }

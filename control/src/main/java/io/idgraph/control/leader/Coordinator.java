@@ -36,6 +36,9 @@ public final class Coordinator {
     private static final Logger LOG = LoggerFactory.getLogger(Coordinator.class);
     private static final long HURRY_MILLIS = 20;
 
+    /** A node may hand a leadership straight back, as when its disk is slow, and each handover stalls writes. */
+    private static final long HANDOVER_REPEAT_MILLIS = 30_000;
+
     /** With more waiting than this, their answers would come too late to be of use. */
     private static final int REQUESTS_MAX = 1_024;
 
@@ -47,6 +50,7 @@ public final class Coordinator {
     private final PlanningGate repairs = new PlanningGate();
     private final PlanningGate balances = new PlanningGate();
     private final Map<Integer, LeaderTransfer> handovers = new HashMap<>();
+    private final Map<LeaderTransfer, Long> lastOrdered = new HashMap<>();
     private Loop.Timer timer = () -> {};
     private @Nullable HomeChooser homes;
     private boolean caughtUp;
@@ -113,6 +117,7 @@ public final class Coordinator {
             LeaderTransfer handover = handovers.remove(lead.group());
             if (handover != null) {
                 orders.add(handover);
+                lastOrdered.put(handover, loop.millis());
             }
         }
         return orders;
@@ -141,11 +146,11 @@ public final class Coordinator {
     }
 
     /** A shard for a new tenant. Some shard must be open. */
-    int chooseHome() {
+    int chooseHome(int partitions) {
         if (homes == null || homes.shardCount() != catalog.openShards().size()) {
             homes = new HomeChooser(catalog, reports.observe(loop.millis()), settings);
         }
-        return homes.next();
+        return homes.next(partitions);
     }
 
     /** Brings the next round forward. A large cluster's rounds cost more, so it waits longer. */
@@ -204,7 +209,10 @@ public final class Coordinator {
         homes = null;
         Plan plan = Planner.repairOrBalance(catalog, reports.observe(now), settings);
         reports.balanced(now);
-        plan.handovers().forEach(handover -> handovers.put(handover.shard(), handover));
+        lastOrdered.values().removeIf(ordered -> now - ordered > HANDOVER_REPEAT_MILLIS);
+        plan.handovers().stream()
+                .filter(handover -> !lastOrdered.containsKey(handover))
+                .forEach(handover -> handovers.put(handover.shard(), handover));
         if (plan.isAtRest()) {
             repairs.foundNothing(catalog.version(), outline, now);
             balances.foundNothing(catalog.version(), outline, now);

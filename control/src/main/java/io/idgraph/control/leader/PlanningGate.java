@@ -1,6 +1,9 @@
 package io.idgraph.control.leader;
 
 import io.idgraph.control.placement.Observations;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /** Spares the leader a plan, which costs a pass over every tenant, while the last one found nothing to do and still stands. */
 final class PlanningGate {
@@ -29,9 +32,17 @@ final class PlanningGate {
     /** Whether no shard has grown much, and no node needs relief. */
     boolean standsForLoads(Observations seen) {
         return seen.efforts().values().stream().noneMatch(Observations.Effort::hot)
+                && starved(seen).equals(starved(basis))
                 && seen.shardBytes().entrySet().stream()
                         .allMatch(shard -> shard.getValue()
                                 <= (1 + GROWTH_SHARE) * basis.shardBytes().getOrDefault(shard.getKey(), 0L)
                                         + GROWTH_BYTES);
+    }
+
+    private static Set<String> starved(Observations seen) {
+        return seen.efforts().entrySet().stream()
+                .filter(node -> node.getValue().starved())
+                .map(Map.Entry::getKey)
+                .collect(Collectors.toSet());
     }
 }

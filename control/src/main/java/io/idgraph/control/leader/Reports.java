@@ -48,7 +48,11 @@ final class Reports {
         heard.putLast(report.info().id(), new Heard(report.withLoad(null), now));
         if (report.load() != null) {
             loads.take(report.info().id(), report.load(), now);
-            efforts.take(report.info().id(), report.load().busyPercent() / 100.0, now);
+            efforts.take(
+                    report.info().id(),
+                    report.load().busyPercent() / 100.0,
+                    report.load().stolenPercent() / 100.0,
+                    now);
         }
     }
 

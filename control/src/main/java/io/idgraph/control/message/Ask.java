@@ -25,7 +25,8 @@ public enum Ask {
     /** To the control leader, like all below: an update that has everything committed before the call. */
     REFRESH,
     HEARTBEAT,
-    RECOVER_TENANT,
+    CHANGE_TENANT,
+    BEGIN_RESTORE,
     ENSURE_TENANTS,
     CREATE_KEY,
     REVOKE_KEY,

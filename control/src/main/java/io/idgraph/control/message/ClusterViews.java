@@ -20,6 +20,7 @@ public final class ClusterViews {
                         node.string(),
                         node.string(),
                         node.string(),
+                        node.string(),
                         node.smallVarint(),
                         node.constant(State.values()),
                         node.varint())),
@@ -38,6 +39,7 @@ public final class ClusterViews {
                 view.nodes(),
                 (node, item) -> item.string(node.id())
                         .string(node.url())
+                        .string(node.endpoint())
                         .string(node.zone())
                         .varint(node.cell())
                         .constant(node.state())

@@ -14,15 +14,17 @@ import java.util.TreeMap;
  *
  * @param shards those that it leads
  * @param busyPercent how much of a core its loop used
+ * @param stolenPercent how much of the CPU time that its machine wanted went to other virtual machines
  * @param lookupsPerSecond what came in through it, for its busiest tenants
  */
-public record NodeLoad(List<ShardLoad> shards, int busyPercent, Map<Integer, Integer> lookupsPerSecond) {
+public record NodeLoad(
+        List<ShardLoad> shards, int busyPercent, int stolenPercent, Map<Integer, Integer> lookupsPerSecond) {
     static NodeLoad read(ByteReader in) {
         List<ShardLoad> shards =
                 in.list(load -> new ShardLoad(load.smallVarint(), load.varint(), load.list(NodeLoad::readTenant)));
         Map<Integer, Integer> lookups = new TreeMap<>();
         in.list(item -> lookups.put(item.smallVarint(), item.smallVarint()));
-        return new NodeLoad(shards, in.smallVarint(), lookups);
+        return new NodeLoad(shards, in.smallVarint(), in.smallVarint(), lookups);
     }
 
     void writeTo(ByteWriter out) {
@@ -33,7 +35,7 @@ public record NodeLoad(List<ShardLoad> shards, int busyPercent, Map<Integer, Int
         out.list(
                 lookupsPerSecond.entrySet(),
                 (tenant, item) -> item.varint(tenant.getKey()).varint(tenant.getValue()));
-        out.varint(busyPercent);
+        out.varint(busyPercent).varint(stolenPercent);
     }
 
     private static TenantLoad readTenant(ByteReader in) {

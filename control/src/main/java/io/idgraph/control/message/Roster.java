@@ -9,6 +9,7 @@ import io.idgraph.wire.Checksum;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Who leads each shard and which nodes are not up. It comes with the reply to a heartbeat whenever it has changed, so
@@ -19,6 +20,8 @@ public final class Roster {
 
     private final byte[] bytes;
     private final int checksum;
+
+    private @Nullable Map<Integer, Observations.Leadership> leaders;
 
     private Roster(byte[] bytes) {
         this.bytes = bytes;
@@ -54,6 +57,14 @@ public final class Roster {
         return newer == null ? this : new Roster(newer);
     }
 
+    public @Nullable String leaderOf(int shard, Catalog catalog) {
+        if (leaders == null) {
+            leaders = observations(catalog).leaders();
+        }
+        Observations.Leadership lead = leaders.get(shard);
+        return lead == null ? null : lead.node();
+    }
+
     public Observations observations(Catalog catalog) {
         var in = new ByteReader(bytes);
         Map<String, Health> health = new HashMap<>();
@@ -62,9 +73,9 @@ public final class Roster {
         }
         in.list(node -> Map.entry(node.string(), node.constant(Health.values())))
                 .forEach(node -> health.put(node.getKey(), node.getValue()));
-        Map<Integer, Observations.Leadership> leaders = new HashMap<>();
+        Map<Integer, Observations.Leadership> leading = new HashMap<>();
         in.list(lead -> Map.entry(lead.smallVarint(), lead.string()))
-                .forEach(lead -> leaders.put(lead.getKey(), new Observations.Leadership(lead.getValue(), false)));
-        return Observations.ofNodes(health, leaders);
+                .forEach(lead -> leading.put(lead.getKey(), new Observations.Leadership(lead.getValue(), false)));
+        return Observations.ofNodes(health, leading);
     }
 }

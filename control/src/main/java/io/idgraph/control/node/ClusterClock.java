@@ -10,6 +10,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
@@ -43,6 +44,15 @@ public final class ClusterClock {
         long own = loop.wallMillis();
         long agreed = loop.millis() + offset;
         return areNear(own, agreed) ? own : agreed;
+    }
+
+    /** For what cannot wait until a dispute is settled: the middle clock, or the later of two. Empty before any reading. */
+    public OptionalLong likeliestMillis() {
+        if (agreedOffset != UNKNOWN) {
+            return OptionalLong.of(nowMillis());
+        }
+        List<Long> offsets = offsets().stream().sorted().toList();
+        return hasReadings() ? OptionalLong.of(loop.millis() + offsets.get(offsets.size() / 2)) : OptionalLong.empty();
     }
 
     /** For a peer's {@link #take}. */
@@ -93,10 +103,13 @@ public final class ClusterClock {
         }
     }
 
-    private void agree() {
-        List<Long> offsets = Stream.concat(
-                        Stream.of(ownOffset()), readings.values().stream().map(Reading::offset))
+    private List<Long> offsets() {
+        return Stream.concat(Stream.of(ownOffset()), readings.values().stream().map(Reading::offset))
                 .toList();
+    }
+
+    private void agree() {
+        List<Long> offsets = offsets();
         Optional<Long> majority = offsets.stream()
                 .filter(one -> 2
                                 * offsets.stream()

@@ -66,6 +66,18 @@ public final class ControlLink {
                 .thenApply(this::takeUpdate);
     }
 
+    /** For a request that is harmless to repeat, so that a lost message costs a second and not the call. */
+    CompletableFuture<Void> askLeaderRepeatedly(Ask ask, Consumer<ByteWriter> body, long deadline) {
+        long roundEnd = Math.min(deadline, loop.millis() + ROUND_MILLIS);
+        return askLeader(ask, body, roundEnd)
+                .thenAccept(_ -> {})
+                .exceptionallyCompose(thrown ->
+                        roundEnd == deadline || ServiceException.of(thrown).failure() != Failure.UNAVAILABLE
+                                ? CompletableFuture.failedFuture(thrown)
+                                : Futures.sleep(loop, Math.max(0, roundEnd - loop.millis()))
+                                        .thenCompose(_ -> askLeaderRepeatedly(ask, body, deadline)));
+    }
+
     /** Completes once the copy has everything that was committed before the call. */
     CompletableFuture<Void> refresh(long deadline) {
         return refreshUnless(() -> false, deadline);

@@ -75,7 +75,7 @@ public final class Heartbeats {
         return firstContact;
     }
 
-    Roster roster() {
+    public Roster roster() {
         return roster;
     }
 

@@ -4,6 +4,7 @@ import io.idgraph.control.api.ShardLoad;
 import io.idgraph.control.message.NodeLoad;
 import io.idgraph.platform.Loop;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -30,6 +31,10 @@ public final class LoadMeter {
         lookups.addTo(tenant, 1);
     }
 
+    public Map<Integer, Double> lookupRates() {
+        return Collections.unmodifiableMap(rates);
+    }
+
     /** Starts the next period. */
     NodeLoad read(List<ShardLoad> shards) {
         double seconds = Math.max(1, (loop.nanoTime() - sinceNanos) / 1e9);
@@ -47,6 +52,7 @@ public final class LoadMeter {
                 .limit(TENANTS_REPORTED_MAX)
                 .forEach(
                         tenant -> busiest.put(tenant.getKey(), tenant.getValue().intValue()));
-        return new NodeLoad(shards, (int) ((cpuNanos - cpuBefore) / 1e7 / seconds), busiest);
+        return new NodeLoad(
+                shards, (int) ((cpuNanos - cpuBefore) / 1e7 / seconds), (int) (100 * loop.stolenShare()), busiest);
     }
 }

@@ -115,7 +115,7 @@ public final class LocalAdministration implements Administration {
                         .filter(key -> key.id().equals(keyId))
                         .findFirst()
                         .orElseThrow(LocalAdministration::noSuchKey))
-                .thenCompose(key -> link.askLeader(Ask.REVOKE_KEY, key.hash()::writeTo, deadline))
+                .thenCompose(key -> link.askLeaderRepeatedly(Ask.REVOKE_KEY, key.hash()::writeTo, deadline))
                 .thenCompose(_ -> link.spreadToAll());
     }
 
@@ -169,7 +169,7 @@ public final class LocalAdministration implements Administration {
 
     @Override
     public CompletableFuture<StallReport> acceptLoss(List<String> gone) {
-        return StallSurvey.run(link, Ask.ACCEPT_LOSS, gone);
+        return StallSurvey.run(link, Ask.ACCEPT_LOSS, withLoops(gone));
     }
 
     @Override
@@ -178,7 +178,14 @@ public final class LocalAdministration implements Administration {
                 .filter(node -> !link.knownNodes().contains(node))
                 .findFirst()
                 .map(node -> ServiceException.<StallReport>failed(Failure.NOT_FOUND, "there is no node named " + node))
-                .orElseGet(() -> StallSurvey.run(link, Ask.VOUCH, nodes));
+                .orElseGet(() -> StallSurvey.run(link, Ask.VOUCH, withLoops(nodes)));
+    }
+
+    private List<String> withLoops(List<String> nodes) {
+        return nodes.stream()
+                .flatMap(node -> Stream.concat(Stream.of(node), copy.catalog().loopsOf(node).stream()))
+                .distinct()
+                .toList();
     }
 
     private CompletableFuture<List<NodeProblem>> surveyProblems() {

@@ -101,7 +101,9 @@ public final class LocalDirectory implements Directory {
             if (thrown != null && cachedTenant(name) == null) {
                 throw ServiceException.of(thrown);
             }
-            return require(name);
+            return Optional.ofNullable(cachedTenant(name))
+                    .orElseThrow(() ->
+                            new ServiceException(Failure.UNAVAILABLE, "a tenant of this name has just been deleted"));
         });
     }
 
@@ -134,17 +136,92 @@ public final class LocalDirectory implements Directory {
                 });
     }
 
-    /** Only a stand-in shares a seed, and its ID is always the higher. */
     @Override
-    public boolean isReplaced(int id, long seed) {
-        return cachedTenant(id) == null
-                && copy.catalog().tenants().stream()
-                        .map(TenantRecord::entry)
-                        .anyMatch(later -> later.seed() == seed && later.id() > id);
+    public CompletableFuture<Void> delete(TenantEntry tenant, long position, long deadline) {
+        return commit(new Change.TenantDeleted(tenant.id(), position), deadline).thenCompose(_ -> {
+            TenantEntry left = cachedTenant(tenant.name());
+            if (left != null && left.seed() == tenant.seed()) {
+                throw recoveredElsewhere();
+            }
+            return link.spreadToAll();
+        });
+    }
+
+    @Override
+    public CompletableFuture<TenantEntry> beginRestore(
+            String name, long seed, int shards, long position, long deadline) {
+        return link.refresh(deadline).thenCompose(_ -> {
+            int earlier = restoreId(name);
+            var asked = new Change.RestoreAsked(name, seed, 0, shards, position, earlier);
+            return link.askLeader(Ask.BEGIN_RESTORE, asked::writeTo, deadline).thenApply(_ -> {
+                TenantEntry standIn = cachedTenant(restoreId(name));
+                if (standIn == null || standIn.id() == earlier || standIn.seed() != seed) {
+                    throw restoreEnded(name);
+                }
+                return standIn;
+            });
+        });
+    }
+
+    @Override
+    public CompletableFuture<TenantEntry> restoring(String name, int id, long deadline) {
+        CompletableFuture<Void> known =
+                cachedTenant(id) != null ? CompletableFuture.completedFuture(null) : link.refresh(deadline);
+        return known.thenApply(_ -> Optional.ofNullable(cachedTenant(id))
+                .filter(entry -> entry.clientName().equals(name))
+                .orElseThrow(() -> restoreEnded(name)));
+    }
+
+    @Override
+    public CompletableFuture<Void> finishRestore(TenantEntry standIn, long deadline) {
+        return commit(new Change.TenantRestored(standIn.id()), deadline).thenRun(() -> {
+            if (hasEnded(standIn.id())) {
+                throw restoreEnded(standIn.clientName());
+            }
+        });
+    }
+
+    @Override
+    public CompletableFuture<Void> abandonRestore(String name, int id, long deadline) {
+        return link.refresh(deadline).thenCompose(_ -> {
+            int found = restoreId(name);
+            if (found == 0 || (id != 0 && id != found)) {
+                throw new ServiceException(Failure.NOT_FOUND, "there is no unfinished restore of " + name);
+            }
+            return commit(new Change.RestoreAbandoned(found), deadline);
+        });
+    }
+
+    @Override
+    public int partitionsMax() {
+        return Sizing.partitionsMax(copy.catalog().activeNodeCount());
+    }
+
+    private int restoreId(String name) {
+        TenantRecord standIn = copy.catalog().restoreOf(name);
+        return standIn == null ? 0 : standIn.entry().id();
+    }
+
+    private ServiceException restoreEnded(String name) {
+        return new ServiceException(
+                Failure.CONFLICT,
+                cachedTenant(name) != null
+                        ? "there is a tenant named " + name + " already; delete it, or restore under another name"
+                        : "the restore has been abandoned, or another under this name has begun");
+    }
+
+    @Override
+    public boolean hasEnded(int id) {
+        return copy.catalog().ended().contains(id);
+    }
+
+    @Override
+    public long positionPast(String name) {
+        return copy.catalog().ended().positionPast(name);
     }
 
     private CompletableFuture<Void> commit(Change change, long deadline) {
-        return link.askLeader(Ask.RECOVER_TENANT, change::writeTo, deadline).thenAccept(_ -> {});
+        return link.askLeader(Ask.CHANGE_TENANT, change::writeTo, deadline).thenAccept(_ -> {});
     }
 
     private static ServiceException recoveredElsewhere() {

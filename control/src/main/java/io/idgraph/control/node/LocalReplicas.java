@@ -33,19 +33,18 @@ public final class LocalReplicas {
     }
 
     /**
-     * Founds the groups that name this node and its present disk as a founder, even those about to leave it: until then
+     * Founds the groups that name this node as a founder, even those about to leave it: until then
      * it is one of their three voters.
      */
     void foundGroups(Catalog catalog) {
-        Member member = replicas.self();
         List<ShardEntry> groups = copy.ownGroups();
         if (catalog.group(ShardEntry.CONTROL_GROUP) == null && seeds.size() == ShardEntry.REPLICAS) {
             groups = List.of(ShardEntry.founding(seeds));
         }
         for (ShardEntry group : groups) {
-            if (member != null
-                    && replicas.group(group.id()) == null
-                    && group.founders().contains(member)) {
+            if (replicas.group(group.id()) == null
+                    && group.founders().stream()
+                            .anyMatch(founder -> founder.node().equals(self.id()))) {
                 replicas.found(group.id(), group.founders());
             }
         }

@@ -2,12 +2,15 @@ package io.idgraph.control.node;
 
 import io.idgraph.control.message.Ask;
 import io.idgraph.platform.Loop;
+import io.idgraph.platform.LoopIds;
 import io.idgraph.platform.Network;
 import io.idgraph.platform.Platform;
 import io.idgraph.rpc.Calls;
 import io.idgraph.rpc.Futures;
 import io.idgraph.rpc.Method;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Stream;
 
@@ -80,7 +83,7 @@ public final class PeerWatch {
                     .ints(WITNESSES, 0, known.size())
                     .distinct()
                     .mapToObj(known::get)
-                    .filter(node -> !node.equals(calls.localNode()) && !witnesses.contains(node))
+                    .filter(node -> !LoopIds.shareNode(node, calls.localNode()) && !witnesses.contains(node))
                     .forEach(this::readClock);
         }
     }
@@ -94,7 +97,7 @@ public final class PeerWatch {
         });
     }
 
-    /** Nodes that this one talks to anyway, or else its neighbours by name. */
+    /** Nodes that this one talks to anyway, or else its neighbours by name. No two have the same clock. */
     private List<String> witnesses() {
         String self = calls.localNode();
         Stream<String> mates = copy.ownGroups().stream().flatMap(group -> group.replicas().stream());
@@ -102,9 +105,9 @@ public final class PeerWatch {
             var known = new TreeSet<>(link.knownNodes());
             return Stream.concat(known.tailSet(self).stream(), known.headSet(self).stream());
         });
+        var clocks = new HashSet<>(Set.of(LoopIds.nodeOf(self)));
         return Stream.concat(mates, neighbours)
-                .filter(node -> !node.equals(self))
-                .distinct()
+                .filter(node -> clocks.add(LoopIds.nodeOf(node)))
                 .limit(WITNESSES)
                 .toList();
     }

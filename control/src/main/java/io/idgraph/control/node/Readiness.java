@@ -4,6 +4,8 @@ import io.idgraph.control.api.NodeHealth;
 import io.idgraph.platform.Loop;
 import io.idgraph.platform.Problem;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,7 +32,9 @@ public final class Readiness implements NodeHealth {
     private final ClusterClock clock;
     private volatile @Nullable String obstacle = "this node is starting";
     private volatile boolean leaving;
-    private boolean warm;
+    private volatile boolean warm;
+    private Supplier<CompletableFuture<?>> warmUp = () -> CompletableFuture.completedFuture(null);
+    private @Nullable CompletableFuture<?> warmingUp;
     private long catchUpEnd;
 
     public Readiness(Loop loop, Heartbeats heartbeats, PeerWatch peers, ClusterClock clock) {
@@ -42,6 +46,11 @@ public final class Readiness implements NodeHealth {
 
     public void start(LocalReplicas replicas) {
         loop.every(TICK_MILLIS, () -> obstacle = findObstacle(replicas));
+    }
+
+    /** The work begins once the node has joined and read its disk, and must end soon. */
+    public void warmUpWith(Supplier<CompletableFuture<?>> work) {
+        warmUp = work;
     }
 
     public void leave() {
@@ -56,6 +65,11 @@ public final class Readiness implements NodeHealth {
     @Override
     public @Nullable String whyNotReady() {
         return leaving ? "this node is stopping" : isCutOff() ? CUT_OFF : obstacle;
+    }
+
+    @Override
+    public boolean isStarting() {
+        return !warm;
     }
 
     @Override
@@ -81,7 +95,8 @@ public final class Readiness implements NodeHealth {
                 catchUpEnd = loop.millis() + CATCH_UP_MILLIS;
                 return joined ? "this node is reading its disk" : "this node has not joined its cluster";
             }
-            if (!replicas.allWithin(CAUGHT_UP_MILLIS) && loop.millis() < catchUpEnd) {
+            warmingUp = warmingUp == null ? warmUp.get() : warmingUp;
+            if (!(warmingUp.isDone() && replicas.allWithin(CAUGHT_UP_MILLIS)) && loop.millis() < catchUpEnd) {
                 return "this node is catching up";
             }
             warm = true;

@@ -3,6 +3,7 @@ package io.idgraph.control.node;
 import io.idgraph.control.api.StallReport;
 import io.idgraph.control.catalog.ShardEntry;
 import io.idgraph.control.message.Ask;
+import io.idgraph.platform.LoopIds;
 import io.idgraph.platform.Problem;
 import io.idgraph.replication.Member;
 import io.idgraph.replication.Replicas;
@@ -63,7 +64,8 @@ public final class StallSurvey {
                 .toList();
         return Futures.all(answers).thenApply(_ -> {
             stalls.sort(Comparator.comparingInt(Stall::group));
-            return new StallReport(stalls, silent);
+            return new StallReport(
+                    stalls, silent.stream().map(LoopIds::nodeOf).distinct().toList());
         });
     }
 }

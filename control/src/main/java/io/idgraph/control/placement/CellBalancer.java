@@ -37,37 +37,43 @@ final class CellBalancer {
         Weight load = bins.values().stream().map(Bin::load).reduce(Weight.NONE, Weight::plus);
         Weight capacity = bins.keySet().stream().map(Cell::capacity).reduce(Weight.NONE, Weight::plus);
         bins.forEach((cell, bin) -> {
-            if (isCrowded(cell, load, capacity)) {
-                relieve(cell, bin);
+            if (isFull(cell, load, capacity)) {
+                relieve(cell, bin, Double.POSITIVE_INFINITY);
+            } else if (isBusy(cell, load, capacity)) {
+                relieve(cell, bin, Sizing.QUICK_MOVE_BYTES);
             }
         });
     }
 
-    private boolean isCrowded(Cell cell, Weight allLoad, Weight allCapacity) {
+    private static boolean isFull(Cell cell, Weight allLoad, Weight allCapacity) {
+        double share = cell.load().bytes() / cell.capacity().bytes();
+        return ShardEntry.REPLICAS * share > FILLED_SHARE_MIN
+                && standsOut(share, allLoad.bytes() / allCapacity.bytes());
+    }
+
+    private boolean isBusy(Cell cell, Weight allLoad, Weight allCapacity) {
         Weight load = cell.load();
-        Weight capacity = cell.capacity();
         List<Host> members = cell.members();
-        double filled = ShardEntry.REPLICAS * load.bytes() / capacity.bytes();
         boolean isBusy = members.stream().anyMatch(host -> host.effort.hot())
                 || (members.stream().allMatch(host -> host.effort.mayShedWork())
                         && ShardEntry.REPLICAS * load.work()
                                 > BUSY_MIN * members.size() * layout.settings.eventsPerCore());
-        return (filled > FILLED_SHARE_MIN
-                        && standsOut(load.bytes() / capacity.bytes(), allLoad.bytes() / allCapacity.bytes()))
-                || (isBusy && standsOut(load.work() / capacity.work(), allLoad.work() / allCapacity.work()));
+        return isBusy && standsOut(load.work() / cell.capacity().work(), allLoad.work() / allCapacity.work());
     }
 
     private static boolean standsOut(double share, double average) {
         return share > TIMES_AVERAGE_WHEN_OUTSTANDING * average;
     }
 
-    private void relieve(Cell cell, Bin bin) {
+    /** Whole tenants go first: several move at once, while a spread one's slices move one after another. */
+    private void relieve(Cell cell, Bin bin, double bytesMax) {
         long allowance = Math.ceilDiv(cell.shards.size(), SHARDS_PER_MOVING_TENANT)
                 - cell.tenants.stream().filter(tenant -> tenant.moving).count();
         List<PlannedTenant> movable = cell.tenants.stream()
                 .sorted(Comparator.comparingDouble(tenant -> -bin.strainOf(tenant.weight())))
                 .skip(1)
-                .filter(tenant -> !tenant.moving && bin.offerFor(tenant.weight()) > 0)
+                .filter(tenant -> !tenant.moving && tenant.bytes <= bytesMax && bin.offerFor(tenant.weight()) > 0)
+                .sorted(Comparator.comparing(tenant -> !tenant.isWhole()))
                 .limit(CANDIDATES_MAX)
                 .toList();
         for (PlannedTenant tenant : movable) {

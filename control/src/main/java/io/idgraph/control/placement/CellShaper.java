@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Keeps cells of a good size, by one merge or a round of splits at a time. Both only relabel nodes and shards. A merge
@@ -50,15 +51,14 @@ final class CellShaper {
         int nextId = layout.cells.isEmpty() ? 0 : layout.cells.lastKey() + 1;
         for (Cell cell : cells) {
             List<CellSplit.Part> parts = partsOf(cell);
-            if (parts.size() > 1) {
-                layout.changes.addAll(new CellSplit(cell, parts).changes(nextId));
-                nextId += parts.size() - 1;
-            }
+            List<Change> splits = parts.size() > 1 ? new CellSplit(cell, parts).changes(nextId) : List.of();
+            layout.changes.addAll(splits);
+            nextId += splits.size();
         }
     }
 
     private boolean isTooSmall(Cell cell) {
-        return cell.members().size() < Math.max(NODES_MIN, largestNeed(cell));
+        return cell.members().size() < Math.max(NODES_MIN, largestNeed(cell)) || !Host.canHoldShard(cell.members());
     }
 
     /** Any need that the smallest cell meets is as good as none. */
@@ -99,12 +99,12 @@ final class CellShaper {
         if (left <= NODES_MAX || cell.tenants.stream().anyMatch(PlannedTenant::isUnmeasured)) {
             return List.of();
         }
-        Map<PlannedShard, Integer> large = new LinkedHashMap<>();
+        Map<PlannedShard, PlannedTenant> large = new LinkedHashMap<>();
         cell.tenants.stream()
                 .filter(tenant -> demand.ample(tenant) > NODES_AFTER_SPLIT_MIN)
                 .sorted(Comparator.comparingInt(tenant -> -demand.ample(tenant)))
-                .forEach(tenant -> large.merge(tenant.home, demand.ample(tenant), Math::max));
-        left -= large.values().stream().mapToInt(Integer::intValue).sum();
+                .forEach(tenant -> large.putIfAbsent(tenant.home, tenant));
+        left -= large.values().stream().mapToInt(demand::ample).sum();
         if (left < 0) {
             return List.of();
         }
@@ -113,12 +113,15 @@ final class CellShaper {
                 ? 0
                 : left <= 2 * NODES_MAX ? Math.ceilDiv(left, NODES_MAX) : Math.round((float) left / NODES_USUAL);
         int sharing = ordinary > 0 ? ordinary : large.size();
-        for (var tenant : large.entrySet()) {
+        for (PlannedTenant tenant : large.values()) {
             int extra = ordinary > 0 ? 0 : (left + parts.size()) / sharing;
-            parts.add(new CellSplit.Part(tenant.getValue() + extra, tenant.getKey()));
+            parts.add(new CellSplit.Part(
+                    demand.ample(tenant) + extra,
+                    Stream.concat(Stream.of(tenant.home), tenant.slices.stream())
+                            .toList()));
         }
         for (int i = 0; i < ordinary; i++) {
-            parts.add(new CellSplit.Part((left + i) / sharing, null));
+            parts.add(new CellSplit.Part((left + i) / sharing, List.of()));
         }
         return parts;
     }

@@ -12,27 +12,31 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /** Deals a cell's nodes and shards into parts, so that each has its share of every zone and little must be copied. */
 final class CellSplit {
+    private static final double ROUNDING_ERROR = 1e-9;
+
     private final Cell cell;
     private final List<Part> parts;
 
-    /** @param anchor the home of the tenant that the part is for, if any */
-    record Part(int size, @Nullable PlannedShard anchor) {}
+    /** @param anchors the home and slices of the tenant that the part is for, if any. They stay with it */
+    record Part(int size, List<PlannedShard> anchors) {}
 
     CellSplit(Cell cell, List<Part> parts) {
         this.cell = cell;
         this.parts = parts;
     }
 
-    /** The first part keeps the cell's ID, and the nodes that are not reporting. */
+    /** The first part keeps the cell's ID, and the nodes that are not reporting. Empty if one would have too few machines. */
     List<Change> changes(int nextId) {
         List<Host> left = new ArrayList<>(
                 cell.members().stream().filter(Host::isReporting).toList());
         int hostCount = left.size();
         List<List<Host>> hosts = parts.stream().map(part -> take(part, left)).toList();
+        if (!hosts.stream().allMatch(Host::canHoldShard)) {
+            return List.of();
+        }
         List<List<Integer>> shards = dealShards(hosts, hostCount);
         return IntStream.range(1, parts.size())
                 .<Change>mapToObj(i -> new Change.CellAssigned(
@@ -40,23 +44,25 @@ final class CellSplit {
                 .toList();
     }
 
-    /** Each time from a zone that is still owed, the node that shares the most shards with those taken. */
+    /** Each time from a zone and a machine that are still owed, the node that shares the most shards with those taken. */
     private static List<Host> take(Part part, List<Host> left) {
         Map<String, Integer> owed = zoneShares(part.size(), left);
+        Map<String, Double> loopsOwed = new HashMap<>();
+        left.forEach(host -> loopsOwed.merge(host.machine, (double) part.size() / left.size(), Double::sum));
         Map<Host, Integer> ties = new HashMap<>();
-        if (part.anchor() != null) {
-            part.anchor().hosts.forEach(host -> ties.put(host, 1));
-        }
+        part.anchors().stream().limit(1).forEach(home -> home.hosts.forEach(host -> ties.put(host, 1)));
         List<Host> taken = new ArrayList<>();
         while (taken.size() < part.size()) {
             Host next = left.stream()
                     .filter(host -> owed.getOrDefault(host.zone(), 0) > 0)
-                    .max(Comparator.comparing((Host host) -> ties.getOrDefault(host, 0))
+                    .max(Comparator.comparing((Host host) -> loopsOwed.getOrDefault(host.machine, 0.0) > ROUNDING_ERROR)
+                            .thenComparing(host -> ties.getOrDefault(host, 0))
                             .thenComparing(host -> !host.shards.isEmpty()))
                     .orElseThrow();
             left.remove(next);
             taken.add(next);
             owed.merge(next.zone(), -1, Integer::sum);
+            loopsOwed.merge(next.machine, -1.0, Double::sum);
             next.shards.forEach(shard -> shard.hosts.forEach(mate -> ties.merge(mate, 1, Integer::sum)));
         }
         return taken;
@@ -82,15 +88,22 @@ final class CellSplit {
                 parts.stream().<List<Integer>>map(_ -> new ArrayList<>()).toList();
         Set<PlannedShard> left = new LinkedHashSet<>(cell.shards);
         for (int i = 0; i < parts.size(); i++) {
-            PlannedShard anchor = parts.get(i).anchor();
-            if (anchor != null && left.remove(anchor)) {
-                dealt.get(i).add(anchor.id());
+            PlannedShard home = parts.get(i).anchors().stream().findFirst().orElse(null);
+            if (home != null && left.remove(home)) {
+                dealt.get(i).add(home.id());
+            }
+        }
+        // Replicas move thirty times as fast as a busy tenant's slices.
+        for (int i = 0; i < parts.size(); i++) {
+            for (PlannedShard slice : parts.get(i).anchors()) {
+                if (dealt.get(i).size() < shareOf(parts.get(i), hostCount) + 1 && left.remove(slice)) {
+                    dealt.get(i).add(slice.id());
+                }
             }
         }
         for (int inside = ShardEntry.REPLICAS; inside >= 0; inside--) {
             for (int i = 0; i < parts.size(); i++) {
-                int share = Math.ceilDiv(
-                        Math.max(hostCount, cell.shards.size()) * parts.get(i).size(), hostCount);
+                int share = shareOf(parts.get(i), hostCount);
                 for (PlannedShard shard : List.copyOf(left)) {
                     if (dealt.get(i).size() < share
                             && shard.hosts.stream()
@@ -104,5 +117,9 @@ final class CellSplit {
             }
         }
         return dealt;
+    }
+
+    private int shareOf(Part part, int hostCount) {
+        return Math.ceilDiv(Math.max(hostCount, cell.shards.size()) * part.size(), hostCount);
     }
 }

@@ -9,7 +9,9 @@ final class Demand {
     private static final double ROOM_SHARE = 0.6;
 
     private static final double CORE_SHARE = 0.35;
-    private static final double SLICES_PER_NODE = 2;
+    /** Every epoch costs each slice about the same, so slices are most of a node's work on field traffic. */
+    static final double SLICES_PER_NODE = 1.25;
+
     private static final double HEADROOM = 1.25;
 
     /** Traffic falls at night, and that is no reason to copy a cell's data. */
@@ -45,7 +47,7 @@ final class Demand {
         Weight weight = tenant.weight();
         double forBytes = weight.bytes() / Math.max(bytesPerNode, total.bytes() / nodes);
         double forWork = weight.work() / Math.max(workPerNode / workFactor, total.work() / nodes);
-        double forSlices = Math.max(tenant.partitions, tenant.slices.size()) / SLICES_PER_NODE;
+        double forSlices = tenant.slicesToCome() / SLICES_PER_NODE;
         // A whole tenant can use only its shard's three.
         return tenant.isWhole() ? forSlices : Math.max(forSlices, Math.max(forBytes, forWork));
     }

@@ -22,6 +22,9 @@ public final class Efforts {
     private static final double HOT = 0.5;
     private static final double TIMES_AVERAGE_WHEN_HOT = 1.15;
     private static final double TIMES_AVERAGE_WHEN_SLOW = 1.25;
+    private static final double STOLEN_SMOOTHING = 0.3;
+    private static final double STOLEN_WHEN_STARVED = 0.3;
+    private static final double STOLEN_WHEN_RECOVERED = 0.15;
     private static final double MARK_DOWN = 0.97;
     private static final double RECOVERY = 1.005;
     private static final double SPEED_MIN = 0.2;
@@ -36,20 +39,22 @@ public final class Efforts {
     private final Map<String, Long> restEnds = new HashMap<>();
     private double totalBusy;
 
-    private record Sample(double busy, double speed, long millis) {}
+    private record Sample(double busy, double speed, double stolen, boolean starved, long millis) {}
 
-    public void take(String node, double busyNow, long now) {
+    public void take(String node, double busyNow, double stolenNow, long now) {
         while (!samples.isEmpty() && now - samples.firstEntry().getValue().millis() > SAMPLE_LASTS_MILLIS) {
             totalBusy -= samples.pollFirstEntry().getValue().busy();
         }
-        Sample last = Objects.requireNonNullElse(samples.remove(node), new Sample(0, 1, now));
+        Sample last = Objects.requireNonNullElse(samples.remove(node), new Sample(0, 1, 0, false, now));
         double busy = last.busy() + SMOOTHING * (busyNow - last.busy());
         totalBusy += busy - last.busy();
         double average = totalBusy / (samples.size() + 1);
         double factor = busy > Math.max(HOT, TIMES_AVERAGE_WHEN_SLOW * average)
                 ? MARK_DOWN
                 : busy <= Math.max(HOT / 2, average) ? RECOVERY : 1;
-        samples.put(node, new Sample(busy, Math.clamp(last.speed() * factor, SPEED_MIN, 1), now));
+        double stolen = last.stolen() + STOLEN_SMOOTHING * (stolenNow - last.stolen());
+        boolean starved = stolen > (last.starved() ? STOLEN_WHEN_RECOVERED : STOLEN_WHEN_STARVED);
+        samples.put(node, new Sample(busy, Math.clamp(last.speed() * factor, SPEED_MIN, 1), stolen, starved, now));
     }
 
     public Map<String, Effort> all(long now) {
@@ -58,7 +63,11 @@ public final class Efforts {
         Map<String, Effort> all = new HashMap<>();
         samples.forEach((node, sample) -> all.put(
                 node,
-                new Effort(sample.busy(), sample.speed(), sample.busy() > hotAbove && !restEnds.containsKey(node))));
+                new Effort(
+                        sample.busy(),
+                        sample.speed(),
+                        sample.busy() > hotAbove && !restEnds.containsKey(node),
+                        sample.starved())));
         return all;
     }
 

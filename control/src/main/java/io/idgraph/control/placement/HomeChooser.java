@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /** Deals out homes for new tenants, remembering its own choices so that a burst of them spreads. */
 public final class HomeChooser {
@@ -13,7 +14,13 @@ public final class HomeChooser {
     private final Weight newcomer;
     private final List<Choice> cells = new ArrayList<>();
 
-    private record Choice(Bin bin, List<PlannedShard> shards) {}
+    /** {@code slices} counts those of spread tenants, whose loads are not known until it is costly to move them. */
+    private record Choice(Bin bin, List<PlannedShard> shards, int nodes, AtomicInteger slices) {
+        /** A cell that is too small for the newcomer will grow. */
+        double slicesPerNodeWith(int more) {
+            return (slices.get() + more) / Math.max(nodes, more / Demand.SLICES_PER_NODE);
+        }
+    }
 
     public HomeChooser(Catalog catalog, Observations seen, ControlSettings settings) {
         var layout = new Layout(catalog, seen, settings);
@@ -27,7 +34,11 @@ public final class HomeChooser {
             if (!shards.isEmpty()) {
                 var bin = new Bin(new Weight(shards.size(), shards.size(), shards.size()));
                 shards.forEach(shard -> bin.add(shard.contents.load()));
-                cells.add(new Choice(bin, shards));
+                int slices = cell.tenants.stream()
+                        .mapToInt(PlannedTenant::slicesToCome)
+                        .filter(each -> each > 1)
+                        .sum();
+                cells.add(new Choice(bin, shards, Math.max(1, cell.members().size()), new AtomicInteger(slices)));
             }
         }
         Bin.share(cells.stream().map(Choice::bin).toList(), layout.floor());
@@ -43,9 +54,13 @@ public final class HomeChooser {
         return shardCount;
     }
 
-    public int next() {
+    public int next(int partitions) {
+        int slices = partitions > 1 ? partitions : 0;
         Choice cell = Collections.min(
-                cells, Comparator.comparingDouble(choice -> choice.bin().costOf(newcomer)));
+                cells,
+                Comparator.comparingDouble((Choice choice) -> slices == 0 ? 0 : choice.slicesPerNodeWith(slices))
+                        .thenComparingDouble(choice -> choice.bin().costOf(newcomer)));
+        cell.slices().addAndGet(slices);
         PlannedShard home = Collections.min(
                 cell.shards(),
                 Comparator.comparing((PlannedShard shard) -> shard.leader == null)

@@ -3,17 +3,20 @@ package io.idgraph.control.placement;
 import io.idgraph.control.catalog.NodeEntry;
 import io.idgraph.control.catalog.ShardEntry;
 import io.idgraph.control.placement.Observations.Effort;
+import io.idgraph.platform.LoopIds;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** A node, while a plan is being made. */
+/** A node, or one loop of a large one, while a plan is being made. */
 final class Host {
     private static final double AMPLE_SHARE = 0.85;
 
     final NodeEntry entry;
+    final String machine;
     final Health health;
     final Effort effort;
     final Cell cell;
@@ -29,10 +32,15 @@ final class Host {
 
     int sending;
 
+    /** The home of a very wide tenant, which is to have this node to itself. */
+    @Nullable
+    PlannedShard reservedFor;
+
     Host(NodeEntry entry, Health health, Effort effort, Cell cell) {
         this.effort = effort;
         this.cell = cell;
         this.entry = entry;
+        machine = LoopIds.nodeOf(entry.id());
         this.health = health;
         int slots = Sizing.slots(entry.info());
         capacity = new Weight(Sizing.roomBytes(entry.info()), slots * effort.speed(), 1);
@@ -51,11 +59,24 @@ final class Host {
         return apart.size();
     }
 
-    /** The candidates that are in none of the others' zones, or all of them if there is no such candidate. */
+    static boolean canHoldShard(List<Host> hosts) {
+        return hosts.stream()
+                        .map(host -> host.machine)
+                        .distinct()
+                        .limit(ShardEntry.REPLICAS)
+                        .count()
+                == ShardEntry.REPLICAS;
+    }
+
+    /** The candidates that are in none of the others' zones or, failing any, on none of their machines. */
     static List<Host> apartFrom(List<Host> others, List<Host> candidates) {
         List<Host> apart =
                 candidates.stream().filter(host -> host.isApartFrom(others)).toList();
-        return apart.isEmpty() ? candidates : apart;
+        return apart.isEmpty()
+                ? candidates.stream()
+                        .filter(host -> !host.sharesMachineWith(others))
+                        .toList()
+                : apart;
     }
 
     static Optional<Host> cheapest(Stream<Host> hosts, Weight weight) {
@@ -65,9 +86,12 @@ final class Host {
     /** A node with no zone fails alone. */
     boolean isApartFrom(List<Host> others) {
         String zone = entry.info().zone();
-        return zone.isEmpty()
-                || others.stream()
-                        .noneMatch(other -> zone.equals(other.entry.info().zone()));
+        return !sharesMachineWith(others)
+                && (zone.isEmpty() || others.stream().noneMatch(other -> zone.equals(other.zone())));
+    }
+
+    boolean sharesMachineWith(List<Host> others) {
+        return others.stream().anyMatch(other -> machine.equals(other.machine));
     }
 
     String id() {

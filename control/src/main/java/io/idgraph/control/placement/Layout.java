@@ -20,6 +20,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The cluster as it will be once every wish so far has come true. A plan is made by changing it. */
 final class Layout {
+    /** Such a tenant is as fast as its home's nodes. Clearing them takes too long to begin only when they are hot. */
+    private static final int SLICES_TO_RESERVE_HOME = 32;
+
     private static final double NEGLIGIBLE_BYTES = 4 << 20;
     private static final double NEGLIGIBLE_SHARE_OF_CORE = 0.02;
 
@@ -46,6 +49,10 @@ final class Layout {
         catalog.groups().forEach(group -> add(group, catalog, seen));
         catalog.tenants().forEach(tenant -> add(tenant, seen));
         groups.forEach(group -> weigh(group, seen.bytesOf(group.id())));
+        tenants.stream()
+                .filter(tenant -> tenant.slices.size() >= SLICES_TO_RESERVE_HOME
+                        && tenant.cell().hosts.size() >= SLICES_TO_RESERVE_HOME)
+                .forEach(tenant -> tenant.home.hosts.forEach(host -> host.reservedFor = tenant.home));
         availableHosts = hosts.stream().filter(Host::isAvailable).toList();
         openShards = groups.stream().filter(PlannedShard::takesTenants).toList();
         for (Cell cell : cells.values()) {

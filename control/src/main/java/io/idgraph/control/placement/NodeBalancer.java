@@ -24,10 +24,12 @@ final class NodeBalancer {
 
         Move best = null;
         for (PlannedShard shard : host.shards) {
-            if (shard.takesTenants() && shard.isSound() && layout.canSend(shard)) {
+            if (shard.takesTenants() && shard.isSound() && layout.canSend(shard) && !shard.equals(host.reservedFor)) {
                 // A nearly full node sheds data at any price. Its targets have room, so nothing comes back.
                 double gainMin =
-                        !host.hasAmpleRoomFor(Weight.NONE) && shard.weight.bytes() > 0 ? Double.NEGATIVE_INFINITY : 0;
+                        host.reservedFor != null || (!host.hasAmpleRoomFor(Weight.NONE) && shard.weight.bytes() > 0)
+                                ? Double.NEGATIVE_INFINITY
+                                : 0;
                 Move move = bestMove(shard, host, best == null ? gainMin : Math.max(gainMin, best.gain()));
                 best = move == null ? best : move;
             }
@@ -39,10 +41,9 @@ final class NodeBalancer {
 
     private @Nullable Move bestMove(PlannedShard shard, Host from, double gainMin) {
         double offer = from.replicas.offerFor(shard.weight);
-        List<Host> staying =
-                shard.hosts.stream().filter(host -> !host.equals(from)).toList();
+        List<Host> staying = shard.hostsBut(from);
         // A node that is neither hot nor full gives up only what it would if no shard had any work.
-        boolean mayShed = from.effort.mayShedWork() || !from.hasAmpleRoomFor(Weight.NONE);
+        boolean mayShed = from.effort.mayShedWork() || from.reservedFor != null || !from.hasAmpleRoomFor(Weight.NONE);
         var idle = new Weight(shard.weight.bytes(), 0, shard.weight.count());
         boolean addsZone = from.isApartFrom(staying);
         Move best = null;
@@ -51,8 +52,9 @@ final class NodeBalancer {
             if (gain > (best == null ? gainMin : best.gain())
                     && (mayShed || to.replicas.costOf(idle) < from.replicas.offerFor(idle))
                     && layout.canReceive(to, shard)
+                    && to.reservedFor == null
                     && (to.hasAmpleRoomFor(shard.weight) || from.isOverfull())
-                    && (!addsZone || to.isApartFrom(staying))) {
+                    && (addsZone ? to.isApartFrom(staying) : !to.sharesMachineWith(staying))) {
                 best = new Move(shard, to, gain);
             }
         }

@@ -32,9 +32,10 @@ public record Observations(
      * @param busy the share of a core that its loop uses
      * @param speed how much it gets done for that, where 1 is as much as any other
      * @param hot whether it is to be relieved of work now
+     * @param starved whether its host withholds so much CPU time that nothing should wait for it
      */
-    public record Effort(double busy, double speed, boolean hot) {
-        public static final Effort UNKNOWN = new Effort(0, 1, false);
+    public record Effort(double busy, double speed, boolean hot, boolean starved) {
+        public static final Effort UNKNOWN = new Effort(0, 1, false, false);
 
         /** Where nothing is measured, the estimates of work must do. */
         boolean mayShedWork() {
@@ -62,6 +63,7 @@ public record Observations(
                 .map(node -> new ClusterView.Node(
                         node.id(),
                         node.info().url(),
+                        node.info().endpoint(),
                         node.info().zone(),
                         catalog.cells().ofNode(node.id()),
                         stateOf(node),

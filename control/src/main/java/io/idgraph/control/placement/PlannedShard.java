@@ -65,6 +65,10 @@ final class PlannedShard {
         return part.bytes() == 0 || hosts.stream().allMatch(host -> host.hasAmpleRoomFor(part));
     }
 
+    List<Host> hostsBut(Host leaving) {
+        return hosts.stream().filter(host -> !host.equals(leaving)).toList();
+    }
+
     List<Host> hostsWith(Host leaving, Host arriving) {
         return hosts.stream()
                 .map(host -> host.equals(leaving) ? arriving : host)

@@ -50,6 +50,10 @@ final class PlannedTenant {
         return slices.size() == 1;
     }
 
+    int slicesToCome() {
+        return Math.max(partitions, slices.size());
+    }
+
     Weight sliceWeight(int sliceCount) {
         double work = (sliceCount == 1 ? rate : SLICE_WORK * rate) + lookupWork / ShardEntry.REPLICAS;
         return new Weight(bytes / sliceCount, work / sliceCount, 1);

@@ -35,14 +35,14 @@ final class ReplicaRepair {
         for (Host host : layout.hosts.stream().filter(host -> !host.isMember()).toList()) {
             List<Integer> stuck = host.shards.stream()
                     .filter(shard -> shard.takesTenants()
-                            && withRoomFor(shard, layout.availableHosts).isEmpty())
+                            && successors(shard, host, layout.availableHosts).isEmpty())
                     .map(PlannedShard::id)
                     .toList();
             if (!stuck.isEmpty()) {
                 problems.add(new Problem(
                         "no_room",
                         "%s is %s, and no other node has room for its replicas of the shards %s. Add a node"
-                                .formatted(host.id(), host.entry.isActive() ? "gone" : "draining", stuck)));
+                                .formatted(host.machine, host.entry.isActive() ? "gone" : "draining", stuck)));
             }
         }
         return problems;
@@ -97,7 +97,7 @@ final class ReplicaRepair {
     /** Three replicas matter more than their cell. */
     private void replaceAnywhere(PlannedShard shard, Host leaving) {
         List<Host> near = layout.availableFor(shard);
-        replace(shard, leaving, withRoomFor(shard, near).isEmpty() ? layout.availableHosts : near, 1);
+        replace(shard, leaving, successors(shard, leaving, near).isEmpty() ? layout.availableHosts : near, 1);
     }
 
     private void replace(PlannedShard shard, Host leaving, List<Host> hosts, int zonesMin) {
@@ -109,9 +109,7 @@ final class ReplicaRepair {
 
     /** Waits for a busy node in a better zone rather than copy the shard twice. */
     private @Nullable Host targetFor(PlannedShard shard, Host leaving, List<Host> hosts, int zonesMin) {
-        List<Host> staying =
-                shard.hosts.stream().filter(host -> !host.equals(leaving)).toList();
-        List<Host> candidates = Host.apartFrom(staying, withRoomFor(shard, hosts));
+        List<Host> candidates = successors(shard, leaving, hosts);
         return Host.cheapest(candidates.stream().filter(host -> layout.canReceive(host, shard)), shard.weight)
                 .filter(host -> Host.zoneCount(shard.hostsWith(leaving, host)) >= zonesMin)
                 .orElse(null);
@@ -127,10 +125,12 @@ final class ReplicaRepair {
         }
     }
 
-    private static List<Host> withRoomFor(PlannedShard shard, List<Host> hosts) {
-        return hosts.stream()
-                .filter(host -> host.hasRoomFor(shard.weight) && !shard.hosts.contains(host))
-                .toList();
+    private static List<Host> successors(PlannedShard shard, Host leaving, List<Host> hosts) {
+        return Host.apartFrom(
+                shard.hostsBut(leaving),
+                hosts.stream()
+                        .filter(host -> host.hasRoomFor(shard.weight) && !shard.hosts.contains(host))
+                        .toList());
     }
 
     private static boolean othersAnswer(PlannedShard shard, Host leaving) {

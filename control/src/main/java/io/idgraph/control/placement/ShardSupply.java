@@ -27,13 +27,13 @@ final class ShardSupply {
         int room = NEW_PER_ROUND_MAX;
         for (Cell cell : layout.cells.values()) {
             int asked = cell.tenants.stream()
-                    .mapToInt(tenant -> Math.max(tenant.partitions, tenant.slices.size()))
+                    .mapToInt(PlannedTenant::slicesToCome)
                     .max()
                     .orElse(0);
             long missing = Math.max(Math.max(Sizing.SHARDS_MIN, cell.members().size()), asked)
                     - cell.shards.stream().filter(this::counts).count();
             List<Host> hosts = cell.availableHosts();
-            for (; missing > 0 && room > 0 && hosts.size() >= ShardEntry.REPLICAS; missing--, room--) {
+            for (; missing > 0 && room > 0 && Host.canHoldShard(hosts); missing--, room--) {
                 create(hosts);
             }
         }
@@ -61,9 +61,7 @@ final class ShardSupply {
     private void create(List<Host> hosts) {
         List<Host> founders = new ArrayList<>();
         while (founders.size() < ShardEntry.REPLICAS) {
-            List<Host> others =
-                    hosts.stream().filter(host -> !founders.contains(host)).toList();
-            Host founder = Host.cheapest(Host.apartFrom(founders, others).stream(), EMPTY_SHARD)
+            Host founder = Host.cheapest(Host.apartFrom(founders, hosts).stream(), EMPTY_SHARD)
                     .orElseThrow();
             founder.replicas.add(EMPTY_SHARD);
             founders.add(founder);

@@ -16,6 +16,12 @@ import java.util.List;
 public record Sizing(double shardBytes, double wholeTenantBytes, boolean hasSpareNodes) {
     public static final int SHARDS_MIN = 4;
 
+    /**
+     * A busy tenant's data moves at about 2 MB a second, and its writes wait for each step. So more than this is moved
+     * only for room, never to even out work. See journal/cells.md.
+     */
+    static final double QUICK_MOVE_BYTES = 128 << 20;
+
     /** The share of a node's memory that its replicas may fill. The rest is for requests, logs and checkpoints. */
     private static final double MEMORY_SHARE = 0.7;
 
@@ -33,8 +39,12 @@ public record Sizing(double shardBytes, double wholeTenantBytes, boolean hasSpar
         return new Sizing(Math.max(1, shardBytes), wholeTenantBytes, nodes.size() > ShardEntry.REPLICAS);
     }
 
+    public static int partitionsMax(int nodes) {
+        return Math.max(PARTITIONS_ALWAYS_ALLOWED, PARTITIONS_PER_NODE * nodes);
+    }
+
     public static void requireRoomFor(int partitions, int nodes) {
-        int most = Math.max(PARTITIONS_ALWAYS_ALLOWED, PARTITIONS_PER_NODE * nodes);
+        int most = partitionsMax(nodes);
         if (partitions > most) {
             throw new ServiceException(
                     Failure.INVALID, "partitions may be at most " + most + " in a cluster of this size");

@@ -23,6 +23,8 @@ final class TenantPlacement {
 
     private static final double FULL_SHARE = 0.9;
     private static final double HOT_SHARE_OF_CORE = 0.1;
+    private static final double WIDE_SHARE_OF_CORE = 0.2;
+    private static final double BUSY_SHARE_OF_CORE = 0.02;
 
     private static final double TIMES_AVERAGE_WHEN_OUTSTANDING = 1.25;
     private static final int SHARDS_PER_MOVING_TENANT = 4;
@@ -82,7 +84,11 @@ final class TenantPlacement {
     }
 
     private boolean adopt(PlannedTenant tenant, int count) {
-        List<PlannedShard> slices = new SlicePicker(tenant, count).pick(count, soundShards, Host::hasAmpleRoomFor);
+        List<PlannedShard> slices = new SlicePicker(tenant, count)
+                .pick(
+                        count,
+                        soundShards.stream().filter(shard -> !isWideHome(shard)).toList(),
+                        Host::hasAmpleRoomFor);
         if (slices.size() < count) {
             return false;
         }
@@ -152,24 +158,38 @@ final class TenantPlacement {
     }
 
     private boolean isCrowded(PlannedShard shard, Weight total) {
-        Weight load = shard.contents.load();
         double hotWork = Math.max(
                 HOT_SHARE_OF_CORE * layout.settings.eventsPerCore(),
                 TIMES_AVERAGE_WHEN_OUTSTANDING * total.work() / openShards.size());
-        return load.bytes() > FULL_SHARE * layout.sizing.shardBytes()
+        return isFull(shard)
                 || shard.hosts.stream()
-                        .anyMatch(host -> !host.hasAmpleRoomFor(Weight.NONE)
-                                || host.effort.hot()
-                                || (host.effort.mayShedWork() && load.work() > hotWork));
+                        .anyMatch(host -> host.effort.hot()
+                                || (host.effort.mayShedWork()
+                                        && shard.contents.load().work() > hotWork));
+    }
+
+    /** A wide tenant is only as fast as its home, which is therefore worth clearing by slow moves, and keeping clear. */
+    private boolean isWideHome(PlannedShard shard) {
+        double wideWork = WIDE_SHARE_OF_CORE * layout.settings.eventsPerCore();
+        return shard.leaderWork > wideWork
+                && shard.parts.stream()
+                        .anyMatch(part -> !part.isSlice() && part.weight().work() > wideWork);
+    }
+
+    private boolean isFull(PlannedShard shard) {
+        return shard.contents.load().bytes() > FULL_SHARE * layout.sizing.shardBytes()
+                || shard.hosts.stream().anyMatch(host -> !host.hasAmpleRoomFor(Weight.NONE));
     }
 
     /** Moves one part away. The heaviest stays, so a giant ends up with the shard to itself and is never copied. */
     private boolean relieve(PlannedShard shard) {
+        boolean isPressing = isWideHome(shard) || isFull(shard);
         List<PlannedTenant.Part> movable = shard.parts.stream()
                 .sorted(Comparator.comparingDouble(part -> -shard.contents.strainOf(part.weight())))
                 .skip(1)
                 .filter(part -> !part.tenant().moving
                         && part.tenant().cell().equals(cell)
+                        && (isPressing || movesQuickly(part))
                         && part.weight().bytes() + part.weight().work() > 0)
                 .toList();
         // If a part is too large to move, so are those of about its size.
@@ -189,9 +209,16 @@ final class TenantPlacement {
         return false;
     }
 
+    /** A move goes in the pauses between its tenant's writes, so that of a busy tenant holds them up for minutes. */
+    private boolean movesQuickly(PlannedTenant.Part part) {
+        return part.weight().bytes() <= Sizing.QUICK_MOVE_BYTES
+                && part.tenant().ordering().weight().work() <= BUSY_SHARE_OF_CORE * layout.settings.eventsPerCore();
+    }
+
     private boolean canTake(PlannedShard shard, PlannedTenant.Part part) {
         return shard.contents.load().bytes() + part.weight().bytes() <= FULL_SHARE * layout.sizing.shardBytes()
                 && shard.hasAmpleRoomFor(part.weight())
+                && !isWideHome(shard)
                 && !(part.isSlice() && part.tenant().slices.contains(shard));
     }
 

@@ -6,6 +6,7 @@ import io.idgraph.control.api.KeyEntry;
 import io.idgraph.control.api.KeyHash;
 import io.idgraph.control.api.KeyScope;
 import io.idgraph.control.api.NodeInfo;
+import io.idgraph.control.api.TenantEntry;
 import io.idgraph.replication.Member;
 import io.idgraph.simulated.Mutator;
 import io.idgraph.wire.ByteReader;
@@ -91,7 +92,43 @@ class CatalogTest {
     }
 
     @Test
+    void aDeletedTenantLeavesNoKeyAndItsNumberIsNeverUsedAgain() {
+        catalog.apply(new Change.TenantAsked("shop", 1, 1, 1));
+        int id = catalog.tenant("shop").entry().id();
+        List.of(created("early"), new Change.TenantDeleted(id, 77), created("late"), new Change.PartitionsAsked(id, 2))
+                .forEach(catalog::apply);
+        Catalog copy = Catalog.read(catalog.writeTo(new ByteWriter()).reader());
+        assertThat(copy.tenants()).isEmpty();
+
+        copy.apply(new Change.TenantAsked("shop", 2, 1, 1));
+        assertThat(copy.tenant("shop").entry().id()).isGreaterThan(id);
+        assertThat(copy.keys().of("shop")).isEmpty();
+        assertThat(copy.ended().contains(id)).isTrue();
+        assertThat(copy.ended().positionPast("shop")).isEqualTo(77);
+        assertThat(copy.ended().positionPast("other")).isZero();
+    }
+
+    @Test
+    void aDeletedNameThatIsForgottenStillBeginsPastItsOldPositions() {
+        for (int id = 1; id <= EndedTenants.NAMES_KEPT + 1; id++) {
+            catalog.apply(new Change.TenantAsked("t" + id, id, 1, 1));
+            catalog.apply(new Change.TenantDeleted(id, 100 + id));
+        }
+        assertThat(catalog.ended().positionPast("t1")).isEqualTo(101);
+    }
+
+    @Test
+    void aRequestUnderTheNameOfAStandInMakesNoTenant() {
+        catalog.apply(new Change.RestoreAsked("shop", 1, 1, 2, 77, 0));
+        catalog.apply(
+                new Change.TenantRestored(catalog.restoreOf("shop").entry().id()));
+        catalog.apply(new Change.TenantAsked("shop" + TenantEntry.STAND_IN_SUFFIX, 2, 1, 2));
+        assertThat(catalog.tenants()).containsExactly(catalog.tenant("shop"));
+    }
+
+    @Test
     void keysStopAtTheLimit() {
+        catalog.apply(new Change.TenantAsked("shop", 1, 1, 1));
         IntStream.rangeClosed(0, ApiKeys.PER_TENANT_MAX).forEach(i -> catalog.apply(created("key " + i)));
         assertThat(catalog.keys().of("shop")).hasSize(ApiKeys.PER_TENANT_MAX);
     }

@@ -7,12 +7,72 @@ import io.idgraph.control.catalog.Change;
 import io.idgraph.control.catalog.ShardEntry;
 import io.idgraph.replication.Member;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CellsTest {
+    @Test
+    void aVeryWideTenantsHomeGetsItsNodesToItselfEvenWhileIdle() {
+        var wide = new PaperCluster().addNodes(60, 2);
+        wide.settle();
+        wide.addTenants(1, 59);
+        wide.addTenants(200);
+        wide.settle();
+        wide.setZipfTotals(40e9, 0);
+        wide.settle();
+
+        assertThat(wide.catalog.group(wide.tenant("t0").home()).replicas())
+                .map(wide.byNode(_ -> 1)::get)
+                .containsOnly(1.0);
+    }
+
+    @Test
+    void aWideTenantKeepsItsSlicesWhenItsCellGrowsAndSplits() {
+        var growing = new PaperCluster().addNodes(60, 2);
+        growing.settle();
+        growing.addTenants(1, 59);
+        growing.settle();
+        growing.setZipfTotals(12e9, 0);
+        List<Integer> slices = growing.tenant("t0").wantedShards();
+
+        for (int joined = 0; joined < 140; joined += 7) {
+            growing.addNodes(7, 2).round();
+        }
+        growing.settle();
+
+        assertThat(growing.cells()).hasSizeGreaterThan(5);
+        assertThat(growing.cellsOf(growing.tenant("t0"))).hasSize(1);
+        assertThat(growing.tenant("t0").wantedShards()).isEqualTo(slices);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {60, 200})
+    void tenantsThatAskForPartitionsLeaveNoCellWithManyMoreSlicesThanOthers(int nodes) {
+        var large = new PaperCluster().addNodes(nodes, 2);
+        large.settle();
+        for (int rank = 1; rank <= 24; rank++) {
+            large.addTenants(1, Math.max(2, (int) Math.ceil(0.3 * nodes * Math.pow(rank, -1.06))));
+            large.settle();
+        }
+
+        Map<Integer, Integer> slices = new HashMap<>();
+        large.catalog
+                .tenants()
+                .forEach(tenant -> tenant.entry()
+                        .wantedShards()
+                        .forEach(shard -> slices.merge(large.catalog.cells().ofShard(shard), 1, Integer::sum)));
+        double average = slices.values().stream().mapToDouble(count -> count).sum() / nodes;
+        large.cells()
+                .forEach((cell, members) ->
+                        assertThat(slices.get(cell) / average).isLessThan(1.25 * members.size()));
+    }
+
     private final PaperCluster cluster = new PaperCluster();
 
     @Test

@@ -6,12 +6,57 @@ import io.idgraph.control.api.TenantEntry;
 import io.idgraph.control.catalog.Change;
 import io.idgraph.control.catalog.TenantRecord;
 import java.util.List;
+import java.util.function.DoubleUnaryOperator;
 import java.util.function.ToDoubleFunction;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** 2,400 tenants of Zipf sizes on 18 machines. The 24 largest are spread. */
 class LoadBalanceTest {
+    @Test
+    void aStarvedNodeLeadsNothingUntilItHasRecovered() {
+        var small = new PaperCluster().addNodes(9, 2);
+        small.settle();
+        String starved = "n0";
+        var measured = new Efforts();
+        DoubleUnaryOperator leadsAfterStolen = stolen -> {
+            for (int report = 0; report < 6; report++) {
+                small.health.keySet().forEach(node -> measured.take(node, 0.3, node.equals(starved) ? stolen : 0, 0));
+                small.efforts.putAll(measured.all(0));
+                small.settle();
+            }
+            return small.leadersByNode().get(starved);
+        };
+
+        assertThat(leadsAfterStolen.applyAsDouble(0.2)).isPositive();
+        assertThat(leadsAfterStolen.applyAsDouble(0.5)).isZero();
+        assertThat(leadsAfterStolen.applyAsDouble(0.2)).isZero();
+        assertThat(leadsAfterStolen.applyAsDouble(0)).isPositive();
+    }
+
+    @Test
+    void aHotNodeIsRelievedWithoutMovingMuchOfAnyTenant() {
+        var large = new PaperCluster().addNodes(30, 2);
+        large.settle();
+        large.addTenants(200);
+        large.setZipfTotals(8.0 * PaperCluster.GIB, 0);
+        large.settle();
+        large.setZipfTotals(8.0 * PaperCluster.GIB, 200_000);
+        List<String> heavy = IntStream.range(0, 8).mapToObj(rank -> "t" + rank).toList();
+        List<TenantEntry> before = heavy.stream().map(large::tenant).toList();
+        large.tenantMoves = 0;
+
+        large.health.keySet().forEach(node -> large.efforts.put(node, new Observations.Effort(0.7, 1, true, false)));
+        large.settle();
+
+        assertThat(large.tenantMoves).isPositive();
+        assertThat(heavy)
+                .map(large::tenant)
+                .map(TenantEntry::wantedShards)
+                .isEqualTo(before.stream().map(TenantEntry::wantedShards).toList());
+    }
+
     private final PaperCluster cluster = new PaperCluster();
     private final Efforts efforts = new Efforts();
     private long now;
@@ -79,6 +124,18 @@ class LoadBalanceTest {
     }
 
     @Test
+    void theBusiestTenantIsNotMovedToEvenOutWork() {
+        cluster.setZipfTotals(2e8, 270_000);
+        TenantEntry before = cluster.tenant("t0");
+        List<String> slow =
+                before.wantedShards().stream().map(cluster.leaders::get).toList();
+
+        run(120, node -> slow.contains(node) ? 40_000 : 200_000);
+
+        assertThat(cluster.tenant("t0").wantedShards()).isEqualTo(before.wantedShards());
+    }
+
+    @Test
     void wildEstimatesMoveNothingWhileNoNodeIsBusy() {
         cluster.setZipfTotals(2e9, 270_000);
         cluster.noise = 0.9;
@@ -94,7 +151,7 @@ class LoadBalanceTest {
         for (int round = 0; round < rounds; round++) {
             now += 5_000;
             cluster.workByNode()
-                    .forEach((node, work) -> efforts.take(node, work / workPerCore.applyAsDouble(node), now));
+                    .forEach((node, work) -> efforts.take(node, work / workPerCore.applyAsDouble(node), 0, now));
             cluster.efforts.putAll(efforts.all(now));
             cluster.round();
             efforts.rest(now);

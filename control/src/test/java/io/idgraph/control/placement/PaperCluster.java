@@ -1,5 +1,7 @@
 package io.idgraph.control.placement;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.idgraph.control.api.ControlSettings;
 import io.idgraph.control.api.NodeInfo;
 import io.idgraph.control.api.TenantEntry;
@@ -9,6 +11,7 @@ import io.idgraph.control.catalog.ShardEntry;
 import io.idgraph.control.catalog.TenantRecord;
 import io.idgraph.control.placement.Observations.Leadership;
 import io.idgraph.control.placement.Observations.Usage;
+import io.idgraph.platform.LoopIds;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -53,10 +56,31 @@ final class PaperCluster {
         return this;
     }
 
+    /** Adds a node for each number, with that many loops of two cores. */
+    PaperCluster addLargeNodes(int... loopCounts) {
+        for (int loops : loopCounts) {
+            join("n" + health.size(), loops);
+        }
+        return this;
+    }
+
+    void join(String node, int loops) {
+        for (int index = 0; index < loops; index++) {
+            String id = LoopIds.of(node, index);
+            catalog.apply(new Change.NodeJoined(new NodeInfo(id, node, node, "", 2, 8 * GIB, id, loops), 1));
+            health.put(id, Health.UP);
+        }
+    }
+
     void addTenants(int count) {
+        addTenants(count, 1);
+    }
+
+    void addTenants(int count, int partitions) {
         var homes = new HomeChooser(catalog, observe(), settings);
         for (int i = 0; i < count; i++) {
-            catalog.apply(new Change.TenantAsked("t" + catalog.tenants().size(), i, homes.next(), 1));
+            catalog.apply(
+                    new Change.TenantAsked("t" + catalog.tenants().size(), i, homes.next(partitions), partitions));
         }
     }
 
@@ -189,14 +213,21 @@ final class PaperCluster {
         return totals;
     }
 
+    private static void requireThreeMachines(List<String> replicas) {
+        assertThat(replicas).map(LoopIds::nodeOf).hasSize(3).doesNotHaveDuplicates();
+    }
+
     private void carryOut(List<Change> changes) {
         for (Change change : changes) {
             catalog.apply(change);
             switch (change) {
-                case Change.ShardCreated(var shard) ->
+                case Change.ShardCreated(var shard) -> {
+                    requireThreeMachines(shard.wanted());
                     catalog.apply(new Change.ReplicasSeen(shard.id(), shard.wanted()));
+                }
                 case Change.ReplicasWanted(int shard, var nodes) -> {
                     replicaMoves++;
+                    requireThreeMachines(nodes);
                     catalog.apply(new Change.ReplicasSeen(shard, nodes));
                 }
                 case Change.PlacementWanted wish -> {

@@ -7,10 +7,11 @@ import io.idgraph.graph.slice.Table;
 import io.idgraph.graph.table.Keys;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Makes a draft right for the state after some later epochs. Each of the draft's answers may show its slice before,
@@ -23,45 +24,51 @@ import java.util.List;
  */
 final class CatchUp {
     private final Keys keys;
-    private final EpochDraft draft;
     private final List<WriteSetIndex> since;
-    private final BitSet settled;
     private final ByteWriter news = new ByteWriter();
     private final Footprint footprint;
-    private final LongOpenHashSet profilesRead;
+    private final LongSet profilesRead;
+    /** If set, a quicker filter than the footprint of the keys that the events look up. */
+    private @Nullable KeyFilter lookedUp;
 
-    /** The epochs come oldest first. */
-    CatchUp(Keys keys, EpochDraft draft, List<WriteSetIndex> since) {
+    private final EventKeys eventKeys;
+
+    /** The epochs come oldest first. The footprint and the set of profiles are changed. */
+    CatchUp(Keys keys, Footprint footprint, LongSet profilesRead, List<WriteSetIndex> since) {
         this.keys = keys;
-        this.draft = draft;
         this.since = since;
-        settled = (BitSet) draft.plan().settled.clone();
-        footprint = draft.footprint();
-        profilesRead = new LongOpenHashSet(draft.plan().unsettledEvents(), 0.5f);
+        this.footprint = footprint;
+        this.profilesRead = profilesRead;
+        eventKeys = new EventKeys(keys);
     }
 
-    EpochPlan run() {
-        EpochPlan plan = draft.plan();
-        plan.readSet.forEach(part -> Mutations.forEach(part, (meaning, key, _) -> {
-            if (meaning == Mutations.Meaning.RESHAPES_PROFILE) {
-                profilesRead.add(key);
-            }
-        }));
-        ByteReader repeats = repeatsStillSettled();
-        since.forEach(this::addIndexAndPairs);
-        addProfiles();
-        footprint.addMembers(keys, news.reader());
+    void useFilter(KeyFilter keysLookedUp) {
+        lookedUp = keysLookedUp;
+    }
+
+    /** For a plan that has all its events. */
+    EpochPlan run(EpochPlan plan) {
+        BitSet settled = (BitSet) plan.settled.clone();
+        ByteReader repeats = repeatsStillSettled(plan, settled);
         List<ByteReader> readSet = new ArrayList<>(plan.readSet);
-        readSet.add(news.reader());
+        readSet.add(news());
         return EpochPlan.ofEvents(plan.batches(), settled, repeats, readSet);
     }
 
+    /** The last part of the read set. Every repeat that needs it must have been unsettled. */
+    ByteReader news() {
+        since.forEach(this::addIndexAndPairs);
+        addProfiles();
+        footprint.addMembers(keys, news.reader());
+        return news.reader();
+    }
+
     /** Nearly all are, so it walks a batch only as far as it must. */
-    private ByteReader repeatsStillSettled() {
-        SettledRepeats repeats = new SettledRepeats(draft.plan().repeats);
-        ByteWriter kept = new ByteWriter(draft.plan().repeats.remaining());
+    private ByteReader repeatsStillSettled(EpochPlan plan, BitSet settled) {
+        SettledRepeats repeats = new SettledRepeats(plan.repeats);
+        ByteWriter kept = new ByteWriter(plan.repeats.remaining());
         int first = 0;
-        for (EventBatch batch : draft.plan().batches()) {
+        for (EventBatch batch : plan.batches()) {
             EventCursor link = batch.cursor();
             int end = first + batch.count();
             for (int i = settled.nextSetBit(first); i >= 0 && i < end; i = settled.nextSetBit(i + 1)) {
@@ -89,9 +96,12 @@ final class CatchUp {
         return reshaped;
     }
 
-    private void unsettle(EventCursor link, long handle) {
-        new EventKeys(keys).forEach(link, (table, key) -> {
+    void unsettle(EventCursor link, long handle) {
+        eventKeys.forEach(link, (table, key) -> {
             footprint.add(key);
+            if (lookedUp != null) {
+                lookedUp.add(key);
+            }
             if (table == Table.INDEX) {
                 addHint(key, handle);
             }
@@ -100,15 +110,19 @@ final class CatchUp {
 
     private void addIndexAndPairs(WriteSetIndex epoch) {
         for (int i = 0; i < epoch.additions.size(); i++) {
-            if (footprint.mayContain(epoch.additions.key(i))) {
+            if (mayBeLookedUp(epoch.additions.key(i))) {
                 addHint(epoch.additions.key(i), epoch.additions.value(i));
             }
         }
         for (int i = 0; i < epoch.entries.size(); i++) {
-            if (footprint.mayContain(epoch.entries.key(i))) {
+            if (mayBeLookedUp(epoch.entries.key(i))) {
                 epoch.copy(epoch.entries.value(i), news);
             }
         }
+    }
+
+    private boolean mayBeLookedUp(long key) {
+        return lookedUp != null ? lookedUp.mayContain(key) : footprint.mayContain(key);
     }
 
     private void addHint(long key, long handle) {
@@ -119,23 +133,24 @@ final class CatchUp {
     /** Marks name members by number, so those from before a profile's newest record do not fit it. */
     private void addProfiles() {
         List<ByteWriter> marks = new ArrayList<>();
+        var mayBeRead = new KeyFilter(profilesRead.size());
+        profilesRead.forEach(mayBeRead::add);
         for (WriteSetIndex epoch : since.reversed()) {
-            marks.add(marksOfProfilesRead(epoch));
-            profilesRead.removeIf((long key) -> {
-                long place = epoch.recordOf(key);
-                if (place != WriteSetIndex.NOWHERE) {
-                    epoch.copy(place, news);
+            marks.add(marksOfProfilesRead(epoch, mayBeRead));
+            for (int i = 0; i < epoch.replaced.size(); i++) {
+                long key = epoch.replaced.getLong(i);
+                if (mayBeRead.mayContain(key) && profilesRead.remove(key)) {
+                    epoch.copy(epoch.recordOf(key), news);
                 }
-                return place != WriteSetIndex.NOWHERE;
-            });
+            }
         }
         marks.forEach(raised -> news.raw(raised.array(), 0, raised.size()));
     }
 
-    private ByteWriter marksOfProfilesRead(WriteSetIndex epoch) {
+    private ByteWriter marksOfProfilesRead(WriteSetIndex epoch, KeyFilter mayBeRead) {
         ByteWriter raised = new ByteWriter();
         for (int i = 0; i < epoch.marks.size(); i++) {
-            if (profilesRead.contains(epoch.marks.key(i))) {
+            if (mayBeRead.mayContain(epoch.marks.key(i)) && profilesRead.contains(epoch.marks.key(i))) {
                 epoch.copy(epoch.marks.value(i), raised);
             }
         }

@@ -13,7 +13,9 @@ public record EpochDraft(EpochPlan plan, Footprint footprint) {
      * when it answered. The footprint becomes that plan's.
      */
     public EpochPlan finish(Keys keys, List<WriteSetIndex> since) {
-        return since.isEmpty() ? plan : new CatchUp(keys, this, since).run();
+        return since.isEmpty()
+                ? plan
+                : new CatchUp(keys, footprint, EpochPlan.profilesRead(List.of(plan)), since).run(plan);
     }
 
     /** Leaves out the batches, which whoever asked for the draft has already. */

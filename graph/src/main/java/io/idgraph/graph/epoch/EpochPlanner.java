@@ -10,6 +10,7 @@ import io.idgraph.graph.slice.Mutations;
 import io.idgraph.graph.slice.Slice;
 import io.idgraph.graph.slice.Table;
 import io.idgraph.graph.state.LookupCoverage;
+import io.idgraph.graph.state.Tidying;
 import io.idgraph.graph.table.Keys;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
@@ -31,14 +32,14 @@ import java.util.function.ObjLongConsumer;
  * meanwhile, the draft needs a {@link CatchUp}. The result is empty if the events must be planned again, fewer at a
  * time, which a single event never must.
  *
- * <p>An event reads only the index entries of its identifiers, the profiles those lead to, and the records of its own
+ * <p>An event reads only the index entries and floors of its identifiers, the profiles those lead to, and the records of its own
  * pairs and op. What it finds there is either from before the epoch, and so in the read set, or was written by an
  * earlier event of the epoch. A link is <i>settled</i>, and skips the rules, if it only repeats linked pairs of a
  * profile that is not in the read set. No event of the epoch can change that profile, so its marks can be raised in
  * any order.
  */
 public final class EpochPlanner implements ScatterGather<Optional<EpochDraft>> {
-    static final int READ_SET_BYTES_MAX = 16 << 20;
+    public static final int READ_SET_BYTES_MAX = 16 << 20;
 
     /** One slice may send this many times its even share of the read set. */
     private static final int UNEVENNESS = 4;
@@ -98,6 +99,10 @@ public final class EpochPlanner implements ScatterGather<Optional<EpochDraft>> {
     public static ScatterGather<EpochPlan> fillLookupTable(
             Placement placement, LookupCoverage coverage, int copiedSizeMax, int bytesMax) {
         return new LookupFillPlanner(placement, coverage, copiedSizeMax, bytesMax);
+    }
+
+    public static ScatterGather<EpochPlan> tidy(Keys keys, Placement placement, Tidying tidying) {
+        return new TidyPlanner(keys, placement, tidying);
     }
 
     @Override

@@ -14,6 +14,7 @@ public final class EpochResponder {
         return switch (in.constant(QUESTIONS)) {
             case PROBE -> IndexProbe.answer(slice, in);
             case FETCH -> ProfileReply.to(in, slice);
+            case COPY_RECORDS -> TidyPlanner.answer(slice, in);
             case COPY_RANGE -> MovePlanner.answer(slice, in);
             case COPY_PROFILES -> LookupFillPlanner.answer(slice, in);
         };

@@ -6,6 +6,7 @@ import io.idgraph.graph.placement.Placement;
 import io.idgraph.graph.placement.RangeMove;
 import io.idgraph.graph.result.Decided;
 import io.idgraph.graph.rules.Rules;
+import io.idgraph.graph.rules.Tidier;
 import io.idgraph.graph.slice.Mutations;
 import io.idgraph.graph.slice.ScratchSlice;
 import io.idgraph.graph.state.Home;
@@ -14,12 +15,11 @@ import io.idgraph.graph.table.Keys;
 import io.idgraph.graph.table.Memory;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
-import java.util.ArrayList;
+import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
-import java.util.Iterator;
-import java.util.List;
+import java.util.Queue;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -33,7 +33,6 @@ public final class EpochRun implements AutoCloseable {
     private static final int BYTES_PER_WORK = 64;
 
     private static final int MUTATIONS_PER_WORK = 4;
-    private static final int BYTES_PER_RAISE = 18;
 
     /** Hears the result of each run of events, in order. A run is empty if its last event has paused. */
     public interface Listener {
@@ -46,7 +45,7 @@ public final class EpochRun implements AutoCloseable {
     private final ScratchSlice scratch;
     // Not saved: a restored run makes its write sets from the start.
     private final ByteWriter[] streams;
-    private @Nullable Iterator<Runnable> writeSetSteps;
+    private @Nullable Queue<Runnable> writeSetSteps;
 
     private int loadedParts;
     private int batchIndex;
@@ -74,8 +73,8 @@ public final class EpochRun implements AutoCloseable {
         if (allDecided() && writeSetSteps == null) {
             writeSetSteps = beginWriteSets();
         }
-        while (left > 0 && writeSetSteps != null && writeSetSteps.hasNext()) {
-            writeSetSteps.next().run();
+        while (left > 0 && writeSetSteps != null && !writeSetSteps.isEmpty()) {
+            writeSetSteps.remove().run();
             left -= ScratchSlice.MUTATIONS_PER_STEP / MUTATIONS_PER_WORK;
         }
         return isDone();
@@ -90,6 +89,20 @@ public final class EpochRun implements AutoCloseable {
             throw new IllegalStateException("the epoch is still running");
         }
         return plan.move == null ? writesOfEvents() : writesOf(plan.move);
+    }
+
+    /** Null if the {@link #writeSets} are whole. */
+    public LookupCopies.@Nullable Rule lackedCopies() {
+        LookupCoverage coverage = home.lookupCoverage();
+        return coverage.hasBegun()
+                        && plan.unsettledEvents() > 0
+                        && !plan.shares().isEmpty()
+                ? new LookupCopies.Rule(coverage.copiedSizeMax(), home.position() - plan.events())
+                : null;
+    }
+
+    public EpochPlan plan() {
+        return plan;
     }
 
     /** The placement after this epoch. */
@@ -125,11 +138,11 @@ public final class EpochRun implements AutoCloseable {
     }
 
     private boolean isDone() {
-        return writeSetSteps != null && !writeSetSteps.hasNext();
+        return writeSetSteps != null && writeSetSteps.isEmpty();
     }
 
     private boolean allDecided() {
-        return batchIndex == plan.batches().size();
+        return batchIndex == (plan.tidying != null ? 1 : plan.batches().size());
     }
 
     private long loadPart() {
@@ -139,6 +152,10 @@ public final class EpochRun implements AutoCloseable {
     }
 
     private long decide(long workBudget, Listener listener) {
+        if (plan.tidying != null) {
+            batchIndex++;
+            return Tidier.run(home, scratch, plan.tidying);
+        }
         EventBatch batch = plan.batches().get(batchIndex);
         long work = 0;
         if (batch.count() > 0) {
@@ -156,14 +173,16 @@ public final class EpochRun implements AutoCloseable {
         return work;
     }
 
-    private Iterator<Runnable> beginWriteSets() {
-        long bytes = scratch.writeSetBytes() + (long) plan.settledRepeats() * BYTES_PER_RAISE;
+    private Queue<Runnable> beginWriteSets() {
+        long bytes = scratch.writeSetBytes() + (long) plan.settledRepeats() * SettledRepeats.BYTES_PER_RAISE;
         // A little over an even share, so that few have to grow.
         Arrays.setAll(streams, _ -> new ByteWriter((int) (bytes * 9 / 8 / streams.length)));
         for (EpochPlan.ShardMarks marks : plan.marks) {
-            streams[Collections.binarySearch(before.shards(), marks.shard())].raw(marks.mutations());
+            ByteReader raises = marks.mutations();
+            streams[Collections.binarySearch(before.shards(), marks.shard())].raw(
+                    raises.array(), raises.position(), raises.remaining());
         }
-        List<Runnable> steps = new ArrayList<>();
+        Queue<Runnable> steps = new ArrayDeque<>();
         if (plan.repeats.hasMore()) {
             SettledRepeats repeats = new SettledRepeats(plan.repeats);
             int events = 0;
@@ -174,29 +193,31 @@ public final class EpochRun implements AutoCloseable {
             }
         }
         steps.addAll(scratch.writeSetSteps(this::streamOf));
-        steps.addAll(lookupTableSteps());
-        return steps.iterator();
+        // To every slice, since one that an identifier came to and left within the epoch may get nothing else.
+        steps.add(() -> Arrays.stream(streams).forEach(scratch.forgotten()::copyTo));
+        addLookupTableSteps(steps);
+        return steps;
     }
 
     /** The coverage changes last, since a restored run makes its write sets from the start. */
-    private List<Runnable> lookupTableSteps() {
+    private void addLookupTableSteps(Queue<Runnable> steps) {
         LookupCoverage fill = plan.fill;
-        if (fill != null) {
-            List<Runnable> steps = new LookupWrites(home, fill.copiedSizeMax(), this::streamOf).toFill(plan);
-            steps.add(() -> home.setLookupCoverage(fill));
-            return steps;
-        }
         LookupCoverage coverage = home.lookupCoverage();
-        return coverage.hasBegun() && plan.unsettledEvents() > 0
-                ? new LookupWrites(home, coverage.copiedSizeMax(), this::streamOf).afterEvents(plan, scratch)
-                : List.of();
+        if (fill != null) {
+            new LookupWrites(home, fill.copiedSizeMax(), this::streamOf, steps).toFill(plan);
+            steps.add(() -> home.setLookupCoverage(fill));
+        } else if (coverage.hasBegun() && plan.unsettledEvents() > 0) {
+            new LookupWrites(home, coverage.copiedSizeMax(), this::streamOf, steps).afterEvents(plan, scratch);
+        }
     }
 
     private void raiseMarks(EventBatch batch, int eventsBefore, SettledRepeats repeats) {
         for (EventCursor event = batch.cursor(); event.next(); ) {
             if (plan.settled.get(eventsBefore + event.index())) {
                 long key = home.keys().profile(repeats.next());
-                repeats.writeMutation(key, event.ts(), streamOf(key));
+                if (repeats.marksRise()) {
+                    repeats.writeMutation(key, event.ts(), streamOf(key));
+                }
             }
         }
     }

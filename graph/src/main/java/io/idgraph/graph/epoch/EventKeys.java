@@ -2,8 +2,7 @@ package io.idgraph.graph.epoch;
 
 import io.idgraph.graph.event.Event;
 import io.idgraph.graph.event.EventCursor;
-import io.idgraph.graph.event.Op;
-import io.idgraph.graph.rules.Rules;
+import io.idgraph.graph.rules.RememberedEvents;
 import io.idgraph.graph.slice.Table;
 import io.idgraph.graph.table.Keys;
 import java.util.function.ObjLongConsumer;
@@ -19,15 +18,18 @@ final class EventKeys {
 
     /** The identifiers' keys come in the event's order. */
     void forEach(EventCursor event, ObjLongConsumer<Table> action) {
+        boolean namesPairs = event.op().namesPairs();
         for (int i = 0; i < event.identifierCount(); i++) {
             identifiers[i] = keys.identifier(event.array(), event.identifierOffset(i), event.identifierLength(i));
             action.accept(Table.INDEX, identifiers[i]);
-            for (int other = 0; other < i; other++) {
+            for (int other = 0; other < i && namesPairs; other++) {
                 action.accept(Table.PAIRS, keys.pair(identifiers[other], identifiers[i]));
             }
         }
-        if (event.op() != Op.LINK) {
-            action.accept(Table.OPS, Rules.opHash(keys, event).key());
+        if (RememberedEvents.includes(event.op())) {
+            action.accept(Table.OPS, RememberedEvents.hash(keys, event).key());
+            action.accept(
+                    Table.OPS, RememberedEvents.hashInFirstEdition(keys, event).key());
         }
     }
 }

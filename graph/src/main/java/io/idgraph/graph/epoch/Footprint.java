@@ -1,7 +1,5 @@
 package io.idgraph.graph.epoch;
 
-import io.idgraph.graph.event.EventBatch;
-import io.idgraph.graph.event.EventCursor;
 import io.idgraph.graph.profile.Profile;
 import io.idgraph.graph.profile.ProfileRecord;
 import io.idgraph.graph.slice.Mutations;
@@ -11,6 +9,7 @@ import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import io.idgraph.wire.MalformedException;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.List;
 import java.util.function.LongConsumer;
 
 /**
@@ -25,6 +24,8 @@ public final class Footprint {
 
     private final byte[] bits;
     private boolean hasGiants;
+    /** Filters of different sizes cannot be joined, so a union asks each. */
+    private byte[][] parts = {};
 
     private Footprint(byte[] bits, boolean hasGiants) {
         this.bits = bits;
@@ -33,15 +34,7 @@ public final class Footprint {
 
     static Footprint of(Keys keys, EpochPlan plan) {
         LongArrayList found = new LongArrayList(4 * plan.unsettledEvents());
-        EventKeys eventKeys = new EventKeys(keys);
-        int number = 0;
-        for (EventBatch batch : plan.batches()) {
-            for (EventCursor event = batch.cursor(); event.next(); number++) {
-                if (!plan.settled.get(number)) {
-                    eventKeys.forEach(event, (_, key) -> found.add(key));
-                }
-            }
-        }
+        plan.forEachKeyLookedUp(keys, found::add);
         boolean hasGiants = false;
         for (ByteReader part : plan.readSet) {
             hasGiants |= forEachMember(keys, part, found::add);
@@ -50,6 +43,14 @@ public final class Footprint {
                 new Footprint(new byte[(found.size() + SPARE_KEYS) * BITS_PER_KEY / Byte.SIZE], hasGiants);
         found.forEach((LongConsumer) footprint::add);
         return footprint;
+    }
+
+    /** It cannot be written. */
+    static Footprint union(List<Footprint> footprints) {
+        int bytes = footprints.stream().mapToInt(part -> part.bits.length).sum();
+        var union = new Footprint(new byte[bytes], footprints.stream().anyMatch(part -> part.hasGiants));
+        union.parts = footprints.stream().map(part -> part.bits).toArray(byte[][]::new);
+        return union;
     }
 
     public static Footprint read(ByteReader in) {
@@ -69,8 +70,17 @@ public final class Footprint {
     }
 
     boolean mayContain(long key) {
+        for (byte[] part : parts) {
+            if (mayContain(part, key)) {
+                return true;
+            }
+        }
+        return mayContain(bits, key);
+    }
+
+    private static boolean mayContain(byte[] bits, long key) {
         for (int probe = 0; probe < PROBES; probe++) {
-            int bit = bitOf(key, probe);
+            int bit = bitOf(bits, key, probe);
             if ((bits[bit >>> 3] & 1 << (bit & 7)) == 0) {
                 return false;
             }
@@ -80,7 +90,7 @@ public final class Footprint {
 
     void add(long key) {
         for (int probe = 0; probe < PROBES; probe++) {
-            int bit = bitOf(key, probe);
+            int bit = bitOf(bits, key, probe);
             bits[bit >>> 3] |= (byte) (1 << (bit & 7));
         }
     }
@@ -98,7 +108,7 @@ public final class Footprint {
     }
 
     /** Keys are hashes already, so two overlapping parts of one give all its probes. */
-    private int bitOf(long key, int probe) {
+    private static int bitOf(byte[] bits, long key, int probe) {
         int hash = (int) key + probe * (int) (key >>> (Keys.BITS - Integer.SIZE));
         return (int) ((Integer.toUnsignedLong(hash) * bits.length * Byte.SIZE) >>> Integer.SIZE);
     }

@@ -9,7 +9,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 
 /**
- * An epoch's first question to one slice: where do these identifiers lead, and are there records for these pairs and
+ * An epoch's first question to one slice: where do these identifiers lead, and are there floors for them, or records for these pairs and
  * ops? Only keys travel.
  *
  * <p>The reply has the records found, as mutations, and then each identifier key's handles. A lone handle, which is
@@ -61,6 +61,7 @@ final class IndexProbe {
         copyRecords(slice, Table.PAIRS, question.nested(), records);
         copyRecords(slice, Table.OPS, question.nested(), records);
         ByteReader asked = question.nested();
+        copyRecords(slice, Table.FLOORS, asked.fork(), records);
         ByteWriter out = new ByteWriter(records.size() + asked.remaining() + 32).blob(records.toBytes());
         long[] keys = new long[Slice.TOUCH_KEYS];
         LongArrayList handles = new LongArrayList();

@@ -2,6 +2,7 @@ package io.idgraph.graph.epoch;
 
 import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.event.EventCursor;
+import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.lookup.LookupEntry;
 import io.idgraph.graph.lookup.LookupEntry.Copy;
 import io.idgraph.graph.lookup.LookupEntry.Pointer;
@@ -23,10 +24,12 @@ import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongMaps;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
+import java.util.Queue;
 import java.util.function.LongConsumer;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
@@ -47,9 +50,13 @@ final class LookupWrites {
     private final LongFunction<ByteWriter> streamOfKey;
     private final LookupHasher hasher;
     private final Profile unpacked;
-    private final List<Runnable> steps = new ArrayList<>();
+    private final Queue<Runnable> steps;
 
-    LookupWrites(Home home, int copiedSizeMax, LongFunction<ByteWriter> streamOfKey) {
+    private boolean hasLargeProfile;
+
+    /** @param steps gets the steps, some of them only while the earlier ones run */
+    LookupWrites(Home home, int copiedSizeMax, LongFunction<ByteWriter> streamOfKey, Queue<Runnable> steps) {
+        this.steps = steps;
         this.home = home;
         this.copiedSizeMax = copiedSizeMax;
         this.streamOfKey = streamOfKey;
@@ -58,14 +65,21 @@ final class LookupWrites {
         unpacked = new Profile(keys);
     }
 
-    /** Steps for an epoch of events that has run. Copies come last, so that they replace any pointer. */
-    List<Runnable> afterEvents(EpochPlan plan, ScratchSlice scratch) {
-        long[] reshaped = scratch.reshapedProfileKeys();
+    /** Steps for an epoch of events that has run. Copies come after pointers, to replace them, and removals last. */
+    void afterEvents(EpochPlan plan, ScratchSlice scratch) {
+        var reshaped = new LongArrayList();
+        scratch.addStepsOverReshaped(steps, (key, size) -> {
+            reshaped.add(key);
+            hasLargeProfile |= size > copiedSizeMax;
+        });
+        steps.add(() -> afterEvents(plan, scratch, reshaped.toLongArray()));
+    }
+
+    private void afterEvents(EpochPlan plan, ScratchSlice scratch, long[] reshaped) {
         boolean anyGiant = scratch.anyJoinedGiant();
-        boolean needsPointers =
-                anyGiant || Arrays.stream(reshaped).anyMatch(key -> scratch.profileSizeAt(key) > copiedSizeMax);
-        Long2LongMap newHandles = needsPointers ? scratch.newHandles() : Long2LongMaps.EMPTY_MAP;
-        long positionBefore = home.position() - plan.events();
+        boolean needsPointers = anyGiant || hasLargeProfile;
+        Long2LongMap newHandles = needsPointers ? scratch.addStepsToFindNewHandles(steps) : Long2LongMaps.EMPTY_MAP;
+
         ProfileReader reader = new ProfileReader();
         LongFunction<@Nullable Profile> written = key -> reader.peek(scratch, key) ? reader.unpack(unpacked) : null;
         if (needsPointers) {
@@ -77,17 +91,20 @@ final class LookupWrites {
         if (anyGiant) {
             plan.batches().forEach(batch -> steps.add(() -> pointNewcomersToGiants(batch, newHandles)));
         }
-        addSteps(reshaped, key -> {
-            Profile profile = written.apply(key);
-            if (profile != null && isSmall(profile) && profile.version() > positionBefore) {
-                putAll(profile, 0, profile.members().slots(), copyOf(profile));
-            }
-        });
-        return steps;
+        if (plan.shares().isEmpty()) {
+            var copies = new LookupCopies(
+                    keys, new LookupCopies.Rule(copiedSizeMax, home.position() - plan.events()), streamOfKey);
+            addSteps(reshaped, key -> Optional.ofNullable(written.apply(key)).ifPresent(copies::writeFor));
+        }
+        List<Identifier> removed = scratch.removedIdentifiers();
+        for (int first = 0; first < removed.size(); first += MEMBERS_PER_STEP) {
+            List<Identifier> some = removed.subList(first, Math.min(removed.size(), first + MEMBERS_PER_STEP));
+            steps.add(() -> some.forEach(identifier -> afterRemoval(identifier, scratch, reader)));
+        }
     }
 
     /** Steps for an epoch that fills the table. The first such epoch also points at all giants. */
-    List<Runnable> toFill(EpochPlan plan) {
+    void toFill(EpochPlan plan) {
         if (!home.lookupCoverage().hasBegun()) {
             for (long cursor = 0; cursor < Keys.END; ) {
                 cursor = home.giants().walk(Table.PROFILES, cursor, PROFILES_PER_STEP, this::addStepsForGiant);
@@ -99,7 +116,23 @@ final class LookupWrites {
             LookupEntry entry = isSmall(profile) ? copyOf(profile) : new Pointer(keys.handleOf(key));
             putAll(profile, 0, profile.members().slots(), entry);
         });
-        return steps;
+    }
+
+    /** One that has come back was named by an event, so the scratch slice has its place. */
+    private void afterRemoval(Identifier identifier, ScratchSlice scratch, ProfileReader reader) {
+        byte[] packed = identifier.packed();
+        for (int i = 0, count = scratch.candidates(keys.identifier(packed)); i < count; i++) {
+            long handle = scratch.candidate(i);
+            if (reader.fetch(home.giantsOr(scratch, handle), handle)
+                    && reader.indexOf(packed, 0, packed.length) != IdentifierList.ABSENT) {
+                if (Slice.isGiant(handle) || !isSmall(reader.unpack(unpacked))) {
+                    put(packed, 0, new Pointer(handle));
+                }
+                return;
+            }
+        }
+        LookupKey key = hasher.keyOf(identifier);
+        LookupEntry.writeDeletion(key, streamOfKey.apply(key.key()));
     }
 
     private void addStepsForGiant(long key) {

@@ -69,6 +69,7 @@ final class MovePlanner implements ScatterGather<EpochPlan> {
             }
             point = end;
         } while (point < move.endPoint() && content.size() < bytesMax);
+        slice.forgotten().copyTo(content);
         return new ByteWriter(content.size() + 32)
                 .varint(point)
                 .nested(content.reader())

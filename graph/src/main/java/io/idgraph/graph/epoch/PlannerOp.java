@@ -5,5 +5,6 @@ enum PlannerOp {
     PROBE,
     FETCH,
     COPY_RANGE,
-    COPY_PROFILES
+    COPY_PROFILES,
+    COPY_RECORDS
 }

@@ -10,6 +10,9 @@ import io.idgraph.wire.ByteWriter;
  * {@link Marks#writeMembers} puts them. The time is in the event already.
  */
 final class SettledRepeats {
+    /** About the size of a repeat's mutation. */
+    static final int BYTES_PER_RAISE = 18;
+
     private final ByteReader in;
     private final ByteWriter marks = new ByteWriter();
     private int start;
@@ -40,12 +43,13 @@ final class SettledRepeats {
         out.raw(in.array(), start, in.position() - start);
     }
 
-    /** Writes the repeat's effect, if it has any. */
+    boolean marksRise() {
+        return marksRise;
+    }
+
     void writeMutation(long profileKey, long ts, ByteWriter out) {
-        if (marksRise) {
-            marks.resize(0);
-            marks.zigzag(ts).raw(in.array(), membersStart, in.position() - membersStart);
-            Mutations.raiseMarks(out, profileKey, marks);
-        }
+        marks.resize(0);
+        marks.zigzag(ts).raw(in.array(), membersStart, in.position() - membersStart);
+        Mutations.raiseMarks(out, profileKey, marks);
     }
 }

@@ -3,6 +3,7 @@ package io.idgraph.graph.event;
 import io.idgraph.graph.identifier.HashedEmails;
 import io.idgraph.graph.identifier.PackedIdentifier;
 import io.idgraph.graph.identifier.PackedText;
+import io.idgraph.graph.table.Fingerprint;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.MalformedException;
 
@@ -24,6 +25,9 @@ final class BatchCheck {
     }
 
     private static Op skipEvent(ByteReader in) {
+        while (in.skipIf(EventBatch.ORIGIN)) {
+            in.skip(Origin.BYTES);
+        }
         int header = in.u8();
         boolean isLong = (header & EventBatch.LONG_HEADER) == EventBatch.LONG_HEADER;
         int code = isLong ? header & EventBatch.COUNT_MASK : header >> EventBatch.OP_SHIFT & EventBatch.OP_MASK;
@@ -49,6 +53,7 @@ final class BatchCheck {
         for (int i = 0; i < count; i++) {
             int start = in.position();
             PackedIdentifier.skipChecked(in);
+            require(!Fingerprint.isStandIn(in.array(), start), "only a log may have a stand-in");
             require(
                     i == 0 || PackedIdentifier.compare(in.array(), previous, in.array(), start) < 0,
                     "an event's identifiers repeat or are out of order");

@@ -20,13 +20,15 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * batch    3 bytes: the number of events times 2, plus 1 if any is a link
- *          a byte of zeros: its bits are kept for announcing fields of the whole batch, such as who sent it and when
+ *          a byte of zeros: its bits are kept for announcing fields of the whole batch
  *          the events
- * event    a short header, one byte: 1 bit "has an ID", 3 bits op, 4 bits identifiers less one
+ * origin  may come before any event, and covers all up to the next: the byte 0x7F and an {@link Origin}
+ * event   a short header, one byte: 1 bit "has an ID", 3 bits op, 4 bits identifiers less one
  *          or a long one: 1 bit "has an ID", 3 ones, 4 bits op; a byte of {@link Flags}; identifiers, as a varint
  *          ts, as a zigzag varint
  *          the ID if there is one: an encoding byte and {@link PackedText}
  *          the packed identifiers, in the order of {@code PackedIdentifier.compare}
+ * stub    in place of a repeated link: see {@link Stubs}
  * </pre>
  *
  * An event has the short header if that can say all, so batches from before the long one need no converting.
@@ -37,6 +39,7 @@ public final class EventBatch {
     static final int OP_MASK = 7;
     static final int COUNT_MASK = 15;
     static final int LONG_HEADER = OP_MASK << OP_SHIFT;
+    static final int ORIGIN = LONG_HEADER | COUNT_MASK;
     static final int EVENTS_MAX = (1 << 23) - 1;
 
     private static final int HEADER_BYTES = Integer.BYTES;
@@ -94,8 +97,20 @@ public final class EventBatch {
         return length;
     }
 
+    int offset() {
+        return offset;
+    }
+
     public boolean hasLinks() {
         return (bytes[offset] & 1) != 0;
+    }
+
+    public boolean hasOnly(Op op) {
+        boolean only = true;
+        for (EventCursor event = cursor(); only && event.next(); ) {
+            only = event.op() == op;
+        }
+        return only;
     }
 
     public EventCursor cursor() {
@@ -119,25 +134,39 @@ public final class EventBatch {
     /** A copy of the events from {@code from} up to, but without, {@code to}. */
     public EventBatch slice(int from, int to) {
         Objects.checkFromToIndex(from, to, count());
-        EventCursor cursor = cursor(from);
-        int start = cursor.nextOffset();
-        boolean links = false;
-        for (int i = from; i < to; i++) {
-            cursor.next();
-            links |= cursor.op() == Op.LINK;
+        var out = new ByteWriter();
+        cursor(from).copyNext(to - from, out);
+        return of(out.reader());
+    }
+
+    /** A copy whose events have this origin. */
+    public EventBatch from(Origin origin) {
+        if (count() == 0) {
+            return this;
         }
-        int size = cursor.nextOffset() - start;
-        return of(new ByteWriter(HEADER_BYTES + size)
-                .i32(header(to - from, links))
-                .raw(bytes, start, size)
-                .array());
+        var out = new ByteWriter(length + 1 + Origin.BYTES).raw(bytes, offset, HEADER_BYTES);
+        origin.writeTo(out.u8(ORIGIN)).raw(bytes, offset + HEADER_BYTES, length - HEADER_BYTES);
+        return of(out.array());
+    }
+
+    @SuppressWarnings("ReferenceEquality")
+    boolean endsAt(byte[] array, int end) {
+        return array == bytes && end == offset + length;
     }
 
     public static EventBatch concat(List<EventBatch> batches) {
-        var out = new ByteWriter(batches.stream().mapToInt(EventBatch::byteSize).sum())
-                .i32(header(
-                        batches.stream().mapToInt(EventBatch::count).sum(),
-                        batches.stream().anyMatch(EventBatch::hasLinks)));
+        if (batches.size() == 1) {
+            return batches.getFirst();
+        }
+        int bytes = 0;
+        int count = 0;
+        boolean hasLinks = false;
+        for (EventBatch batch : batches) {
+            bytes += batch.length;
+            count += batch.count();
+            hasLinks |= batch.hasLinks();
+        }
+        var out = new ByteWriter(bytes).i32(header(count, hasLinks));
         batches.forEach(batch -> out.raw(batch.bytes, batch.offset + HEADER_BYTES, batch.length - HEADER_BYTES));
         return new EventBatch(out.array(), 0, out.size());
     }
@@ -189,7 +218,7 @@ public final class EventBatch {
                 throw new IllegalArgumentException("missing or overlong id for " + op.text());
             }
             int hasId = idLength > 0 ? HAS_ID : 0;
-            if (flags == Flags.NONE) {
+            if (flags == Flags.NONE && op.ordinal() < OP_MASK && identifiers.size() > 0) {
                 out.u8(hasId | op.ordinal() << OP_SHIFT | identifiers.size() - 1);
             } else {
                 out.u8(hasId | LONG_HEADER | op.ordinal()).u8(flags).varint(identifiers.size());
@@ -204,6 +233,12 @@ public final class EventBatch {
             count++;
             hasLinks |= op == Op.LINK;
             return this;
+        }
+
+        public void addCopy(EventCursor event) {
+            out.raw(event.array(), event.startOffset(), event.nextOffset() - event.startOffset());
+            count++;
+            hasLinks |= event.op() == Op.LINK;
         }
 
         /** Copies the event that the cursor is at, which must be a link, and leaves out its ID and flags. */

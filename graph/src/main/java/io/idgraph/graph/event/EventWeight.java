@@ -23,7 +23,7 @@ public final class EventWeight {
 
     public static long of(EventCursor event) {
         int count = event.identifierCount();
-        return of(count, event.identifierOffset(count) - event.identifierOffset(0));
+        return event.op().namesPairs() ? of(count, event.identifierOffset(count) - event.identifierOffset(0)) : 0;
     }
 
     /** The batch must have been checked. */

@@ -10,7 +10,12 @@ public final class Flags {
     /** The event came without a time, so its {@code ts} is when it was received. */
     public static final int RECEIVED = 2;
 
-    static final int KNOWN = CONFIRMED | RECEIVED;
+    /** An erasure removes only the identifiers that it names, and not their whole profiles. */
+    public static final int ONLY_NAMED = 4;
+    /** An erasure also keeps its people out from now on. */
+    public static final int SUPPRESS = 8;
+
+    static final int KNOWN = CONFIRMED | RECEIVED | ONLY_NAMED | SUPPRESS;
 
     private Flags() {}
 }

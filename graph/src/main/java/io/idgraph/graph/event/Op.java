@@ -9,7 +9,11 @@ public enum Op {
     RELEASE(2),
     RETRY(2),
     BLOCK(1),
-    UNBLOCK(1);
+    UNBLOCK(1),
+    /** Only the system sends it. Its ID is the type whose horizon rises. */
+    EXPIRE(0),
+    ERASE(1),
+    UNSUPPRESS(1);
 
     private final int fewestIdentifiers;
     private final String text = name().toLowerCase(Locale.ROOT);
@@ -20,6 +24,11 @@ public enum Op {
 
     public int fewestIdentifiers() {
         return fewestIdentifiers;
+    }
+
+    /** Whether it stands for the pairs among its identifiers, and not for each by itself. */
+    public boolean namesPairs() {
+        return this == LINK || fewestIdentifiers > 1;
     }
 
     /** The name that users write. */

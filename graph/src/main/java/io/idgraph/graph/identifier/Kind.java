@@ -35,6 +35,11 @@ public enum Kind {
         return this == PHONE || this == DEVICE || this == COOKIE;
     }
 
+    /** Whether it names a person, and not something that people use. */
+    public boolean isPersonal() {
+        return this == LOGIN || this == EMAIL;
+    }
+
     /** The type's name. It means nothing for {@link #OTHER}. */
     public String type() {
         return type;

@@ -2,8 +2,8 @@ package io.idgraph.graph.lookup;
 
 import io.idgraph.graph.profile.ProfileIds;
 import io.idgraph.graph.profile.ProfileView;
+import io.idgraph.graph.slice.LookupRecords;
 import io.idgraph.graph.slice.Mutations;
-import io.idgraph.graph.slice.Slice;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import org.jspecify.annotations.Nullable;
@@ -24,9 +24,13 @@ public sealed interface LookupEntry {
     record Pointer(long handle) implements LookupEntry {}
 
     /** Null if the slice has no entry for the identifier. */
-    static @Nullable LookupEntry find(Slice slice, LookupKey key) {
-        byte[] value = slice.lookupEntry(key.key(), key.name());
+    static @Nullable LookupEntry find(LookupRecords records, LookupKey key) {
+        byte[] value = records.lookupEntry(key.key(), key.name());
         return value == null ? null : read(new ByteReader(value));
+    }
+
+    static void writeDeletion(LookupKey key, ByteWriter out) {
+        Mutations.deleteLookupEntry(out, key.key(), key.name());
     }
 
     static LookupEntry read(ByteReader in) {

@@ -49,6 +49,15 @@ public final class Placement {
         return new Placement(new long[] {0}, new int[] {shard});
     }
 
+    /** One range for each of these shards, as {@link #nextMove} would leave them. */
+    public static Placement even(List<Integer> shards) {
+        int[] owners =
+                shards.stream().mapToInt(Integer::intValue).distinct().sorted().toArray();
+        long[] starts = new long[owners.length];
+        Arrays.setAll(starts, i -> Keys.POINTS * i / owners.length);
+        return new Placement(starts, owners);
+    }
+
     /** The shards that hold any range, in rising order. */
     public List<Integer> shards() {
         return shards;

@@ -4,10 +4,13 @@ import io.idgraph.graph.identifier.HashedEmails;
 import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.identifier.Kind;
 import io.idgraph.graph.identifier.PackedIdentifier;
+import io.idgraph.graph.table.Fingerprint;
 import io.idgraph.graph.table.Keys;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import java.util.Arrays;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -109,6 +112,37 @@ public final class IdentifierList {
             }
         }
         return ABSENT;
+    }
+
+    public int indexOf(Fingerprint name) {
+        return find(
+                name.key(),
+                number -> hash(number) == name.key()
+                        && Fingerprint.of(keys, bytes, offsets[number]).equals(name));
+    }
+
+    /** The number of an identifier that has this key and passes the test. Others may be tested too. */
+    int find(long key, IntPredicate test) {
+        if (slots <= LONGEST_UNINDEXED) {
+            return IntStream.range(0, slots)
+                    .filter(number -> !isHole(number) && test.test(number))
+                    .findFirst()
+                    .orElse(ABSENT);
+        }
+        int[] cells = index == null ? buildIndex() : index;
+        int mask = cells.length - 1;
+        for (int at = (int) key & mask; cells[at] != FREE; at = at + 1 & mask) {
+            if (!isHole(cells[at] - 1) && test.test(cells[at] - 1)) {
+                return cells[at] - 1;
+            }
+        }
+        return ABSENT;
+    }
+
+    /** Gives a number to an identifier that is not in the list, in place of the one that has it. */
+    public void replace(int number, Identifier other) {
+        respell(number, other.packed(), 0, other.packed().length);
+        index = null;
     }
 
     /** Appends an identifier that is not in the list, and returns its number. */

@@ -1,6 +1,8 @@
 package io.idgraph.graph.profile;
 
 import io.idgraph.wire.ByteWriter;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 
 /** Lists a giant's members in pieces, each a {@link ProfileView} with some of them. It must not change meanwhile. */
 public final class MemberListing {
@@ -36,14 +38,17 @@ public final class MemberListing {
         var out = new ByteWriter(bytesWanted + bytesWanted / 16);
         int start = PackedMembers.begin(ProfileView.writeHead(ids, profile, out).bool(true));
         int count = 0;
+        LongList formerIds = new LongArrayList();
         for (; count < left && out.size() < bytesWanted; nextSlot++) {
             if (profile.has(nextSlot)) {
                 out.raw(members.array(), members.offset(nextSlot), members.length(nextSlot));
+                formerIds.addElements(formerIds.size(), profile.formerIds().of(nextSlot));
                 count++;
             }
         }
         left -= count;
         PackedMembers.end(out, start, count);
+        ProfileView.writeFormerIds(ids, formerIds, out);
         return out.toBytes();
     }
 }

@@ -38,7 +38,10 @@ public final class PackedProfile {
         if (profile.size() > MEMBERS_MAX
                 || profile.twins() != null
                 || edges.size() > EDGES_MAX
-                || profile.members().byteSize() + profile.holds().contentBytes() > CONTENT_BYTES_MAX) {
+                || profile.members().byteSize()
+                                + profile.holds().contentBytes()
+                                + Long.BYTES * profile.formerIds().count()
+                        > CONTENT_BYTES_MAX) {
             return false;
         }
         for (int edge = 0; edge < edges.slots(); edge++) {
@@ -126,6 +129,15 @@ public final class PackedProfile {
             risen |= rise;
         }
         return risen != 0;
+    }
+
+    /** False also for a record that is not packed, or has no seen times. */
+    public static boolean wereAllSeenFrom(byte[] record, long ts) {
+        boolean all = isPacked(record, 0) && hasSeen(record, 0);
+        for (int member = 0; all && member < size(record, 0); member++) {
+            all = seen(record, seenStart(record, 0), member) >= ts;
+        }
+        return all;
     }
 
     /** Passes over the seen times, and returns where they start, for {@link #seen}. */

@@ -5,6 +5,8 @@ import io.idgraph.graph.table.Keys;
 import io.idgraph.graph.table.LargeRecord;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.BitSet;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +36,7 @@ public final class Profile implements LargeRecord, Tally {
     private final TypeCounts types;
     private final Edges edges;
     private final Holds holds;
+    private final FormerIds formerIds;
     private @Nullable Twins twins;
     private final MemberTimes times;
     private int owner = NO_OWNER;
@@ -51,10 +54,12 @@ public final class Profile implements LargeRecord, Tally {
                 new IdentifierList(keys, memberCapacity, byteCapacity),
                 new Edges(edgeCapacity),
                 new Holds(),
+                new FormerIds(),
                 new MemberTimes(memberCapacity));
     }
 
-    private Profile(IdentifierList members, Edges edges, Holds holds, MemberTimes times) {
+    private Profile(IdentifierList members, Edges edges, Holds holds, FormerIds formerIds, MemberTimes times) {
+        this.formerIds = formerIds;
         this.members = members;
         this.edges = edges;
         this.holds = holds;
@@ -178,6 +183,21 @@ public final class Profile implements LargeRecord, Tally {
         return holds;
     }
 
+    public FormerIds formerIds() {
+        return formerIds;
+    }
+
+    /** All the merged-away IDs that lead here. */
+    public LongList allFormerIds() {
+        LongList ids = new LongArrayList();
+        for (int member = 0; formerIds.count() > 0 && member < members.slots(); member++) {
+            if (has(member)) {
+                ids.addElements(ids.size(), formerIds.of(member));
+            }
+        }
+        return ids;
+    }
+
     /** How many of the tenant's identifiers came into being before this member. */
     public long age(int member) {
         return times.age(member);
@@ -197,17 +217,9 @@ public final class Profile implements LargeRecord, Tally {
         times.raiseSeen(member, ts);
     }
 
-    /** The member with this age, which may be the twin's, or {@link IdentifierList#ABSENT}. */
-    public int memberAged(long age) {
-        if (age(owner) == age) {
-            return owner;
-        }
-        for (int member = 0; member < members.slots(); member++) {
-            if (age(member) == age && !members.isHole(member)) {
-                return member;
-            }
-        }
-        return IdentifierList.ABSENT;
+    /** The member with this key and age, which may be the twin's, or {@link IdentifierList#ABSENT}. */
+    public int memberAged(long key, long age) {
+        return age(owner) == age ? owner : members.find(key, member -> age(member) == age);
     }
 
     public int owner() {
@@ -256,7 +268,7 @@ public final class Profile implements LargeRecord, Tally {
 
     /** Makes these members, which no edge joins to the rest, this profile's twin. */
     public Profile splitOffTwin(BitSet leaving) {
-        Profile twin = new Profile(members, edges, holds, times);
+        Profile twin = new Profile(members, edges, holds, formerIds, times);
         twins = new Twins(this, twin, leaving);
         twin.twins = twins;
         for (int member = leaving.nextSetBit(0); member >= 0; member = leaving.nextSetBit(member + 1)) {
@@ -290,6 +302,7 @@ public final class Profile implements LargeRecord, Tally {
         owner = numbers[owner];
         edges.compact(numbers);
         holds.renumber(numbers);
+        formerIds.renumber(numbers);
         return true;
     }
 
@@ -322,6 +335,7 @@ public final class Profile implements LargeRecord, Tally {
         types.clear();
         edges.clear();
         holds.clear();
+        formerIds.clear();
         twins = null;
         owner = NO_OWNER;
         ownerRank = Long.MAX_VALUE;
@@ -333,7 +347,12 @@ public final class Profile implements LargeRecord, Tally {
     /** The heap that the profile holds, counting indexes that the next read will build. */
     @Override
     public long bytes() {
-        return OBJECT_BYTES + members.heapBytes() + times.heapBytes() + edges.heapBytes() + holds.heapBytes();
+        return OBJECT_BYTES
+                + members.heapBytes()
+                + times.heapBytes()
+                + edges.heapBytes()
+                + holds.heapBytes()
+                + formerIds.heapBytes();
     }
 
     /** Completes a member whose identifier is in the list already, and returns its number. */
@@ -350,10 +369,21 @@ public final class Profile implements LargeRecord, Tally {
     /** Moves a member, without its edges, and returns its number there. Call {@link #replaceLostOwner} after. */
     int moveMember(int member, Profile target) {
         int number = target.addCopy(this, member);
+        drop(member);
+        return number;
+    }
+
+    /** Removes a member with its edges. Call {@link #replaceLostOwner} after. */
+    public void remove(int member) {
+        edges.isolate(member);
+        drop(member);
+    }
+
+    private void drop(int member) {
         holds.take(member);
+        formerIds.take(member);
         types.count(member, -1);
         members.remove(member);
-        return number;
     }
 
     /** Finds the owner anew if it has left. */
@@ -382,6 +412,7 @@ public final class Profile implements LargeRecord, Tally {
         IdentifierList source = other.members;
         int number = members.add(source.array(), source.offset(member), source.length(member));
         holds.put(number, other.holds.of(member));
+        formerIds.put(number, other.formerIds.of(member));
         return enrol(number, other.age(member), other.seen(member));
     }
 

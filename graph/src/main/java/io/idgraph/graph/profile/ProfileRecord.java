@@ -15,7 +15,7 @@ import java.util.BitSet;
  *          long form: a zero byte, varints of members and edges, and for each edge its ends and its mark as varints
  * members  the packed identifiers
  * then     varints: ID, version, position of the last split, each member's age (in the long form, with its seen time)
- * last     the {@link Holds}
+ * last     the {@link Holds}, and the {@link FormerIds} if there are any
  * </pre>
  *
  * {@link Twins} are two zero bytes, a blob with a bit for each member of the second, and the second's ID, version and
@@ -64,6 +64,7 @@ public final class ProfileRecord {
             profile.enrol(member, age, seen);
         }
         profile.holds().restore(in, members, withSeen);
+        profile.formerIds().restore(in, members, profile.id());
     }
 
     /** What users see of a packed record, without its members and without unpacking it. */
@@ -89,6 +90,7 @@ public final class ProfileRecord {
             }
             writeRest(profile, false, out);
             profile.holds().writeTo(out, member -> member, withSeen);
+            profile.formerIds().writeTo(out, member -> member, profile.id());
             return;
         }
         int[] numbers = members.numbersWithoutHoles();
@@ -101,8 +103,10 @@ public final class ProfileRecord {
         }
         out.u8(flag + LONG_FORM).varint(members.size()).varint(edges);
         profile.edges().writeTo(out, numbers);
-        writeRest(twins == null ? profile : twins.first, withSeen, out);
+        Profile first = twins == null ? profile : twins.first;
+        writeRest(first, withSeen, out);
         profile.holds().writeTo(out, member -> numbers[member], withSeen);
+        profile.formerIds().writeTo(out, member -> numbers[member], first.id());
     }
 
     /** Arrays are sized by member numbers, so none is believed beyond the members that came. */

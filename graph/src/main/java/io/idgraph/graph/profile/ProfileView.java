@@ -3,6 +3,7 @@ package io.idgraph.graph.profile;
 import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -10,19 +11,39 @@ import org.jspecify.annotations.Nullable;
  * A profile as users see it.
  *
  * @param members null unless they were asked for. In an export, the members of a giant may be spread over several views
+ * @param formerIds the merged-away IDs that these members own. Only an export lists them
  */
 public record ProfileView(
-        String id, long version, int size, @Nullable List<Identifier> members) {
+        String id, long version, int size, @Nullable List<Identifier> members, List<String> formerIds) {
     private static final long OBJECT_BYTES = 128;
+
+    public ProfileView(String id, long version, int size, @Nullable List<Identifier> members) {
+        this(id, version, size, members, List.of());
+    }
 
     /** Writes a profile for {@link #read}, without making an object of each member. */
     public static void write(ProfileIds ids, Profile profile, boolean withMembers, ByteWriter out) {
+        write(ids, profile, withMembers, LongList.of(), out);
+    }
+
+    public static void writeForExport(ProfileIds ids, Profile profile, ByteWriter out) {
+        write(ids, profile, true, profile.allFormerIds(), out);
+    }
+
+    private static void write(
+            ProfileIds ids, Profile profile, boolean withMembers, LongList formerIds, ByteWriter out) {
         writeHead(ids, profile, out).bool(withMembers);
         if (withMembers) {
             int start = PackedMembers.begin(out);
             profile.writeMembers(out);
             PackedMembers.end(out, start, profile.size());
         }
+        writeFormerIds(ids, formerIds, out);
+    }
+
+    static void writeFormerIds(ProfileIds ids, LongList formerIds, ByteWriter out) {
+        out.varint(formerIds.size());
+        formerIds.forEach((long id) -> out.string(ids.text(id)));
     }
 
     static ByteWriter writeHead(ProfileIds ids, Profile profile, ByteWriter out) {
@@ -34,16 +55,22 @@ public record ProfileView(
         String id = in.string();
         long version = in.varint();
         int size = in.smallVarint();
-        return new ProfileView(id, version, size, in.bool() ? new PackedMembers(in) : null);
+        return new ProfileView(
+                id, version, size, in.bool() ? new PackedMembers(in) : null, in.list(ByteReader::string));
     }
 
     /** For a view that was {@link #read}, or has no members. */
     public void writeTo(ByteWriter out) {
-        out.string(id).varint(version).varint(size).optional((PackedMembers) members, PackedMembers::writeTo);
+        out.string(id)
+                .varint(version)
+                .varint(size)
+                .optional((PackedMembers) members, PackedMembers::writeTo)
+                .strings(formerIds);
     }
 
     /** About how much memory the view holds. */
     public long heldBytes() {
-        return OBJECT_BYTES + (members instanceof PackedMembers packed ? packed.byteSize() : 0);
+        return OBJECT_BYTES * (1 + formerIds.size())
+                + (members instanceof PackedMembers packed ? packed.byteSize() : 0);
     }
 }

@@ -39,8 +39,9 @@ final class EntryFinder {
         Finding<Optional<ProfileView>> finding = new Finding<>();
         LookupKey key = hasher.keyOf(identifier);
         key.writeTo(rounds.askOwnerOf(key.key(), ReadOp.LOOKUP_ENTRY, (in, exactAt) -> {
+            long lastRemoval = in.varint();
             switch (in.optional(LookupEntry::read)) {
-                case null -> finding.indexRead(exactAt);
+                case null -> finding.indexRead(lastRemoval, exactAt);
                 case Copy copy -> finding.found(Optional.of(copy.view(ids)), copy.version(), exactAt);
                 case Pointer(long handle) -> follow(handle, Target.of(rounds.keys, identifier), finding);
             }

@@ -44,7 +44,7 @@ public final class Finder<D> {
 
     void find(Target target, Finding<D> finding) {
         rounds.askOwnerOf(target.key(), ReadOp.CANDIDATES, (in, exactAt) -> {
-                    finding.indexRead(exactAt);
+                    finding.indexRead(in.varint(), exactAt);
                     for (int left = in.count(); left > 0; left--) {
                         findIn(in.varint(), target, finding);
                     }

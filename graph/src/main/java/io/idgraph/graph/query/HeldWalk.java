@@ -36,7 +36,7 @@ public final class HeldWalk {
     private long nextKey;
     private int roundsLeft = ROUNDS_MAX;
     private boolean overtaken;
-    private @Nullable Addresses addresses;
+    private @Nullable HeldEnds ends;
 
     /** Takes the pairs that touch one of the identifiers, or those that touch none. */
     private record Filter(List<Identifier> identifiers, boolean touching) {
@@ -94,16 +94,16 @@ public final class HeldWalk {
     }
 
     /** Must come before the listing, for a {@link #page}. */
-    void findAddressesAfterwards() {
-        rounds.whenAnswered(() -> Addresses.find(rounds, held, found -> addresses = found));
+    void findEndsAfterwards() {
+        rounds.whenAnswered(() -> HeldEnds.find(rounds, held, found -> ends = found));
     }
 
     HeldPage page() {
-        Addresses found = Objects.requireNonNull(addresses);
+        HeldEnds found = Objects.requireNonNull(ends);
         if (overtaken || !found.areProven()) {
             throw new OvertakenException();
         }
-        return new HeldPage(found.respelt(), nextKey == Keys.END ? null : Cursors.text(nextKey));
+        return new HeldPage(found.stillHeld(), nextKey == Keys.END ? null : Cursors.text(nextKey));
     }
 
     /** Answers {@link ReadOp#HELD_PAIRS}: the pairs, the key to go on from, and whether the page is full. */

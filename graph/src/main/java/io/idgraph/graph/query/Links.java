@@ -25,7 +25,14 @@ final class Links {
         towardsGoal[goal] = goal;
         IntArrayFIFOQueue queue = new IntArrayFIFOQueue();
         queue.enqueue(goal);
-        while (towardsGoal[start] == UNSEEN) {
+        for (int depth = 0, leftAtDepth = 1; towardsGoal[start] == UNSEEN; leftAtDepth--) {
+            if (leftAtDepth == 0) {
+                leftAtDepth = queue.size();
+                depth++;
+            }
+            if (depth == linksMax) {
+                throw new AnswerTooLargeException("the shortest chain has more than " + linksMax + " links");
+            }
             int member = queue.dequeueInt();
             for (int i = 0; i < neighbours.degree(member); i++) {
                 int neighbour = neighbours.neighbour(member, i);
@@ -37,9 +44,7 @@ final class Links {
         }
         List<Link> path = new ArrayList<>();
         for (int member = start; member != goal; member = towardsGoal[member]) {
-            if (path.size() == linksMax) {
-                throw new AnswerTooLargeException("the shortest chain has more than " + linksMax + " links");
-            }
+
             int next = towardsGoal[member];
             path.add(link(profile, member, next, profile.edges().find(member, next)));
         }

@@ -4,7 +4,11 @@ import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.result.Hold;
 import io.idgraph.graph.state.PairRecord;
 import io.idgraph.graph.table.Keys;
+import io.idgraph.wire.ByteReader;
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 
 /** Two identifiers, the stronger first. Pairs of stronger types come first, since they are the better evidence. */
@@ -21,6 +25,18 @@ public record Pair(Identifier a, Identifier b) implements Comparable<Pair> {
     /** The pair as the pair table spells it, so that it is equal to itself in any other spelling. */
     public static Pair canonical(Identifier one, Identifier other) {
         return of(one.canonical(), other.canonical());
+    }
+
+    /** A profile's held pairs, or empty if it has too many to list. */
+    public static Optional<List<Pair>> readIfListed(ByteReader in) {
+        if (!in.bool()) {
+            return Optional.empty();
+        }
+        List<Pair> pairs = new ArrayList<>();
+        for (int ends = in.count(); ends > 0; ends -= 2) {
+            pairs.add(canonical(Identifier.read(in), Identifier.read(in)));
+        }
+        return Optional.of(pairs);
     }
 
     /** Asks the pair table, and calls the taker if the pair is held. */

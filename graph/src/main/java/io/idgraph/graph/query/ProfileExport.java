@@ -169,7 +169,7 @@ public final class ProfileExport implements Scan, WriteWatcher {
             if (each.members().byteSize() > WHOLE_PROFILE_BYTES_MAX) {
                 giants.add(new MemberListing(ids, each));
             } else {
-                ProfileView.write(ids, each, true, page);
+                ProfileView.writeForExport(ids, each, page);
             }
         }
         if (page.size() >= PAGE_BYTES) {

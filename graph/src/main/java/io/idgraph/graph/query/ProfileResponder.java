@@ -71,7 +71,7 @@ final class ProfileResponder {
             int member = ownOnly(profile, Target.findIn(profile, targets));
             isMember.bool(member != IdentifierList.ABSENT);
             found = Math.max(found, member);
-            if (detail == Detail.SPELLINGS && member != IdentifierList.ABSENT) {
+            if (detail == Detail.MEMBERS_FOUND && member != IdentifierList.ABSENT) {
                 allFound.add(member);
             }
         }
@@ -97,15 +97,11 @@ final class ProfileResponder {
             Detail detail, Profile profile, int member, IntList allFound, ByteReader arguments, ByteWriter out) {
         switch (detail) {
             case VIEW -> writeView(profile, false, out.bool(true));
-            case VIEW_WITH_MEMBERS -> {
-                membersListed += profile.size();
-                IdentifierList members = profile.members();
-                bytesListed += (long) members.byteSize() * profile.size() / members.slots();
-                boolean fits = membersListed <= MEMBERS_LISTED_MAX && bytesListed <= BYTES_LISTED_MAX;
-                out.bool(fits);
-                if (fits) {
-                    writeView(profile, true, out);
-                }
+            case VIEW_WITH_MEMBERS -> writeMembersIfTheyFit(profile, out);
+            case SUBJECT -> {
+                writeMembersIfTheyFit(profile, out);
+                writeLinks(profile, member, out);
+                writeIfListed(endsOfHeldPairs(profile), out);
             }
             case PATH -> {
                 int goal = ownOnly(profile, profile.members().indexOf(Identifier.read(arguments)));
@@ -117,15 +113,33 @@ final class ProfileResponder {
             }
             case LINKS -> {
                 writeView(profile, false, out);
-                List<Link> links = Links.nearest(profile, member, ProfileLinks.LINKS_MAX);
-                out.list(links, Link::writeTo).bool(links.size() < profile.linkedPairs());
+                writeLinks(profile, member, out);
             }
             case HELD_PARTNERS -> writeIfListed(heldPartners(profile, member), out);
             case HELD_PAIRS -> writeIfListed(endsOfHeldPairs(profile), out);
-            case SPELLINGS ->
-                out.list(allFound.intStream().mapToObj(profile.members()::get).toList(), Identifier::writeTo);
+            case MEMBERS_FOUND ->
+                out.list(
+                        allFound,
+                        (each, to) ->
+                                to.raw(profile.members().get(each).packed()).varint(profile.age(each)));
             case TALLY -> ProfileTally.write(profile, arguments.list(ByteReader::string), out);
         }
+    }
+
+    private void writeMembersIfTheyFit(Profile profile, ByteWriter out) {
+        membersListed += profile.size();
+        IdentifierList members = profile.members();
+        bytesListed += (long) members.byteSize() * profile.size() / members.slots();
+        boolean fits = membersListed <= MEMBERS_LISTED_MAX && bytesListed <= BYTES_LISTED_MAX;
+        out.bool(fits);
+        if (fits) {
+            writeView(profile, true, out);
+        }
+    }
+
+    private static void writeLinks(Profile profile, int member, ByteWriter out) {
+        List<Link> links = Links.nearest(profile, member, ProfileLinks.LINKS_MAX);
+        out.list(links, Link::writeTo).bool(links.size() < profile.linkedPairs());
     }
 
     private void writeView(Profile profile, boolean withMembers, ByteWriter out) {

@@ -8,10 +8,13 @@ public enum ReadOp {
     PAIR,
     HELD_PAIRS,
     LOOKUP_ENTRY,
+    SWEEP,
+    HAS_FLOOR,
     // Only a home answers the rest.
     BLOCKED_PAGE,
     IS_BLOCKED,
     HOTSPOTS,
+    FORGOTTEN,
     REPAIR_BACKLOG;
 
     /** What a {@link #PROFILE} question wants to know about the profile, or about the member that it found. */
@@ -22,7 +25,8 @@ public enum ReadOp {
         LINKS,
         HELD_PARTNERS,
         HELD_PAIRS,
-        SPELLINGS,
+        MEMBERS_FOUND,
+        SUBJECT,
         TALLY
     }
 }

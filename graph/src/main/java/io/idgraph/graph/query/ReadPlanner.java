@@ -8,6 +8,7 @@ import io.idgraph.graph.answer.Link;
 import io.idgraph.graph.answer.ProfileAnswer;
 import io.idgraph.graph.answer.ProfileLinks;
 import io.idgraph.graph.answer.Resolution;
+import io.idgraph.graph.answer.Subject;
 import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.placement.Placement;
 import io.idgraph.graph.placement.ScatterGather;
@@ -15,15 +16,16 @@ import io.idgraph.graph.profile.ProfileIds;
 import io.idgraph.graph.profile.ProfileView;
 import io.idgraph.graph.query.ReadOp.Detail;
 import io.idgraph.graph.slice.Owner;
+import io.idgraph.graph.table.Fingerprint;
 import io.idgraph.graph.table.Keys;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.function.LongFunction;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -75,18 +77,18 @@ public final class ReadPlanner {
         long counter = new ProfileIds(keys).counter(id);
         Finder<Optional<ProfileView>> finder = viewFinder(rounds, members);
         Finding<Optional<ProfileView>> finding = new Finding<>();
-        AtomicReference<@Nullable Long> ownerReadAt = new AtomicReference<>();
+        List<Supplier<ProfileAnswer>> answer = new ArrayList<>(1);
         rounds.askOwnerOf(keys.id(counter), ReadOp.OWNER, (in, exactAt) -> {
-                    if (in.bool()) {
-                        ownerReadAt.set(exactAt);
-                        finder.find(Target.of(new Owner(in.i64(), in.varint())), finding);
+                    Owner owner = in.optional(Owner::read);
+                    ProfileAnswer without =
+                            in.bool() ? ProfileAnswer.gone(exactAt) : new ProfileAnswer(position, null, null);
+                    answer.add(() -> owner == null ? without : followOwner(id, exactAt, finding));
+                    if (owner != null) {
+                        finder.find(Target.of(owner), finding);
                     }
                 })
                 .varint(counter);
-        return rounds.gather(() -> {
-            Long readAt = ownerReadAt.get();
-            return readAt == null ? new ProfileAnswer(position, null, null) : followOwner(id, readAt, finding);
-        });
+        return rounds.gather(() -> answer.getFirst().get());
     }
 
     public ScatterGather<Explanation> explain(Identifier from, Identifier to) {
@@ -128,7 +130,7 @@ public final class ReadPlanner {
     public ScatterGather<HeldPage> held(@Nullable Identifier identifier, @Nullable String cursor, int limit) {
         Rounds rounds = rounds();
         HeldWalk walk = new HeldWalk(rounds, Cursors.parse(cursor, Keys.END), pageSize(limit));
-        walk.findAddressesAfterwards();
+        walk.findEndsAfterwards();
         if (identifier == null) {
             walk.listAllBut(List.of());
         } else {
@@ -149,6 +151,27 @@ public final class ReadPlanner {
         return askHome(ReadOp.BLOCKED_PAGE, arguments.toBytes(), BlockedPage::read);
     }
 
+    /** The result may also raise {@link AnswerTooLargeException}. */
+    public ScatterGather<Subject> subject(Identifier identifier) {
+        Rounds rounds = rounds();
+        return rounds.gather(new SubjectSearch(rounds, identifier)::result);
+    }
+
+    /** Those of the identifiers that have been erased, as far as the tenant remembers. */
+    public ScatterGather<List<Identifier>> erasedAmong(List<Identifier> identifiers) {
+        Rounds rounds = rounds();
+        List<Identifier> erased = new ArrayList<>();
+        for (Identifier identifier : identifiers) {
+            Fingerprint name = Fingerprint.of(keys, identifier);
+            name.writeTo(rounds.askOwnerOf(name.key(), ReadOp.HAS_FLOOR, (in, _) -> {
+                if (in.bool()) {
+                    erased.add(identifier);
+                }
+            }));
+        }
+        return rounds.gather(() -> erased);
+    }
+
     public ScatterGather<Hotspots> hotspots() {
         return askHome(ReadOp.HOTSPOTS, new byte[0], Hotspots::read);
     }
@@ -159,7 +182,7 @@ public final class ReadPlanner {
     }
 
     /** A view is empty if it was left out because the reply had grown too large. */
-    private static Finder<Optional<ProfileView>> viewFinder(Rounds rounds, boolean members) {
+    public static Finder<Optional<ProfileView>> viewFinder(Rounds rounds, boolean members) {
         return new Finder<>(
                 rounds,
                 members ? Detail.VIEW_WITH_MEMBERS : Detail.VIEW,
@@ -191,10 +214,11 @@ public final class ReadPlanner {
             return new ProfileAnswer(Math.max(position, finding.from()), profile, null);
         }
         // A live ID can change its owner, so a redirect is proven only where both records were seen to hold.
-        if (profile == null || ownerReadAt < finding.from() || ownerReadAt > finding.to()) {
+        if (ownerReadAt < finding.from() || ownerReadAt > finding.to()) {
             throw new OvertakenException();
         }
-        return new ProfileAnswer(ownerReadAt, profile, id);
+        // An ID that an earlier release merged away keeps its record until a sweep comes by.
+        return profile == null ? ProfileAnswer.gone(ownerReadAt) : new ProfileAnswer(ownerReadAt, profile, id);
     }
 
     /** Links come and go without a new version, so such an answer is as of the very position of the profile's slice. */
@@ -209,7 +233,9 @@ public final class ReadPlanner {
                 new Finder<>(rounds, detail, arguments, readAnswer).find(Target.of(keys, identifier));
         return rounds.gather(() -> {
             LongFunction<R> answer = finding.requireProven().detail();
-            return answer == null ? answerIfUnknown.apply(position) : answer.apply(finding.to());
+            return answer == null
+                    ? answerIfUnknown.apply(Math.max(position, finding.from()))
+                    : answer.apply(finding.to());
         });
     }
 

@@ -7,10 +7,13 @@ import io.idgraph.graph.lookup.LookupEntry;
 import io.idgraph.graph.lookup.LookupKey;
 import io.idgraph.graph.profile.ProfileIds;
 import io.idgraph.graph.result.Hold;
+import io.idgraph.graph.slice.Owner;
 import io.idgraph.graph.slice.Slice;
+import io.idgraph.graph.slice.Table;
 import io.idgraph.graph.state.Blocklist;
 import io.idgraph.graph.state.Home;
 import io.idgraph.graph.state.PairRecord;
+import io.idgraph.graph.table.Fingerprint;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import io.idgraph.wire.MalformedException;
@@ -29,12 +32,16 @@ public final class ReadResponder {
         for (ByteReader in = new ByteReader(questions); in.hasMore(); ) {
             switch (in.constant(QUESTIONS)) {
                 case CANDIDATES -> writeCandidates(slice, in, out);
-                case OWNER ->
-                    out.optional(
-                            slice.owner(in.varint()),
-                            (owner, to) -> to.i64(owner.key()).varint(owner.age()));
+                case OWNER -> writeOwner(slice, in.varint(), out);
                 case PROFILE -> profiles.answer(in, out);
-                case LOOKUP_ENTRY -> out.optional(LookupEntry.find(slice, LookupKey.read(in)), LookupEntry::writeTo);
+                case LOOKUP_ENTRY ->
+                    out.varint(slice.lastRemoval())
+                            .optional(LookupEntry.find(slice, LookupKey.read(in)), LookupEntry::writeTo);
+                case SWEEP -> SweepQuestion.answer(slice, in, out);
+                case HAS_FLOOR -> {
+                    Fingerprint name = Fingerprint.read(in);
+                    out.bool(slice.entry(Table.FLOORS, name.key(), name.toBytes()) != null);
+                }
                 case PAIR -> writePair(slice, in.i64(), in.blob(), out);
                 case HELD_PAIRS -> HeldWalk.answer(slice, in, out);
                 default -> throw new MalformedException("not a question for a slice");
@@ -53,6 +60,9 @@ public final class ReadResponder {
                     blockedPage(home.blocklist(), in.smallVarint(), in.smallVarint())
                             .writeTo(out);
                 case IS_BLOCKED -> out.bool(home.blocklist().isBlocked(Identifier.read(in)));
+                case SWEEP -> SweepQuestion.answer(home.giants(), in, out);
+                case FORGOTTEN ->
+                    home.horizons().writeTo(out).varint(home.removals().firstAge());
                 case HOTSPOTS -> hotspots(home).writeTo(out);
                 case REPAIR_BACKLOG -> RepairBacklog.of(home).writeTo(out);
                 default -> throw new MalformedException("not a question for a home");
@@ -75,11 +85,17 @@ public final class ReadResponder {
         }
         for (int k = 0; k < asked; k++) {
             int count = slice.candidates(keys[k]);
-            out.varint(count);
+            out.varint(slice.lastRemoval()).varint(count);
             for (int i = 0; i < count; i++) {
                 out.varint(slice.candidate(i));
             }
         }
+    }
+
+    private static void writeOwner(Slice slice, long id, ByteWriter out) {
+        Owner owner = slice.owner(id);
+        out.optional(owner, Owner::writeTo)
+                .bool(owner == null && slice.forgotten().isGone(id));
     }
 
     private static void writePair(Slice slice, long key, byte[] name, ByteWriter out) {

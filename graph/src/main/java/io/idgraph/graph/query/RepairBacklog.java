@@ -25,7 +25,6 @@ public record RepairBacklog(
         List<Identifier> blockedHubs) {
 
     private static final int SUSPECTS_PER_STEP = 64;
-    private static final int PIECES_PER_STEP = 256;
 
     static RepairBacklog of(Home home) {
         RepairQueue queue = home.repairs();
@@ -33,7 +32,7 @@ public record RepairBacklog(
                 home.policy(),
                 home.blocklist().suspects(SUSPECTS_PER_STEP),
                 queue.piecesDone(),
-                queue.pieces(PIECES_PER_STEP),
+                queue.pieces(RepairQueue.PIECES_PER_STEP),
                 queue.sweep(),
                 home.busiestHubs().highest().stream()
                         .map(TopList.Entry::identifier)

@@ -28,7 +28,7 @@ public final class Rounds {
     private record Message(ByteWriter questions, List<Reply> replies) {}
 
     public final Keys keys;
-    final Placement placement;
+    public final Placement placement;
     public final long position;
 
     private final List<Runnable> afterRound = new ArrayList<>();

@@ -14,13 +14,13 @@ public record Target(long key, @Nullable Identifier identifier, long age) {
         return new Target(keys.identifier(identifier.packed()), identifier, 0);
     }
 
-    static Target of(Owner owner) {
+    public static Target of(Owner owner) {
         return new Target(owner.key(), null, owner.age());
     }
 
     /** Reads what {@link #writeTo} wrote, and returns that member's number or {@code IdentifierList.ABSENT}. */
     static int findIn(Profile profile, ByteReader in) {
-        return in.bool() ? profile.members().indexOf(Identifier.read(in)) : profile.memberAged(in.varint());
+        return in.bool() ? profile.members().indexOf(Identifier.read(in)) : profile.memberAged(in.i64(), in.varint());
     }
 
     void writeTo(ByteWriter out) {
@@ -28,7 +28,7 @@ public record Target(long key, @Nullable Identifier identifier, long age) {
         if (identifier != null) {
             identifier.writeTo(out);
         } else {
-            out.varint(age);
+            out.i64(key).varint(age);
         }
     }
 }

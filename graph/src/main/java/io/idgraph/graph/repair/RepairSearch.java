@@ -18,7 +18,6 @@ import io.idgraph.graph.query.Target;
 import io.idgraph.graph.state.RepairProgress;
 import io.idgraph.graph.state.RepairQueue.Piece;
 import io.idgraph.graph.state.RepairQueue.Sweep;
-import io.idgraph.wire.ByteReader;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -61,7 +60,7 @@ public final class RepairSearch {
     /** Splits after the search's position are left for later, since the slices may not show them yet. */
     private void findHeldPairs(RepairBacklog backlog) {
         rounds.whenAnswered(() -> judge(backlog));
-        Finder<Optional<List<Pair>>> finder = new Finder<>(rounds, Detail.HELD_PAIRS, RepairSearch::readPairs);
+        Finder<Optional<List<Pair>>> finder = new Finder<>(rounds, Detail.HELD_PAIRS, Pair::readIfListed);
         for (Piece piece : backlog.pieces()) {
             if (piece.position() <= rounds.position) {
                 pieces.add(finder.find(Target.of(rounds.keys, piece.member())));
@@ -107,17 +106,5 @@ public final class RepairSearch {
         linkable.forEach((pair, mark) ->
                 events.add(Op.RETRY, RETRY_ID_PREFIX + rounds.position, mark, List.of(pair.a(), pair.b())));
         return events.build();
-    }
-
-    /** Empty if the profile has too many to list. */
-    private static Optional<List<Pair>> readPairs(ByteReader in) {
-        if (!in.bool()) {
-            return Optional.empty();
-        }
-        List<Pair> pairs = new ArrayList<>();
-        for (int ends = in.count(); ends > 0; ends -= 2) {
-            pairs.add(Pair.canonical(Identifier.read(in), Identifier.read(in)));
-        }
-        return Optional.of(pairs);
     }
 }

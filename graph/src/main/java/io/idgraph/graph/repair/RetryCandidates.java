@@ -5,9 +5,9 @@ import io.idgraph.graph.identifier.Kind;
 import io.idgraph.graph.placement.Placement;
 import io.idgraph.graph.policy.Limits;
 import io.idgraph.graph.policy.Policy;
-import io.idgraph.graph.query.Addresses;
 import io.idgraph.graph.query.Finder;
 import io.idgraph.graph.query.Finding;
+import io.idgraph.graph.query.HeldEnds;
 import io.idgraph.graph.query.Pair;
 import io.idgraph.graph.query.ProfileTally;
 import io.idgraph.graph.query.ReadOp;
@@ -75,9 +75,9 @@ final class RetryCandidates {
     /** An unconfirmed pair waits for a person, or for another day's link. */
     private void handOver(List<Hold> holds, Consumer<SortedMap<Pair, Long>> taker) {
         holds.removeIf(hold -> hold.pair().reason() == HoldReason.UNCONFIRMED);
-        Addresses.find(rounds, holds, addresses -> {
+        HeldEnds.find(rounds, holds, ends -> {
             SortedMap<Pair, Long> marks = new TreeMap<>();
-            for (Hold hold : addresses.respelt()) {
+            for (Hold hold : ends.stillHeld()) {
                 marks.put(Pair.of(hold.pair().a(), hold.pair().b()), Objects.requireNonNullElse(hold.ts(), 0L));
             }
             taker.accept(marks);

@@ -14,16 +14,21 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * run      the first position as a varint; events at consecutive positions; END_OF_RUN
- * event    a byte: the status, plus STILL_CONNECTED. After HELD: a blob of holds
+ * event    a byte: the status, plus STILL_CONNECTED and LEFT_OUT. After LEFT_OUT: two varints, with a bit for each
+ *          identifier that is expired, and erased. After HELD: a blob of holds
  * holds    a list of identifiers; then for each held pair a byte with its ends' places in that list, and the reason
  * </pre>
  */
 public final class Outcomes {
     private static final Status[] STATUSES = Status.values();
     private static final HoldReason[] REASONS = HoldReason.values();
-    private static final int STATUS_MASK = 3;
+    // A status has the two bits below STILL_CONNECTED, and the one above.
+    private static final int LOW_STATUS_BITS = 3;
     private static final int STILL_CONNECTED = 4;
+    private static final int HIGH_STATUS_BIT = 8;
+    private static final int LEFT_OUT = 16;
     private static final int END_OF_RUN = 0xFF;
+    private static final int RUN_BYTES_MAX = 11;
 
     private final int count;
     private final byte[] bytes;
@@ -64,18 +69,15 @@ public final class Outcomes {
 
     /** A copy of the outcomes from {@code from} up to, but without, {@code to}. */
     public Outcomes slice(int from, int to) {
-        var out = new ByteWriter();
-        for (int event = from; event < to; event++) {
-            int start = index().offsets[event];
-            var end = new ByteReader(bytes, start + 1, bytes.length - start - 1);
-            if (status(event) == Status.HELD) {
-                end.skip(end.count());
-            }
-            out.varint(position(event))
-                    .raw(bytes, start, end.position() - start)
-                    .u8(END_OF_RUN);
+        if (from == to || to - from == count) {
+            return from == to ? new Outcomes(0, new byte[0]) : this;
         }
-        return new Outcomes(to - from, out.toBytes());
+        ByteReader last = afterCode(to - 1);
+        skipDetails(bytes[index().offsets[to - 1]], last);
+        int start = index().offsets[from];
+        int length = last.position() - start;
+        var out = new ByteWriter(length + RUN_BYTES_MAX).varint(position(from)).raw(bytes, start, length);
+        return new Outcomes(to - from, out.u8(END_OF_RUN).toBytes());
     }
 
     public long position(int event) {
@@ -83,7 +85,24 @@ public final class Outcomes {
     }
 
     public Status status(int event) {
-        return STATUSES[bytes[index().offsets[event]] & STATUS_MASK];
+        return statusOf(bytes[index().offsets[event]]);
+    }
+
+    /** For a link or release, a bit for each identifier, in the event's order, that its horizon left out. */
+    public int expired(int event) {
+        return (bytes[index().offsets[event]] & LEFT_OUT) == 0
+                ? 0
+                : afterCode(event).smallVarint();
+    }
+
+    /** The same for those that have been erased, and did not count. An identifier may be both. */
+    public int erased(int event) {
+        if ((bytes[index().offsets[event]] & LEFT_OUT) == 0) {
+            return 0;
+        }
+        ByteReader in = afterCode(event);
+        in.varint();
+        return in.smallVarint();
     }
 
     /** True only for an unlink, if other links keep the ends of one of its pairs in one profile. */
@@ -96,8 +115,9 @@ public final class Outcomes {
         if (status(event) != Status.HELD) {
             return List.of();
         }
-        int start = index().offsets[event] + 1;
-        ByteReader holds = new ByteReader(bytes, start, bytes.length - start).nested();
+        ByteReader details = afterCode(event);
+        skipLeftOut(bytes[index().offsets[event]], details);
+        ByteReader holds = details.nested();
         List<Identifier> ends = holds.list(Identifier::read);
         List<HeldPair> pairs = new ArrayList<>();
         while (holds.hasMore()) {
@@ -108,6 +128,29 @@ public final class Outcomes {
                     holds.constant(REASONS)));
         }
         return pairs;
+    }
+
+    private ByteReader afterCode(int event) {
+        int start = index().offsets[event] + 1;
+        return new ByteReader(bytes, start, bytes.length - start);
+    }
+
+    private static Status statusOf(int code) {
+        return STATUSES[(code & LOW_STATUS_BITS) | (code & HIGH_STATUS_BIT) >> 1];
+    }
+
+    private static void skipDetails(int code, ByteReader in) {
+        skipLeftOut(code, in);
+        if (statusOf(code) == Status.HELD) {
+            in.skip(in.count());
+        }
+    }
+
+    private static void skipLeftOut(int code, ByteReader in) {
+        if ((code & LEFT_OUT) != 0) {
+            in.varint();
+            in.varint();
+        }
     }
 
     private Index index() {
@@ -127,9 +170,7 @@ public final class Outcomes {
             for (int code = in.u8(); code != END_OF_RUN; code = in.u8()) {
                 built.positions[event] = position++;
                 built.offsets[event++] = in.position() - 1;
-                if (code == Status.HELD.ordinal()) {
-                    in.skip(in.count());
-                }
+                skipDetails(code, in);
             }
         }
         return built;
@@ -142,6 +183,8 @@ public final class Outcomes {
         private final ByteWriter heldEnds = new ByteWriter(0);
         private final IntArrayList heldEndNumbers = new IntArrayList();
         private int count;
+        private int expired;
+        private int erased;
 
         public void start(long firstPosition) {
             out.resize(0);
@@ -166,8 +209,20 @@ public final class Outcomes {
             heldPairs.u8(placeA * Event.IDENTIFIERS_MAX + placeB).constant(reason);
         }
 
+        /** Notes the identifiers that the event which is added next has left out, each by a bit. */
+        public void noteLeftOut(int expiredOnes, int erasedOnes) {
+            expired = expiredOnes;
+            erased = erasedOnes;
+        }
+
         public void add(Status status) {
-            out.constant(status);
+            int code = (status.ordinal() & LOW_STATUS_BITS) | (status.ordinal() << 1 & HIGH_STATUS_BIT);
+            if ((expired | erased) == 0) {
+                out.u8(code);
+            } else {
+                out.u8(code | LEFT_OUT).varint(expired).varint(erased);
+                noteLeftOut(0, 0);
+            }
             count++;
             if (status == Status.HELD) {
                 // An event has so few identifiers that their count is a varint of one byte.
@@ -177,6 +232,13 @@ public final class Outcomes {
                 heldEnds.resize(0);
                 heldPairs.resize(0);
             }
+        }
+
+        public void addApplied(int events) {
+            for (int i = 0; i < events; i++) {
+                out.constant(Status.APPLIED);
+            }
+            count += events;
         }
 
         public void addUnlink(boolean stillConnected) {

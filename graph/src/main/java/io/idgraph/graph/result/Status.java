@@ -7,7 +7,9 @@ public enum Status {
     APPLIED,
     HELD,
     STALE,
-    DUPLICATE;
+    DUPLICATE,
+    ERASED,
+    EXPIRED;
 
     private final String text = name().toLowerCase(Locale.ROOT);
 

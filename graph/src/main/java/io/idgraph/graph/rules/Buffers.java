@@ -2,6 +2,7 @@ package io.idgraph.graph.rules;
 
 import io.idgraph.graph.event.Event;
 import io.idgraph.graph.result.Changes;
+import io.idgraph.graph.result.Effects;
 import io.idgraph.graph.result.Outcomes;
 import io.idgraph.graph.slice.ProfileReader;
 import io.idgraph.graph.slice.Slice;
@@ -23,6 +24,7 @@ final class Buffers {
 
     final Outcomes.Builder outcomes = new Outcomes.Builder();
     final Changes.Writer changes = new Changes.Writer();
+    final Effects.Writer effects = new Effects.Writer();
     final Repeats repeats = new Repeats();
 
     // The look-ahead's.
@@ -69,5 +71,6 @@ final class Buffers {
         }
         taken = outcomes.byteSize() + changes.byteSize() > RESULT_BYTES_MAX;
         changes.clear();
+        effects.clear();
     }
 }

@@ -3,7 +3,6 @@ package io.idgraph.graph.rules;
 import io.idgraph.graph.policy.Edition;
 import io.idgraph.graph.profile.Edges;
 import io.idgraph.graph.profile.Holds.PairState;
-import io.idgraph.graph.profile.IdentifierList;
 import io.idgraph.graph.profile.Neighbours;
 import io.idgraph.graph.result.HoldReason;
 import io.idgraph.graph.result.Outcomes;
@@ -66,7 +65,7 @@ final class Cutter {
     void block() {
         steps.repeat(workspace.endCount(), i -> {
             End end = workspace.end(i);
-            home.blocklist().block(end.identifier());
+            home.blocklist().block(end.storableName(home.keys()));
             if (end.exists() && end.profile().size() > 1) {
                 holdAllLinks(end);
             }
@@ -84,11 +83,12 @@ final class Cutter {
         if (edge == Edges.ABSENT) {
             PairRecord before = pairs.read(a, b);
             PairState state = before.state() == PairState.NONE ? PairState.NONE : PairState.FORMER;
-            pairs.write(a, b, before.state(), PairRecord.retracted(state, Math.max(before.mark(), ts)));
+            pairs.write(a, b, before, PairRecord.retracted(state, Math.max(before.mark(), ts)));
             return;
         }
         Edges edges = a.profile().edges();
-        pairs.write(a, b, PairState.NONE, PairRecord.retracted(PairState.FORMER, Math.max(edges.mark(edge), ts)));
+        pairs.write(
+                a, b, PairRecord.NEVER_SEEN, PairRecord.retracted(PairState.FORMER, Math.max(edges.mark(edge), ts)));
         profiles.willChange(a.draft());
         edges.remove(edge);
         looseEndsOf(a).add(a.member);
@@ -97,7 +97,7 @@ final class Cutter {
 
     private void holdAllLinks(End blocked) {
         profiles.willChange(blocked.draft());
-        IdentifierList members = blocked.profile().members();
+
         Edges edges = blocked.profile().edges();
         Neighbours neighbours = edges.neighbours();
         LooseEnds loose = looseEndsOf(blocked);
@@ -105,16 +105,10 @@ final class Cutter {
         End other = new End();
         steps.repeat(neighbours.degree(blocked.member), i -> {
             int member = neighbours.neighbour(blocked.member, i);
-            other.pointAt(
-                    members.array(),
-                    members.offset(member),
-                    members.length(member),
-                    members.hash(member),
-                    home.edition());
-            other.placeIn(blocked.draft(), member);
+            other.pointAtMember(blocked.draft(), member, home.edition());
             long mark = edges.mark(neighbours.edge(blocked.member, i));
             PairRecord held = PairRecord.held(HoldReason.BLOCKED, mark, home.edition() == Edition.CURRENT);
-            pairs.write(blocked, other, PairState.NONE, held);
+            pairs.write(blocked, other, PairRecord.NEVER_SEEN, held);
             loose.add(member);
         });
         steps.once(() -> edges.isolate(blocked.member));

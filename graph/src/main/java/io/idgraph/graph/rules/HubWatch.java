@@ -49,6 +49,20 @@ final class HubWatch {
         }
     }
 
+    /** Call when a member has lost a partner for good. */
+    void recount(Profile profile, int member) {
+        TopList hubs = home.busiestHubs();
+        if (hubs.contains(profile.age(member))) {
+            UnlinkedPairs unlinked = profile.holds().of(member);
+            long partners = profile.edges().degree(member) + (unlinked == null ? 0 : unlinked.partners());
+            hubs.remove(profile.age(member));
+            if (hubs.admits(partners)) {
+                hubs.put(new TopList.Entry(
+                        profile.age(member), partners, profile.members().get(member)));
+            }
+        }
+    }
+
     private boolean mayBeHub(long partners) {
         Policy policy = home.policy();
         return policy.autoRepair() && (partners >= KNOWN_PEOPLE_PER_HUB || partners > policy.maxProfileSize());

@@ -10,6 +10,7 @@ import io.idgraph.graph.profile.Edges;
 import io.idgraph.graph.profile.Holds.PairState;
 import io.idgraph.graph.profile.Marks;
 import io.idgraph.graph.result.Changes;
+import io.idgraph.graph.result.Effects;
 import io.idgraph.graph.result.HoldReason;
 import io.idgraph.graph.result.Outcomes;
 import io.idgraph.graph.result.Status;
@@ -27,6 +28,7 @@ final class Linker {
     private final HubWatch hubs;
     private final Outcomes.Builder outcomes;
     private final Changes.Writer changes;
+    private final Effects.Writer effects;
     private final Work work;
 
     Linker(Decision decision) {
@@ -36,6 +38,7 @@ final class Linker {
         pairs = decision.pairs();
         outcomes = decision.outcomes();
         changes = decision.changes();
+        effects = decision.effects();
         work = decision.work();
         hubs = new HubWatch(home);
     }
@@ -61,7 +64,10 @@ final class Linker {
     /** What a link or release does to each identifier, whatever becomes of its pairs. */
     private void see(End end, long ts) {
         if (!end.exists()) {
-            workspace.create(end, home.counters().identifiers++);
+            workspace.create(end, home.counters().births++);
+            if (home.removals().hasFloors()) {
+                home.blocklist().reveal(end.key, end.array, end.offset);
+            }
             if (HashedEmails.isAddress(end.array, end.offset)) {
                 home.blocklist().learnAddress(end.array, end.offset, end.length);
             }
@@ -104,6 +110,11 @@ final class Linker {
             default -> true;
         };
         HoldReason reason = tried ? tryPair(event, a, b, before, Math.max(ts, before.mark())) : before.reason();
+        if (tried && reason == null) {
+            effects.linked(home.position(), a.placeInEvent, b.placeInEvent);
+        } else if (tried && before.state() != PairState.HELD) {
+            effects.held(home.position(), a.placeInEvent, b.placeInEvent);
+        }
         if (reason != null) {
             int placeA = outcomes.placeOf(first, a.array, a.offset, a.length);
             outcomes.noteHeld(placeA, outcomes.placeOf(second, b.array, b.offset, b.length), reason);
@@ -116,7 +127,7 @@ final class Linker {
     private @Nullable HoldReason tryPair(EventCursor event, End a, End b, PairRecord before, long mark) {
         HoldReason reason = reasonToHold(event, a, b, before);
         if (reason != null) {
-            pairs.write(a, b, before.state(), PairRecord.held(reason, mark, before.wasLinked()));
+            pairs.write(a, b, before, PairRecord.held(reason, mark, before.wasLinked()));
         } else {
             pairs.remove(a, b, before);
             if (!a.sharesProfileWith(b)) {
@@ -194,7 +205,7 @@ final class Linker {
 
     private void mergeIds(Draft survivor, Draft loser) {
         if (!loser.isUnborn()) {
-            profiles.retireId(loser.lineage, loser.profile);
+            profiles.retireId(loser);
         }
         if (!survivor.isUnborn()) {
             survivor.lineage.gain(loser.lineage, loser.profile);
@@ -208,6 +219,7 @@ final class Linker {
             boolean created = draft.isUnborn();
             if (created || draft.lineage.gainedCount > 0) {
                 draft.profile.setVersion(position);
+                effects.changed(position);
             }
             profiles.save(draft);
             if (created) {

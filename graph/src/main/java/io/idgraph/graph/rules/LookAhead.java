@@ -25,6 +25,7 @@ final class LookAhead {
     private final Home home;
     private final Slice slice;
     private final Keys keys;
+    private final boolean hasLinks;
     private final @Nullable BitSet settled;
     private final Scouted[] window;
 
@@ -46,6 +47,7 @@ final class LookAhead {
         this.slice = slice;
         this.keys = slice.keys();
         this.settled = settled;
+        hasLinks = batch.hasLinks();
         window = buffers.window;
         wanted = buffers.wanted;
         wantedBy = buffers.wantedBy;
@@ -70,13 +72,14 @@ final class LookAhead {
     private void scoutMore() {
         boolean holding = home.pairsUsed * 4 > EVENTS_MAX;
         home.pairsUsed /= 2;
-        boolean everything = holding || fullEvents * 2 > unsettled;
+        boolean everything = holding || !hasLinks || fullEvents * 2 > unsettled;
         next = 0;
         fullEvents = 0;
         for (scouted = 0; scouted < window.length && window[scouted].event.nextAfter(last); scouted++) {
             Scouted one = window[scouted];
             last = one.event;
             one.settled = settled != null && settled.get(one.event.index());
+            one.events = one.settled && one.event.isStub() ? 1 + one.event.skipToLastStub() : 1;
             if (!one.settled) {
                 want(one.hashLead(keys), scouted);
             }

@@ -1,6 +1,6 @@
 package io.idgraph.graph.rules;
 
-import io.idgraph.graph.event.Event;
+import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.policy.Edition;
 import io.idgraph.graph.profile.IdentifierList;
 import io.idgraph.graph.profile.PackedProfile;
@@ -36,7 +36,7 @@ final class ProfileStore {
     }
 
     void beginEvent() {
-        firstNewAge = home.counters().identifiers;
+        firstNewAge = home.counters().births;
     }
 
     /** Must come before any change to a draft's profile, so that open scans can keep what a live one was. */
@@ -47,12 +47,12 @@ final class ProfileStore {
         draft.changed = true;
     }
 
-    /** Gives the members of a profile from before the upgrade their seen times. No redelivery can be later. */
+    /** Gives the members of a profile from before the upgrade their seen times. */
     void giveSeenTimes(Draft draft) {
         if (home.edition() == Edition.CURRENT && !draft.profile.hasSeen()) {
             willChange(draft);
             for (int member = 0; member < draft.profile.members().slots(); member++) {
-                draft.profile.raiseSeen(member, home.policy().upgradedAt() + Event.AHEAD_MILLIS_MAX);
+                draft.profile.raiseSeen(member, home.policy().seenAtUpgrade());
             }
         }
     }
@@ -72,7 +72,15 @@ final class ProfileStore {
             draft.handle = handle;
         }
         recordId(draft.lineage, profile);
+        work.addFormerIds(profile.formerIds().count());
         store(draft, profile.needsCompacting() ? profile.copy() : profile);
+    }
+
+    /** For a change that takes no position, and so must leave every index entry true. */
+    void saveInPlace(Draft draft) {
+        if (draft.changed) {
+            store(draft, draft.profile);
+        }
     }
 
     private void store(Draft draft, Profile profile) {
@@ -105,6 +113,9 @@ final class ProfileStore {
             for (; member < members.slots() && count < indexKeys.length; member++) {
                 if (!members.isHole(member) && profile.age(member) < firstNewAge) {
                     indexKeys[count++] = members.hash(member);
+                    if (home.horizons().areAbove(profile.seen(member), members.array(), members.offset(member))) {
+                        home.leftovers().noteDueMemberMoved();
+                    }
                 }
             }
             if (count > 1) {
@@ -118,8 +129,46 @@ final class ProfileStore {
     }
 
     /** Ends an ID's life in a merge. From now on it follows the owner it has at this moment. */
-    void retireId(Lineage lineage, Profile profile) {
-        recordOwner(lineage, profile);
+    void retireId(Draft draft) {
+        recordOwner(draft.lineage, draft.profile);
+        uncount(draft.lineage);
+        if (home.edition() == Edition.CURRENT) {
+            willChange(draft);
+            draft.profile.formerIds().add(draft.profile.owner(), draft.lineage.id);
+        }
+    }
+
+    /** Leaves the lineage without an ID. The record of the one that it had is for {@link #deleteId}. */
+    void endId(Lineage lineage) {
+        uncount(lineage);
+        lineage.startNew();
+    }
+
+    void deleteId(long id) {
+        slice.deleteId(id);
+        work.addRecordWritten();
+    }
+
+    void delete(Draft draft) {
+        sliceOf(draft.handle).deleteProfile(draft.handle);
+    }
+
+    void raiseHorizon(String type, long ts) {
+        home.refuseRepeatsBelow(ts, slice);
+        home.horizons().raise(type, ts);
+    }
+
+    /** Takes a member out of everything but its profile. */
+    void removeIdentifier(End end) {
+        Identifier identifier = end.identifier();
+        slice.removeFromIndex(identifier, end.key, end.draft().handle, home.position());
+        home.removals().add(home.counters().births);
+        home.busiestHubs().remove(end.profile().age(end.member));
+        home.blocklist().acquit(identifier);
+        work.addRecordWritten();
+    }
+
+    private void uncount(Lineage lineage) {
         home.largestProfiles().remove(lineage.id, lineage.recordedSize);
         home.counters().profiles--;
     }

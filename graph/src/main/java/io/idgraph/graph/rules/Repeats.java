@@ -28,7 +28,7 @@ public final class Repeats {
      * @param marks if it is, gets the members whose marks rise, which may be none, from {@link Marks#writeMembers}
      */
     public boolean check(Slice slice, long handle, EventCursor link, ByteWriter marks) {
-        boolean repeat = isRepeat(slice, handle, link, Edition.CURRENT);
+        boolean repeat = slice.forgotten().allowsRepeatAt(link.ts()) && isRepeat(slice, handle, link, Edition.CURRENT);
         if (repeat) {
             Marks.writeMembers(members, marksRise ? link.identifierCount() : 0, marks);
         }

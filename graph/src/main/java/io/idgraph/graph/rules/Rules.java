@@ -1,22 +1,17 @@
 package io.idgraph.graph.rules;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.event.EventCursor;
+import io.idgraph.graph.event.Flags;
 import io.idgraph.graph.event.Op;
 import io.idgraph.graph.identifier.HashedEmails;
-import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.result.Decided;
+import io.idgraph.graph.result.Effects;
 import io.idgraph.graph.result.Outcomes;
 import io.idgraph.graph.result.Status;
 import io.idgraph.graph.slice.Slice;
 import io.idgraph.graph.state.Home;
-import io.idgraph.graph.table.Keys;
-import io.idgraph.graph.table.OpHash;
-import io.idgraph.wire.ByteWriter;
 import io.idgraph.wire.MalformedException;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
@@ -26,8 +21,8 @@ import org.jspecify.annotations.Nullable;
  * Applies events to a tenant. The result depends only on the events and their order: not on how they are batched, nor
  * on whether the slice is the tenant's whole state or just what these events read.
  *
- * <p>From the slice, an event reads only the index entries of its identifiers, the profiles they lead to, the records
- * of its own pairs, and its {@link #opHash}. Everything else is written without being read.
+ * <p>From the slice, an event reads only the index entries and floors of its identifiers, the profiles they lead to, the records
+ * of its own pairs, and what {@link RememberedEvents} has of it. Everything else is written without being read.
  */
 public final class Rules {
     private final Home home;
@@ -40,6 +35,7 @@ public final class Rules {
     private @Nullable Decision decision;
     private @Nullable Linker linker;
     private @Nullable Cutter cutter;
+    private @Nullable Remover remover;
     private @Nullable Steps steps;
 
     private Rules(Home home, Slice slice) {
@@ -69,27 +65,13 @@ public final class Rules {
                 : new Rules(home, slice).run(batch, firstEvent, settledRepeats, workBudget);
     }
 
-    /** What an event other than a link is remembered by: its op, ID and identifiers, but not its time or spelling. */
-    public static OpHash opHash(Keys keys, EventCursor event) {
-        ByteWriter name = new ByteWriter()
-                .constant(event.op())
-                .blob(Objects.requireNonNull(event.id()).getBytes(UTF_8));
-        Identifier[] identifiers = new Identifier[event.identifierCount()];
-        Arrays.setAll(identifiers, i -> event.identifier(i).canonical());
-        Arrays.sort(identifiers);
-        for (Identifier identifier : identifiers) {
-            identifier.writeTo(name);
-        }
-        return keys.op(name.array(), 0, name.size());
-    }
-
     private Decided run(EventBatch batch, int firstEvent, @Nullable BitSet settledRepeats, long workBudget) {
         outcomes.start(firstPosition);
         LookAhead lookAhead = new LookAhead(home, slice, batch, firstEvent, settledRepeats, buffers);
         for (Scouted next = lookAhead.nextEvent(); next != null; next = lookAhead.nextEvent()) {
-            home.counters().position++;
+            home.counters().position += next.events;
             if (next.settled || applyRepeat(next.event, next.likelyProfile)) {
-                outcomes.add(Status.APPLIED);
+                outcomes.addApplied(next.events);
                 work.addRepeat();
             } else {
                 applyInFull(next.event, next.keys(slice.keys()));
@@ -127,30 +109,42 @@ public final class Rules {
 
     private Decided pause() {
         home.pause(this::resume);
-        return new Decided(firstPosition, 0, work.units(), Outcomes.concat(List.of()), new byte[0]);
+        return new Decided(firstPosition, 0, work.units(), Outcomes.concat(List.of()), new byte[0], Effects.NONE);
     }
 
     private Decided result() {
         Outcomes built = outcomes.build();
-        return new Decided(firstPosition, built.count(), work.units(), built, buffers.changes.toBytes());
+        return new Decided(
+                firstPosition,
+                built.count(),
+                work.units(),
+                built,
+                buffers.changes.toBytes(),
+                buffers.effects.toBytes());
     }
 
     private boolean applyRepeat(EventCursor event, long handle) {
         return event.op() == Op.LINK
                 && handle != Slice.NO_HANDLE
+                && event.ts() >= home.counters().repeatsFrom
                 && buffers.repeats.apply(home.giantsOr(slice, handle), handle, event, home.edition());
     }
 
     private void applyInFull(EventCursor event, long[] identifierKeys) {
-        if (event.op() != Op.LINK && !remember(event)) {
-            outcomes.add(Status.DUPLICATE);
+        Status ignored = RememberedEvents.includes(event.op()) ? RememberedEvents.remember(home, slice, event) : null;
+        if (ignored != null) {
+            if (home.removals().hasFloors()) {
+                decision().workspace().load(event, identifierKeys);
+                decision().floors().hideErased();
+            }
+            outcomes.add(ignored);
             return;
         }
-        if (decision == null) {
-            decision = Decision.over(home, slice, work, buffers);
+        if (event.op() != Op.LINK && event.op() != Op.RELEASE && event.op() != Op.RETRY) {
+            buffers.effects.changed(home.position());
         }
-        decision.profiles().beginEvent();
-        loadAndApply(decision, event, identifierKeys);
+        decision().profiles().beginEvent();
+        loadAndApply(decision(), event, identifierKeys);
     }
 
     private void loadAndApply(Decision decision, EventCursor event, long[] identifierKeys) {
@@ -160,18 +154,28 @@ public final class Rules {
             outcomes.add(Status.APPLIED);
             return;
         }
-        Draft twin = decision.workspace().twinInTheWay(event.op() == Op.UNLINK || event.op() == Op.BLOCK);
+        Op op = event.op();
+        Draft twin = decision.workspace()
+                .twinInTheWay(op == Op.UNLINK || op == Op.BLOCK || op == Op.EXPIRE || op == Op.ERASE);
         if (twin != null) {
             cutter(decision).separate(twin);
-            Objects.requireNonNull(steps).once(() -> loadAndApply(decision, event, identifierKeys));
+            steps().once(() -> loadAndApply(decision, event, identifierKeys));
             return;
         }
-        prepare(decision, event.op());
-        switch (event.op()) {
+        if (op != Op.LINK && op != Op.RELEASE) {
+            decision.floors().hideErased();
+        } else if (!decision.floors().admit(event.ts())) {
+            return;
+        }
+        prepare(decision, op);
+        switch (op) {
             case LINK, RELEASE, RETRY -> linker(decision).apply(event);
             case UNLINK -> cutter(decision).unlink(event.ts());
             case BLOCK -> cutter(decision).block();
             case UNBLOCK -> unblock(decision.workspace());
+            case EXPIRE -> remover(decision).expire(Objects.requireNonNull(event.id()), event.ts());
+            case ERASE -> remover(decision).erase(event.ts(), event.is(Flags.ONLY_NAMED), event.is(Flags.SUPPRESS));
+            case UNSUPPRESS -> decision.floors().unsuppress();
         }
     }
 
@@ -185,24 +189,14 @@ public final class Rules {
                 end.spellAsMember();
             }
         }
-        for (int i = 0; op != Op.UNBLOCK && i < workspace.draftCount(); i++) {
+        for (int i = 0; op != Op.UNBLOCK && op != Op.UNSUPPRESS && i < workspace.draftCount(); i++) {
             decision.profiles().giveSeenTimes(workspace.draft(i));
         }
     }
 
-    /** Returns false if the event has been saved before. */
-    private boolean remember(EventCursor event) {
-        OpHash hash = opHash(slice.keys(), event);
-        if (slice.hasOp(hash)) {
-            return false;
-        }
-        slice.addOp(hash);
-        return true;
-    }
-
     private void unblock(Workspace workspace) {
         for (int i = 0; i < workspace.endCount(); i++) {
-            home.blocklist().unblock(workspace.end(i).identifier());
+            home.blocklist().unblock(workspace.end(i).storableName(home.keys()));
         }
         outcomes.add(Status.APPLIED);
     }
@@ -216,9 +210,29 @@ public final class Rules {
 
     private Cutter cutter(Decision current) {
         if (cutter == null) {
-            steps = new Steps(work);
-            cutter = new Cutter(current, steps);
+            cutter = new Cutter(current, steps());
         }
         return cutter;
+    }
+
+    private Remover remover(Decision current) {
+        if (remover == null) {
+            remover = new Remover(current, steps());
+        }
+        return remover;
+    }
+
+    private Steps steps() {
+        if (steps == null) {
+            steps = new Steps(work);
+        }
+        return steps;
+    }
+
+    private Decision decision() {
+        if (decision == null) {
+            decision = Decision.over(home, slice, work, buffers);
+        }
+        return decision;
     }
 }

@@ -13,6 +13,9 @@ final class Scouted {
     /** Whether the event is known to be a repeat whose marks are raised by other means. */
     boolean settled;
 
+    /** How many events it stands for, which is more than one for a row of stubs. */
+    int events;
+
     /** The profile in which the event was a likely repeat a moment ago, or {@link Slice#NO_HANDLE}. */
     long likelyProfile;
 
@@ -30,6 +33,9 @@ final class Scouted {
     long hashLead(Keys hashes) {
         hashed = false;
         lead = event.identifierCount() - 1;
+        if (lead < 0) {
+            return 0; // An expiry may name nobody.
+        }
         while (lead > 0 && HashedEmails.isAddress(event.array(), event.identifierOffset(lead))) {
             lead--;
         }

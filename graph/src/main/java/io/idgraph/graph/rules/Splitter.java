@@ -19,6 +19,7 @@ import java.util.stream.IntStream;
  */
 final class Splitter {
     private static final int MEMBERS_PER_STEP = 512;
+    private static final long RANK_OF_NOBODY = -1;
 
     private final Home home;
     private final Workspace workspace;
@@ -28,6 +29,7 @@ final class Splitter {
     private final Draft leaving;
     private final Steps steps;
     private boolean endsTogether;
+    private boolean allowsTwins;
 
     Splitter(Decision decision, Steps steps) {
         this.steps = steps;
@@ -49,13 +51,26 @@ final class Splitter {
     }
 
     void splitAndSave(Draft draft, IntList looseEnds) {
+        allowsTwins = true;
+        Pieces pieces = search(draft, looseEnds);
+        steps.once(() -> split(draft, pieces));
+    }
+
+    /** For a profile that has lost members, and whose change has begun. If its ID is gone, every piece gets a new one. */
+    void splitRemains(Draft draft, IntList looseEnds, boolean keepsId) {
+        allowsTwins = false; // Making them may copy the profile, which would close its holes and renumber it.
+        Pieces pieces = search(draft, looseEnds);
+        steps.once(() -> savePieces(draft, pieces, keepsId ? home.edition().ownerRank(draft.profile) : RANK_OF_NOBODY));
+    }
+
+    private Pieces search(Draft draft, IntList looseEnds) {
         Pieces pieces = new Pieces(draft.profile, looseEnds);
         steps.until(() -> {
             boolean allFound = pieces.search();
             work.addEdgesSeen(pieces.takeEdgesSeen());
             return allFound;
         });
-        steps.once(() -> split(draft, pieces));
+        return pieces;
     }
 
     /** Moves one twin out to a record of its own, as its cut would have. No answer changes. The workspace is spoilt. */
@@ -89,8 +104,11 @@ final class Splitter {
             endsTogether |= countEnds(draft) > 1;
             return;
         }
-        long ownerRank = home.edition().ownerRank(draft.profile);
         changes.beginSplit(home.counters().position, draft.lineage.id);
+        savePieces(draft, pieces, home.edition().ownerRank(draft.profile));
+    }
+
+    private void savePieces(Draft draft, Pieces pieces, long ownerRank) {
         steps.repeat(pieces.leavingCount(), i -> splitOff(draft, pieces, pieces.leaving(i), ownerRank));
         steps.once(() -> {
             draft.profile.replaceLostOwner();
@@ -111,7 +129,8 @@ final class Splitter {
     }
 
     private boolean mayBeTwins(Draft draft, int leavingSize) {
-        return Slice.isGiant(draft.handle)
+        return allowsTwins
+                && Slice.isGiant(draft.handle)
                 && home.giantLine().allowsTwinOf(Math.min(leavingSize, draft.profile.size() - leavingSize));
     }
 

@@ -1,14 +1,17 @@
 package io.idgraph.graph.rules;
 
 import io.idgraph.graph.event.EventCursor;
+import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.profile.IdentifierList;
 import io.idgraph.graph.profile.Profile;
+import io.idgraph.graph.slice.Owner;
 import io.idgraph.graph.slice.ProfileReader;
 import io.idgraph.graph.slice.Slice;
 import io.idgraph.graph.state.Home;
 import it.unimi.dsi.fastutil.objects.ObjectArrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** The current event's identifiers, and the profiles they are in. */
@@ -41,12 +44,51 @@ final class Workspace {
 
             ends[i].pointAt(
                     event.array(), event.identifierOffset(i), event.identifierLength(i), keys[i], home.edition());
-            locate(ends[i]);
-            if (ends[i].exists() && ends[i].profile().twin() != null) {
-                placeInItsTwin(ends[i]);
-            }
+            find(i);
             for (int place = i; place > 0 && ends[place].kind.compareTo(ends[place - 1].kind) < 0; place--) {
                 ObjectArrays.swap(ends, place, place - 1);
+            }
+        }
+    }
+
+    /** Looks up identifiers that are not an event's, and leaves them in their order. */
+    void load(List<Identifier> identifiers) {
+        draftCount = 0;
+        endCount = identifiers.size();
+        for (int i = 0; i < endCount; i++) {
+            byte[] packed = identifiers.get(i).packed();
+            ends[i].pointAt(packed, 0, packed.length, home.keys().identifier(packed), home.edition());
+            find(i);
+        }
+    }
+
+    /** Looks up the owner of an ID. Only its place means anything. */
+    End load(Owner owner) {
+        draftCount = 0;
+        endCount = 1;
+        End end = ends[0];
+        end.key = owner.key();
+        end.draft = null;
+        locate(end, profile -> profile.memberAged(owner.key(), owner.age()));
+        return end;
+    }
+
+    /** Drops the identifiers that do not have their {@link End#bit} here, and their drafts, whose order would otherwise depend on whether a log has stand-ins for them. */
+    void keepOnly(int bits) {
+        int kept = 0;
+        for (int i = 0; i < endCount; i++) {
+            if ((ends[i].bit() & bits) != 0) {
+                ObjectArrays.swap(ends, i, kept++);
+            }
+        }
+        if (kept < endCount) {
+            endCount = kept;
+            draftCount = 0;
+            for (int i = 0; i < endCount; i++) {
+                int place = ends[i].exists() ? drafts.indexOf(ends[i].draft()) : -1;
+                if (place >= draftCount) {
+                    Collections.swap(drafts, place, draftCount++);
+                }
             }
         }
     }
@@ -108,25 +150,39 @@ final class Workspace {
             if (inOrder && guest.equals(end.draft)) {
                 end.placeIn(host, base + end.member);
             } else if (guest.equals(end.draft) || (renumbered && host.equals(end.draft))) {
-                placeIfMember(end, host);
+                placeIfMember(end, host, null);
             }
         }
         Collections.swap(drafts, drafts.indexOf(guest), --draftCount);
     }
 
-    private void locate(End end) {
+    private void find(int place) {
+        End end = ends[place];
+        end.placeInEvent = place;
+        end.seeThroughStandIn();
+        locate(end, end.isStandIn() ? profile -> profile.members().indexOf(end.fingerprint(home.keys())) : null);
+    }
+
+    /** Without a way to search a profile, it looks for the end's own bytes. */
+    private void locate(End end, @Nullable ToIntFunction<Profile> search) {
         for (int i = 0, count = slice.candidates(end.key); i < count && !end.exists(); i++) {
             long handle = slice.candidate(i);
             int open = indexOfDraft(handle);
             if (open >= 0) {
-                placeIfMember(end, drafts.get(open));
+                placeIfMember(end, drafts.get(open), search);
             } else if (reader.fetch(store.sliceOf(handle), handle)) {
                 Draft draft = takeDraft();
                 Profile profile = reader.unpack(draft.spare);
                 draft.openStored(handle, profile);
-                placeIfMember(end, draft);
+                placeIfMember(end, draft, search);
                 draftCount -= end.exists() ? 0 : 1;
             }
+        }
+        if (end.exists() && end.profile().twin() != null) {
+            placeInItsTwin(end);
+        }
+        if (end.exists() && end.isStandIn()) {
+            end.spellAsMember();
         }
     }
 
@@ -151,8 +207,10 @@ final class Workspace {
         return others > 0 && others + endCount >= size;
     }
 
-    private static void placeIfMember(End end, Draft draft) {
-        int member = draft.profile.members().indexOf(end.array, end.offset, end.length);
+    private static void placeIfMember(End end, Draft draft, @Nullable ToIntFunction<Profile> search) {
+        int member = search == null
+                ? draft.profile.members().indexOf(end.array, end.offset, end.length)
+                : search.applyAsInt(draft.profile);
         if (member != IdentifierList.ABSENT) {
             end.placeIn(draft, member);
         }

@@ -4,9 +4,7 @@ import io.idgraph.graph.table.Entries;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
-import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.function.LongFunction;
-import java.util.stream.IntStream;
 
 /**
  * An epoch's additions to and removals from the index, in order. When the same members keep changing profiles, the
@@ -37,20 +35,15 @@ final class IndexChanges {
         }
     }
 
-    boolean addsToGiant() {
-        return IntStream.range(0, size()).anyMatch(i -> !isRemoval(i) && Slice.isGiant(handle(i)));
+    boolean addsToGiant(int i) {
+        return !isRemoval(i) && Slice.isGiant(handle(i));
     }
 
-    /** For each key with an addition, one of the handles that it was given. */
-    Long2LongMap additions() {
-        Long2LongMap handles = new Long2LongOpenHashMap(size());
-        for (int i = 0; i < size(); i++) {
-            // A giant's handle is kept, since nothing else in the epoch shows who has joined a giant.
-            if (!isRemoval(i) && !Slice.isGiant(handles.get(changes.key(i)))) {
-                handles.put(changes.key(i), handle(i));
-            }
+    /** A giant's handle is kept, since nothing else in the epoch shows who has joined a giant. */
+    void noteAddition(int i, Long2LongMap handles) {
+        if (!isRemoval(i) && !Slice.isGiant(handles.get(changes.key(i)))) {
+            handles.put(changes.key(i), handle(i));
         }
-        return handles;
     }
 
     int size() {

@@ -73,6 +73,7 @@ final class MutationRunner {
             case DELETE -> store.delete(table, key);
             case PUT_ENTRY -> store.setEntry(table, key, in.blob(), in.blob());
             case DELETE_ENTRY -> store.setEntry(table, key, in.blob(), null);
+            case NOTE_FORGOTTEN -> store.forgotten.merge(in.nested());
             case DROP_RANGE -> store.dropRange(key, in.varint());
             case RAISE_MARKS -> store.raiseMarks(key, in.nested());
             case EXPECT -> store.expect(table, key, in.varint(), Math.min(in.smallVarint(), EXPECTED_MAX));

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * table, a six-byte key, and what the kind needs. Streams can be joined end to end.
  */
 public final class Mutations {
-    private static final int KEY_BYTES = 6;
+    public static final int KEY_BYTES = 6;
     private static final int TABLE_BITS = 3;
     private static final Kind[] KINDS = Kind.values();
     private static final Table[] TABLES = Table.values();
@@ -30,7 +30,9 @@ public final class Mutations {
         EXPECT,
         MOVE_IN_INDEX,
         /** A {@link #PUT} of a profile in which only marks have changed. */
-        PUT_MARKED
+        PUT_MARKED,
+        /** Its key means nothing: it is for every slice. */
+        NOTE_FORGOTTEN
     }
 
     /** What a mutation can mean to an epoch that was planned without it. */
@@ -97,6 +99,14 @@ public final class Mutations {
         setEntry(out, Table.LOOKUP, key, name, value);
     }
 
+    public static void deleteLookupEntry(ByteWriter out, long key, byte[] name) {
+        setEntry(out, Table.LOOKUP, key, name, null);
+    }
+
+    static void noteForgotten(ByteWriter out, ByteWriter numbers) {
+        start(out, Kind.NOTE_FORGOTTEN, Table.INDEX, 0).nested(numbers.reader());
+    }
+
     /** Removes from every table the keys from {@code from} up to but not including {@code to}. */
     public static void dropRange(ByteWriter out, long from, long to) {
         start(out, Kind.DROP_RANGE, Table.INDEX, from).varint(to);
@@ -112,6 +122,14 @@ public final class Mutations {
         start(out, Kind.RAISE_MARKS, Table.PROFILES, profileKey)
                 .varint(marks.size())
                 .raw(marks.array(), 0, marks.size());
+    }
+
+    /** Passes over what {@link #raiseMarks} wrote, and returns the profile's key. */
+    public static long skipRaise(ByteReader in) {
+        in.u8();
+        long key = readKey(in);
+        in.skip(in.count());
+        return key;
     }
 
     /** Throws a {@link MalformedException} unless this is a write set in form. It does not look inside records. */
@@ -134,6 +152,10 @@ public final class Mutations {
                 case PUT, PUT_MARKED, DELETE, PUT_ENTRY, DELETE_ENTRY, RAISE_MARKS -> {
                     skipBody(kind, in);
                     yield table != Table.INDEX;
+                }
+                case NOTE_FORGOTTEN -> {
+                    new Forgotten().merge(in.nested());
+                    yield true;
                 }
                 case EXPECT -> false;
             };
@@ -164,7 +186,7 @@ public final class Mutations {
                 case PUT_MARKED -> Meaning.REPLACES_MARKS;
                 case PUT_ENTRY, DELETE_ENTRY -> tableOf(head) == Table.LOOKUP ? null : Meaning.SETS_ENTRY;
                 case RAISE_MARKS -> Meaning.RAISES_MARKS;
-                case ADD_TO_INDEX, MOVE_IN_INDEX, REMOVE_FROM_INDEX, DROP_RANGE, EXPECT -> null;
+                case ADD_TO_INDEX, MOVE_IN_INDEX, REMOVE_FROM_INDEX, DROP_RANGE, EXPECT, NOTE_FORGOTTEN -> null;
             };
             if (meaning != null) {
                 visitor.visit(meaning, key, start);
@@ -192,7 +214,7 @@ public final class Mutations {
     static void skipBody(Kind kind, ByteReader in) {
         switch (kind) {
             case ADD_TO_INDEX, REMOVE_FROM_INDEX, DROP_RANGE -> in.varint();
-            case PUT, PUT_MARKED, DELETE_ENTRY, RAISE_MARKS -> in.skip(in.count());
+            case PUT, PUT_MARKED, DELETE_ENTRY, RAISE_MARKS, NOTE_FORGOTTEN -> in.skip(in.count());
             case PUT_ENTRY -> {
                 in.skip(in.count());
                 in.skip(in.count());

@@ -40,8 +40,7 @@ final class ScratchProfiles {
         return slot == null ? null : slot.live;
     }
 
-    int size(long key) {
-        Slot slot = slot(key);
+    int size(Slot slot) {
         if (slot.live instanceof Profile live) {
             return live.size();
         }

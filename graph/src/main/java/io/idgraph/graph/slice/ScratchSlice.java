@@ -1,13 +1,16 @@
 package io.idgraph.graph.slice;
 
+import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.table.Keys;
 import io.idgraph.graph.table.LargeRecord;
 import io.idgraph.graph.table.Memory;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.function.IntConsumer;
 import java.util.function.LongFunction;
@@ -23,12 +26,17 @@ public final class ScratchSlice extends Slice {
     public static final int MUTATIONS_PER_STEP = 512;
 
     private static final int BYTES_PER_INDEX_CHANGE = 12;
+    private static final int SAMPLED_PROFILES_MAX = 8192;
+
+    /** One large profile must not stand for many. */
+    private static final int SAMPLED_BYTES_MAX = 1024;
 
     private final ScratchProfiles profiles;
     private final IndexChanges indexChanges = new IndexChanges();
     // Apart, since a slice applies a run of mutations to one table faster.
     private final Pending idChanges = new Pending();
     private final Pending entryChanges = new Pending();
+    private final List<Identifier> removed = new ArrayList<>();
     private final LongArrayList handles = new LongArrayList();
     private final ByteWriter mutation = new ByteWriter();
 
@@ -59,6 +67,20 @@ public final class ScratchSlice extends Slice {
         }
         indexChanges.remove(key, fromHandle);
         indexChanges.add(key, toHandle);
+    }
+
+    @Override
+    public void removeFromIndex(Identifier identifier, long key, long handle, long position) {
+        super.removeFromIndex(identifier, key, handle, position);
+        indexChanges.remove(key, handle);
+        removed.add(identifier);
+    }
+
+    @Override
+    public void deleteId(long counter) {
+        super.deleteId(counter);
+        Mutations.delete(mutation, Table.IDS, keys().id(counter));
+        idChanges.take(keys().id(counter), mutation);
     }
 
     @Override
@@ -109,40 +131,60 @@ public final class ScratchSlice extends Slice {
     }
 
     @Override
-    void setEntry(Table table, long key, byte[] name, byte @Nullable [] value) {
+    public void setEntry(Table table, long key, byte[] name, byte @Nullable [] value) {
         super.setEntry(table, key, name, value);
         Mutations.setEntry(mutation, table, key, name, value);
         entryChanges.take(key, mutation);
     }
 
-    /** The keys of the profiles in which more than marks has changed, deleted ones too. */
-    public long[] reshapedProfileKeys() {
-        return profiles.changed().stream()
-                .filter(slot -> slot.isReshaped)
-                .mapToLong(slot -> slot.key)
-                .toArray();
+    /** Steps that give the key and size of each profile in which more than marks has changed. A deleted one has size 0. */
+    public void addStepsOverReshaped(Collection<Runnable> steps, ReshapedProfiles visitor) {
+        List<ScratchProfiles.Slot> changed = profiles.changed();
+        addSteps(steps, changed.size(), i -> {
+            ScratchProfiles.Slot slot = changed.get(i);
+            if (slot.isReshaped) {
+                visitor.visit(slot.key, profiles.size(slot));
+            }
+        });
     }
 
-    /** 0 if there is no such profile. */
-    public int profileSizeAt(long profileKey) {
-        return profiles.size(profileKey);
+    /** Hears of one profile at a time. */
+    public interface ReshapedProfiles {
+        void visit(long key, int size);
+    }
+
+    /** Some may have come back since. */
+    public List<Identifier> removedIdentifiers() {
+        return removed;
     }
 
     public boolean anyJoinedGiant() {
-        return indexChanges.addsToGiant();
+        for (int i = 0; i < indexChanges.size(); i++) {
+            if (indexChanges.addsToGiant(i)) {
+                return true;
+            }
+        }
+        return false;
     }
 
-    /** The identifier keys that were added to the index or moved in it, each with a handle that it was given. */
-    public Long2LongMap newHandles() {
-        return indexChanges.additions();
+    /** The steps fill the map with the identifier keys that were added to the index or moved in it, each with a handle that it was given. */
+    public Long2LongMap addStepsToFindNewHandles(Collection<Runnable> steps) {
+        Long2LongMap handles = new Long2LongOpenHashMap(indexChanges.size());
+        addSteps(steps, indexChanges.size(), i -> indexChanges.noteAddition(i, handles));
+        return handles;
     }
 
     /** About as much as the {@link #writeSetSteps} write. */
     public long writeSetBytes() {
+        List<ScratchProfiles.Slot> changed = profiles.changed();
+        int stride = 1 + changed.size() / SAMPLED_PROFILES_MAX;
+        long profileBytes = 0;
+        for (int i = 0; i < changed.size(); i += stride) {
+            profileBytes += (long) Math.min(stride, changed.size() - i)
+                    * Math.min(changed.get(i).mutationBytes(), stride == 1 ? Integer.MAX_VALUE : SAMPLED_BYTES_MAX);
+        }
         return (long) indexChanges.size() * BYTES_PER_INDEX_CHANGE
-                + profiles.changed().stream()
-                        .mapToLong(ScratchProfiles.Slot::mutationBytes)
-                        .sum()
+                + profileBytes
                 + idChanges.bytes.size()
                 + entryChanges.bytes.size();
     }
@@ -207,14 +249,18 @@ public final class ScratchSlice extends Slice {
     public void writeForm(ByteWriter out) {
         profiles.changed().forEach(slot -> out.bool(slot.isReshaped));
         indexChanges.writeRuns(out);
+        out.list(removed, Identifier::writeTo);
     }
 
     public void readForm(ByteReader in) {
         profiles.changed().forEach(slot -> slot.isReshaped = in.bool());
         indexChanges.readRuns(in);
+        if (in.hasMore()) { // Version 2 ends here.
+            removed.addAll(in.list(Identifier::read));
+        }
     }
 
-    private static void addSteps(List<Runnable> steps, int mutations, IntConsumer write) {
+    private static void addSteps(Collection<Runnable> steps, int mutations, IntConsumer write) {
         for (int first = 0; first < mutations; first += MUTATIONS_PER_STEP) {
             int from = first;
             int to = Math.min(mutations, first + MUTATIONS_PER_STEP);

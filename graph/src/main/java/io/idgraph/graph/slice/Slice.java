@@ -1,5 +1,6 @@
 package io.idgraph.graph.slice;
 
+import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.table.Entries;
 import io.idgraph.graph.table.Keys;
 import io.idgraph.graph.table.LargeRecord;
@@ -11,17 +12,16 @@ import io.idgraph.graph.table.SlotTable;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.function.BiConsumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** One tenant's records on one shard. */
-public class Slice implements AutoCloseable {
+public class Slice implements LookupRecords, AutoCloseable {
     /** The most keys that {@link #touch} takes. */
     public static final int TOUCH_KEYS = Prefetch.KEYS_MAX;
 
     public static final long NO_HANDLE = SlotTable.ABSENT;
-
-    private static final byte[] NOTHING = {};
 
     /** Receives held and retracted pairs. */
     public interface PairVisitor {
@@ -82,6 +82,21 @@ public class Slice implements AutoCloseable {
         store.moveInIndex(key, fromHandle, toHandle);
     }
 
+    /** For an identifier that is removed at this position. */
+    public void removeFromIndex(Identifier identifier, long key, long handle, long position) {
+        store.removeFromIndex(key, handle);
+        store.forgotten.noteRemoval(position);
+    }
+
+    @Override
+    public long lastRemoval() {
+        return store.forgotten.lastRemoval();
+    }
+
+    public Forgotten forgotten() {
+        return store.forgotten;
+    }
+
     /** Replaces the buffer's content with the profile's record. Returns false if there is none. */
     public boolean readProfileAt(long profileKey, ByteWriter into) {
         into.resize(0);
@@ -131,18 +146,38 @@ public class Slice implements AutoCloseable {
 
     public void putId(long counter, long ownerKey, long ownerAge) {
         idRecord.resize(0);
-        Mutations.writeKey(idRecord, ownerKey);
-        idRecord.varint(ownerAge);
+        new Owner(ownerKey, ownerAge).writeTo(idRecord);
         putIdRecord(keys.id(counter), idRecord);
     }
 
     public @Nullable Owner owner(long counter) {
         ByteReader record = store.read(Table.IDS, keys.id(counter));
-        return record.hasMore() ? new Owner(Mutations.readKey(record), record.varint()) : null;
+        return record.hasMore() ? Owner.read(record) : null;
+    }
+
+    public void deleteId(long counter) {
+        store.delete(Table.IDS, keys.id(counter));
+        store.forgotten.noteGone(counter);
+    }
+
+    /** For the tables whose records have named entries: pairs, ops and floors. */
+    public byte @Nullable [] entry(Table table, long key, byte[] name) {
+        return Bucket.get(store.read(table, key), name);
+    }
+
+    /** Gives the name and value of each entry with this key, in order of name. */
+    public void forEachEntry(Table table, long key, BiConsumer<byte[], byte[]> action) {
+        ByteReader bucket = store.read(table, key);
+        Bucket.forEach(new ByteReader(bucket.raw(bucket.remaining())), action);
+    }
+
+    /** A null value deletes the entry. */
+    public void setEntry(Table table, long key, byte[] name, byte @Nullable [] value) {
+        store.setEntry(table, key, name, value);
     }
 
     public byte @Nullable [] pair(long pairKey, byte[] name) {
-        return Bucket.get(store.read(Table.PAIRS, pairKey), name);
+        return entry(Table.PAIRS, pairKey, name);
     }
 
     public void putPair(long pairKey, byte[] name, byte[] value) {
@@ -153,25 +188,26 @@ public class Slice implements AutoCloseable {
         setEntry(Table.PAIRS, pairKey, name, null);
     }
 
+    @Override
     public byte @Nullable [] lookupEntry(long key, byte[] name) {
         return Bucket.get(store.read(Table.LOOKUP, key), name);
     }
 
-    public boolean hasOp(OpHash op) {
-        return Bucket.get(store.read(Table.OPS, op.key()), nameOf(op)) != null;
+    public byte @Nullable [] op(OpHash op) {
+        return entry(Table.OPS, op.key(), nameOf(op));
     }
 
-    public void addOp(OpHash op) {
-        setEntry(Table.OPS, op.key(), nameOf(op), NOTHING);
+    public void putOp(OpHash op, byte[] value) {
+        setEntry(Table.OPS, op.key(), nameOf(op), value);
     }
 
     /** Visits pairs as {@link #walk} visits keys. Pairs with one key come in order of name. */
     public long walkPairs(long fromKey, int aboutCount, PairVisitor visitor) {
-        return walk(Table.PAIRS, fromKey, aboutCount, key -> {
-            ByteReader bucket = store.read(Table.PAIRS, key);
-            Bucket.forEach(
-                    new ByteReader(bucket.raw(bucket.remaining())), (name, value) -> visitor.visit(key, name, value));
-        });
+        return walk(
+                Table.PAIRS,
+                fromKey,
+                aboutCount,
+                key -> forEachEntry(Table.PAIRS, key, (name, value) -> visitor.visit(key, name, value)));
     }
 
     /**
@@ -243,7 +279,16 @@ public class Slice implements AutoCloseable {
 
     /** Gives mutations that {@link #apply} turns into this slice as it is now. */
     public Scan scan() {
-        return new SliceScan(store, memory);
+        return new SliceScan(store, memory, true);
+    }
+
+    /** The same without the lookup table, which can be filled again from the rest. */
+    public Scan scanWithoutLookups() {
+        return new SliceScan(store, memory, false);
+    }
+
+    public long bytesWithoutLookups() {
+        return store.bytes() - store.records(Table.LOOKUP).bytes();
     }
 
     public void watch(WriteWatcher watcher) {
@@ -276,10 +321,6 @@ public class Slice implements AutoCloseable {
 
     void putIdRecord(long key, ByteWriter record) {
         store.put(Table.IDS, key, record.array(), 0, record.size());
-    }
-
-    void setEntry(Table table, long key, byte[] name, byte @Nullable [] value) {
-        store.setEntry(table, key, name, value);
     }
 
     private static byte[] nameOf(OpHash op) {

@@ -25,6 +25,7 @@ final class SliceScan implements Scan, WriteWatcher {
     private static final Table[] TABLES = Table.values();
 
     private final Store store;
+    private final boolean withLookupTable;
     private final SlotTable[] doneAhead = new SlotTable[TABLES.length];
     private final Spool ready;
     private final ByteWriter piece = new ByteWriter();
@@ -33,11 +34,13 @@ final class SliceScan implements Scan, WriteWatcher {
     private long cursor;
     private boolean cutShort;
 
-    SliceScan(Store store, Memory memory) {
+    SliceScan(Store store, Memory memory, boolean withLookupTable) {
+        this.withLookupTable = withLookupTable;
         this.store = store;
         ready = new Spool(memory);
         Arrays.setAll(doneAhead, _ -> new SlotTable(memory));
         store.watchers.add(this);
+        store.forgotten.copyTo(piece);
     }
 
     @Override
@@ -58,7 +61,7 @@ final class SliceScan implements Scan, WriteWatcher {
     public void beforeWrite(Table table, long key) {
         int number = table.ordinal();
         boolean ahead = number > tableNumber || (number == tableNumber && key >= cursor);
-        if (ahead && !isDone(number, key)) {
+        if (ahead && includes(table) && !isDone(number, key)) {
             doneAhead[number].add(key, 0);
             store.copyTo(piece, table, key);
             finishPieceIfFull();
@@ -85,7 +88,7 @@ final class SliceScan implements Scan, WriteWatcher {
         long from = cursor;
         entries.clear();
         int count = table == Table.INDEX ? INDEX_KEYS_PER_STEP : RECORDS_PER_STEP;
-        cursor = store.collect(table, from, Keys.END, count, entries);
+        cursor = includes(table) ? store.collect(table, from, Keys.END, count, entries) : Keys.END;
         if (entries.size() >= WORTH_ANNOUNCING) {
             Mutations.expect(piece, table, from, cursor, entries.size());
         }
@@ -98,6 +101,10 @@ final class SliceScan implements Scan, WriteWatcher {
             entries = new Entries();
             cursor = 0;
         }
+    }
+
+    private boolean includes(Table table) {
+        return withLookupTable || table != Table.LOOKUP;
     }
 
     private boolean isDone(int number, long key) {

@@ -23,10 +23,11 @@ import org.jspecify.annotations.Nullable;
 /** A slice's tables, by key, with the watchers that must hear of each write first. */
 final class Store {
     private static final int KEYS_PER_STEP = 1 << 14;
-    private static final int ALWAYS_CACHED_KEYS = 256;
 
     final SlotTable index;
     final List<WriteWatcher> watchers = new ArrayList<>(0);
+
+    final Forgotten forgotten = new Forgotten();
 
     private final Keys keys;
     private final long[] keysToTouch = new long[Prefetch.KEYS_MAX];
@@ -186,7 +187,7 @@ final class Store {
     }
 
     void touch(Table table, long[] tableKeys, int count) {
-        if (count > 0 && size(table) > ALWAYS_CACHED_KEYS) {
+        if (count > 0 && size(table) > 0) {
             if (table == Table.INDEX) {
                 index.touch(tableKeys, count);
             } else {

@@ -8,5 +8,7 @@ public enum Table {
     PAIRS,
     OPS,
     /** Only a spread tenant has it. */
-    LOOKUP
+    LOOKUP,
+    /** What is kept of erased identifiers, under the keys that they had in the index. */
+    FLOORS
 }

@@ -2,16 +2,19 @@ package io.idgraph.graph.state;
 
 import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.profile.IdentifierList;
+import io.idgraph.graph.table.Fingerprint;
 import io.idgraph.graph.table.Keys;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.BitSet;
 import java.util.List;
 
 /**
  * The identifiers that are blocked, that were ever unblocked, or that automatic repair is about to block. Each keeps
  * its number for ever, which serves as a cursor. A suspect takes the very entry that its block will need, so the
- * suspects need no queue that could overflow.
+ * suspects need no queue that could overflow. An erased identifier's entry has its stand-in, and is not listed until it comes back.
  */
 public final class Blocklist {
     private final IdentifierList identifiers;
@@ -19,17 +22,29 @@ public final class Blocklist {
     private final BitSet everUnblocked = new BitSet(0);
     private final BitSet suspected = new BitSet(0);
 
+    private final BitSet concealed = new BitSet(0);
+    /** Of all that were ever concealed. It spares any other identifier its fingerprint. */
+    private final LongSet concealedKeys = new LongOpenHashSet(0);
+
+    private final Keys keys;
+
     Blocklist(Keys keys) {
+        this.keys = keys;
         identifiers = new IdentifierList(keys, 0, 0);
     }
 
     public boolean isBlocked(Identifier identifier) {
-        return isBlocked(identifier.packed(), 0, identifier.packed().length);
+        int number = numberOf(identifier);
+        return number != IdentifierList.ABSENT && blocked.get(number);
     }
 
     /** The number of the first blocked identifier at or after this number, or -1. */
     public int nextBlocked(int from) {
-        return blocked.nextSetBit(from);
+        int next = blocked.nextSetBit(from);
+        while (next >= 0 && concealed.get(next)) {
+            next = blocked.nextSetBit(next + 1);
+        }
+        return next;
     }
 
     public Identifier get(int number) {
@@ -41,6 +56,7 @@ public final class Blocklist {
         return suspected.stream().limit(most).mapToObj(identifiers::get).toList();
     }
 
+    /** For an identifier that exists. */
     public boolean isBlocked(byte[] array, int offset, int length) {
         int number = identifiers.indexOf(array, offset, length);
         return number != IdentifierList.ABSENT && blocked.get(number);
@@ -86,6 +102,32 @@ public final class Blocklist {
         }
     }
 
+    /** A hub that has been removed needs no block. */
+    public void acquit(Identifier identifier) {
+        int number = suspected.isEmpty() ? IdentifierList.ABSENT : identifiers.indexOf(identifier);
+        if (number != IdentifierList.ABSENT) {
+            suspected.clear(number);
+        }
+    }
+
+    public void conceal(Identifier erased) {
+        int number = identifiers.indexOf(erased);
+        if (number != IdentifierList.ABSENT) {
+            identifiers.replace(number, Fingerprint.of(keys, erased).standIn());
+            suspected.clear(number);
+            noteIfStandIn(number);
+        }
+    }
+
+    /** Call for each identifier that comes into being, with its key. */
+    public void reveal(long key, byte[] array, int offset) {
+        int number = concealedKeys.contains(key) ? numberOf(Identifier.at(array, offset)) : IdentifierList.ABSENT;
+        if (number != IdentifierList.ABSENT && concealed.get(number)) {
+            identifiers.replace(number, Identifier.at(array, offset));
+            concealed.clear(number);
+        }
+    }
+
     public int size() {
         return identifiers.size();
     }
@@ -104,8 +146,7 @@ public final class Blocklist {
 
     void readMore(ByteReader in) {
         while (in.hasMore()) {
-            byte[] packed = Identifier.read(in).packed();
-            int number = identifiers.add(packed, 0, packed.length);
+            int number = add(Identifier.read(in));
             blocked.set(number, in.bool());
             everUnblocked.set(number, in.bool());
             suspected.set(number, in.bool());
@@ -113,9 +154,30 @@ public final class Blocklist {
     }
 
     private int numberToEdit(Identifier identifier) {
+        int number = numberOf(identifier);
+        return number != IdentifierList.ABSENT ? number : add(identifier);
+    }
+
+    private int numberOf(Identifier identifier) {
         int number = identifiers.indexOf(identifier);
-        return number != IdentifierList.ABSENT
-                ? number
-                : identifiers.add(identifier.packed(), 0, identifier.packed().length);
+        return number == IdentifierList.ABSENT
+                        && !concealed.isEmpty()
+                        && concealedKeys.contains(keys.identifier(identifier.packed()))
+                ? identifiers.indexOf(Fingerprint.of(keys, identifier).standIn())
+                : number;
+    }
+
+    private int add(Identifier identifier) {
+        int number = identifiers.add(identifier.packed(), 0, identifier.packed().length);
+        noteIfStandIn(number);
+        return number;
+    }
+
+    private void noteIfStandIn(int number) {
+        Fingerprint standsFor = Fingerprint.ofStandIn(identifiers.array(), identifiers.offset(number));
+        if (standsFor != null) {
+            concealed.set(number);
+            concealedKeys.add(standsFor.key());
+        }
     }
 }

@@ -7,11 +7,14 @@ import io.idgraph.wire.ByteWriter;
 public final class Counters {
     /** The position of the newest entry in the log. */
     public long position;
-    /** Also the age of the next identifier. */
-    public long identifiers;
+    /** How many identifiers have ever come into being, and so the age of the next. */
+    public long births;
 
     public long profiles;
     public long heldPairs;
+
+    /** A link from this time on counts for every identifier that exists. It is here since every repeat reads it. */
+    public long repeatsFrom = Long.MIN_VALUE;
 
     long lastId;
     private long lastHandle;
@@ -39,13 +42,13 @@ public final class Counters {
     }
 
     public void writeTo(ByteWriter out) {
-        out.varint(position).varint(identifiers).varint(profiles).varint(heldPairs);
+        out.varint(position).varint(births).varint(profiles).varint(heldPairs);
         out.varint(lastId).varint(lastHandle);
     }
 
     public void restore(ByteReader in) {
         position = in.varint();
-        identifiers = in.varint();
+        births = in.varint();
         profiles = in.varint();
         heldPairs = in.varint();
         lastId = in.varint();

@@ -23,7 +23,8 @@ public final class Home implements AutoCloseable {
         SUMMARY,
         BLOCKLIST,
         GIANTS,
-        LOOKUP_COVERAGE
+        LOOKUP_COVERAGE,
+        FORGETTING
     }
 
     /** The rest of an event that ran out of its budget of work. */
@@ -36,6 +37,9 @@ public final class Home implements AutoCloseable {
     private final Counters counters = new Counters();
     private final EarlyRetractions earlyRetractions = new EarlyRetractions();
 
+    private final Horizons horizons = new Horizons();
+    private final Removals removals = new Removals();
+    private final Leftovers leftovers = new Leftovers();
     private final SpareGiant spareGiant;
     /** Never stored: the event must be finished before the home is scanned. */
     private @Nullable PausedEvent paused;
@@ -104,6 +108,31 @@ public final class Home implements AutoCloseable {
         return earlyRetractions;
     }
 
+    public Horizons horizons() {
+        return horizons;
+    }
+
+    public Removals removals() {
+        return removals;
+    }
+
+    public Leftovers leftovers() {
+        return leftovers;
+    }
+
+    /** Links below this time must go through the rules from now on, since a horizon or a floor may apply to them. */
+    public void refuseRepeatsBelow(long ts, Slice slice) {
+        if (ts > counters.repeatsFrom) {
+            counters.repeatsFrom = ts;
+            slice.forgotten().refuseRepeatsBelow(ts);
+        }
+    }
+
+    /** No value that was erased up to this position is left in the tenant's state, here or in its slices. */
+    public long scrubbedThrough() {
+        return leftovers.scrubbedThrough(counters.position);
+    }
+
     public SpareGiant spareGiant() {
         return spareGiant;
     }
@@ -117,17 +146,22 @@ public final class Home implements AutoCloseable {
     }
 
     public Counts counts() {
-        return new Counts(counters.identifiers, counters.profiles, counters.heldPairs);
+        return new Counts(
+                counters.births - removals.identifiers(),
+                counters.profiles,
+                counters.heldPairs - leftovers.deadPairCount());
     }
 
     /** Why {@link #changePolicy} would turn this change down, in words for the user, or null if it would not. */
     public @Nullable String objectionTo(PolicyChange change) {
         Policy before = policyBefore(change);
         Policy after = change.applyTo(before);
-        if (counters.identifiers > 0 && !Objects.equals(after.phoneRegion(), before.phoneRegion())) {
+        if ((counters.births > 0 || removals.hasFloors())
+                && !Objects.equals(after.phoneRegion(), before.phoneRegion())) {
             return "phone_region cannot change once the tenant has identifiers";
         }
-        boolean namesAny = counters.identifiers > 0 || blocklist.size() > 0 || !earlyRetractions.isEmpty();
+        boolean namesAny =
+                counters.births > 0 || removals.hasFloors() || blocklist.size() > 0 || !earlyRetractions.isEmpty();
         if (namesAny && after.hashedEmails() != before.hashedEmails()) {
             return "hashed_emails cannot change once the tenant has identifiers, blocks or retractions";
         }
@@ -146,6 +180,12 @@ public final class Home implements AutoCloseable {
     /** Takes the next position, and checks nothing. For replaying a log, which has whole policies. */
     public void replacePolicy(Policy next) {
         counters.position++;
+        if (policy.edition() != next.edition() && policy.edition() == Edition.FIRST) {
+            leftovers.noteUpgrade(counters.position);
+        }
+        if (!next.expireAfterDays().equals(policy.expireAfterDays())) {
+            leftovers.noteExpiryChanged();
+        }
         setPolicy(next);
         if (!policy.autoRepair()) {
             blocklist.forgetSuspects();
@@ -209,6 +249,7 @@ public final class Home implements AutoCloseable {
         }
         ArrayDeque<byte[]> ready = new ArrayDeque<>();
         ready.add(summary());
+        ready.add(forgetting());
         ready.add(lookupCoverage
                 .writeTo(new ByteWriter().constant(Chunk.LOOKUP_COVERAGE))
                 .toBytes());
@@ -245,13 +286,19 @@ public final class Home implements AutoCloseable {
         switch (in.constant(Chunk.values())) {
             case SUMMARY -> readSummary(in);
             case BLOCKLIST -> blocklist.readMore(in);
+            case FORGETTING -> {
+                counters.repeatsFrom = in.zigzag();
+                horizons.restore(in);
+                removals.restore(in);
+                leftovers.restore(in);
+            }
             case GIANTS -> giants.apply(in);
             case LOOKUP_COVERAGE -> lookupCoverage = LookupCoverage.read(in);
         }
     }
 
     public long bytes() {
-        return giants.bytes() + spareGiant.bytes() + blocklist.bytes() + repairs.bytes();
+        return giants.bytes() + spareGiant.bytes() + blocklist.bytes() + repairs.bytes() + leftovers.bytes();
     }
 
     @Override
@@ -282,6 +329,13 @@ public final class Home implements AutoCloseable {
         largestProfiles.writeTo(out);
         busiestHubs.writeTo(out);
         giantLine.writeTo(out);
+        return out.toBytes();
+    }
+
+    private byte[] forgetting() {
+        ByteWriter out = new ByteWriter().constant(Chunk.FORGETTING).zigzag(counters.repeatsFrom);
+        removals.writeTo(horizons.writeTo(out));
+        leftovers.writeTo(out);
         return out.toBytes();
     }
 

@@ -1,11 +1,13 @@
 package io.idgraph.graph.state;
 
 import io.idgraph.graph.identifier.Identifier;
+import io.idgraph.graph.table.Fingerprint;
 import io.idgraph.graph.table.Keys;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Set;
 
 /**
  * The pieces of splits whose held pairs have yet to be looked at. What does not fit is not lost: it calls for a
@@ -44,6 +46,8 @@ public final class RepairQueue {
         }
     }
 
+    public static final int PIECES_PER_STEP = 256;
+
     /** About 50,000 pieces, which is what fifty hubs can leave under the default policy. A sweep is far slower. */
     private static final int NAME_BYTES_MAX = 1 << 20;
 
@@ -73,6 +77,10 @@ public final class RepairQueue {
         return sweep;
     }
 
+    public boolean fillsAStep() {
+        return pieces.size() >= PIECES_PER_STEP || !sweep.isOver();
+    }
+
     boolean isEmpty() {
         return pieces.isEmpty() && sweep.isOver();
     }
@@ -83,6 +91,18 @@ public final class RepairQueue {
             nameBytes += piece.member.packed().length;
         } else {
             callForSweep(piece.position);
+        }
+    }
+
+    /** A piece keeps its place, which steps under way count on. What is left of it has been queued afresh. */
+    public void conceal(Set<Identifier> erasedInCanonicalSpelling, Keys keys) {
+        for (int left = erasedInCanonicalSpelling.isEmpty() ? 0 : pieces.size(); left > 0; left--) {
+            Piece piece = pieces.remove();
+            Identifier name = erasedInCanonicalSpelling.contains(piece.member.canonical())
+                    ? Fingerprint.of(keys, piece.member).standIn()
+                    : piece.member;
+            nameBytes += name.packed().length - piece.member.packed().length;
+            pieces.add(new Piece(name, piece.position));
         }
     }
 

@@ -51,6 +51,15 @@ public final class TopList {
         updateFloor();
     }
 
+    public boolean contains(long key) {
+        return placeOf(key) >= 0;
+    }
+
+    /** Takes something off the list if it is there, whatever its count. */
+    public void remove(long key) {
+        remove(key, floor);
+    }
+
     /** Shows another identifier for something, if it is listed. */
     public void rename(long key, Identifier identifier) {
         entries.replaceAll(entry -> entry.key == key ? new Entry(key, entry.count, identifier) : entry);

@@ -6,9 +6,18 @@ import java.util.function.LongPredicate;
 
 /** A reusable list of keys with their values. */
 public final class Entries {
-    private long[] keys = new long[4];
-    private long[] values = new long[4];
+    private long[] keys;
+    private long[] values;
     private int size;
+
+    public Entries() {
+        this(4);
+    }
+
+    public Entries(int expected) {
+        keys = new long[Math.max(1, expected)];
+        values = new long[keys.length];
+    }
 
     public int size() {
         return size;
@@ -23,23 +32,12 @@ public final class Entries {
     }
 
     public void add(long key, long value) {
-        reserve(1);
+        if (size == keys.length) {
+            keys = Arrays.copyOf(keys, size * 2);
+            values = Arrays.copyOf(values, size * 2);
+        }
         keys[size] = key;
         values[size++] = value;
-    }
-
-    void reserve(int more) {
-        if (size + more > keys.length) {
-            keys = Arrays.copyOf(keys, Math.max(size + more, size * 2));
-            values = Arrays.copyOf(values, keys.length);
-        }
-    }
-
-    /** Adds without a branch, into room that has been reserved. */
-    void addIfNegative(long condition, long key, long value) {
-        keys[size] = key;
-        values[size] = value;
-        size += (int) (condition >>> (Long.SIZE - 1));
     }
 
     public void removeKeys(LongPredicate unwanted) {

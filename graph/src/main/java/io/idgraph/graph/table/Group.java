@@ -62,6 +62,21 @@ final class Group {
         return Native.getLong(headAt(place)) >>> PART_BITS == key >>> Byte.SIZE;
     }
 
+    /**
+     * A bit for each entry whose key, but for its tag, is in this range. A scan passes each group many times, so this
+     * reads one word an entry and does not branch.
+     */
+    static int near(long group, long from, long to) {
+        long below = (from >>> Byte.SIZE) - 1;
+        long above = ((to - 1) >> Byte.SIZE) + 1;
+        int found = 0;
+        for (int i = 0; i < ENTRIES; i++) {
+            long rest = Native.getLong(group + HEADS_AT + (long) i * Long.BYTES) >>> PART_BITS;
+            found |= (int) (((below - rest) & (rest - above)) >>> (Long.SIZE - 1)) << i;
+        }
+        return found & ((1 << size(header(group))) - 1);
+    }
+
     /** Whether an entry with this key may have gone on to the next group. */
     static boolean overflowed(long header, long key) {
         return overflows(header, key) != 0;

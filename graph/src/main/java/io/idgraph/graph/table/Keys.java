@@ -83,9 +83,12 @@ public final class Keys {
 
     /** The handle whose {@link #profile} key this is. */
     public long handleOf(long profileKey) {
-        long mixed = (profileKey ^ profileKey >>> 24) * inverse(THIRD_FACTOR) & MASK;
-        mixed = (mixed ^ mixed >>> 23 ^ mixed >>> 46) * inverse(SECOND_FACTOR) & MASK;
-        return ((mixed ^ mixed >>> 24) * inverse(FIRST_FACTOR) ^ profileSalt) & MASK;
+        return (unpermute(profileKey) ^ profileSalt) & MASK;
+    }
+
+    /** The ID counter whose {@link #id} key this is. */
+    public long idCounterOf(long idKey) {
+        return (unpermute(idKey) ^ idSalt) & MASK;
     }
 
     /** No two ID counters have the same key. */
@@ -109,6 +112,12 @@ public final class Keys {
         mixed = (mixed ^ mixed >>> 24) * SECOND_FACTOR & MASK;
         mixed = (mixed ^ mixed >>> 23) * THIRD_FACTOR & MASK;
         return mixed ^ mixed >>> 24;
+    }
+
+    private static long unpermute(long key) {
+        long mixed = (key ^ key >>> 24) * inverse(THIRD_FACTOR) & MASK;
+        mixed = (mixed ^ mixed >>> 23 ^ mixed >>> 46) * inverse(SECOND_FACTOR) & MASK;
+        return (mixed ^ mixed >>> 24) * inverse(FIRST_FACTOR);
     }
 
     /** Newton's method: an odd number is its own inverse to 3 bits, and each step doubles them. */

@@ -3,6 +3,8 @@ package io.idgraph.graph.table;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.lang.ref.Cleaner;
 import java.util.Arrays;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * A node's pool of pages, shared by all its tables and used by one thread.
@@ -17,19 +19,30 @@ public final class Memory {
 
     private static final int FIRST_CHUNK_BYTES = 64 << 10;
     private static final int LARGEST_CHUNK_BYTES = 64 << 20;
+    /** The first write to a huge page takes up to 10 ms on a virtual machine, so another thread keeps this far ahead. */
+    private static final int RESIDENT_AHEAD_BYTES = 4 * Native.HUGE_PAGE_BYTES;
+
     private static final Cleaner CLEANER = Cleaner.create();
 
     final Prefetch prefetch = new Prefetch();
 
     private final LongArrayList[] freeBlocks = new LongArrayList[BLOCK_SIZES];
+    private final Executor background;
     private long nextPage;
+    private long spareChunk;
     private long chunkEnd;
     private int nextChunkBytes = FIRST_CHUNK_BYTES;
     private long usedBytes;
     private long heapBytes;
-    private long pooledBytes;
+    private final AtomicLong pooledBytes = new AtomicLong();
 
     public Memory() {
+        this(_ -> {});
+    }
+
+    /** @param background makes pages resident before they are needed, and may as well do nothing */
+    public Memory(Executor background) {
+        this.background = background;
         Arrays.setAll(freeBlocks, _ -> new LongArrayList());
     }
 
@@ -45,7 +58,7 @@ public final class Memory {
 
     /** All pages ever handed out. Free ones are used again, and stay resident until then. */
     public long pooledBytes() {
-        return pooledBytes;
+        return pooledBytes.get();
     }
 
     /** The size of the smallest block that holds this much, or of a page if none does. */
@@ -88,15 +101,28 @@ public final class Memory {
         return freePages.isEmpty() ? newPage() : freePages.popLong();
     }
 
-    private long newPage() {
-        if (nextPage + PAGE_BYTES + Prefetch.REACH_BYTES > chunkEnd) {
+    private long nextChunk() {
+        if (spareChunk == 0) {
             long chunk = Native.allocate(nextChunkBytes);
             CLEANER.register(this, () -> Native.free(chunk));
-            nextPage = chunk;
-            chunkEnd = chunk + nextChunkBytes;
+            spareChunk = chunk;
+        }
+        return spareChunk;
+    }
+
+    private long newPage() {
+        if (nextPage + PAGE_BYTES + Prefetch.REACH_BYTES > chunkEnd) {
+            nextPage = nextChunk();
+            spareChunk = 0;
+            chunkEnd = nextPage + nextChunkBytes;
             nextChunkBytes = Math.min(nextChunkBytes * 2, LARGEST_CHUNK_BYTES);
         }
-        pooledBytes += PAGE_BYTES;
+        if (nextChunkBytes >= RESIDENT_AHEAD_BYTES && nextPage % Native.HUGE_PAGE_BYTES == 0) {
+            long beyondChunk = nextPage + RESIDENT_AHEAD_BYTES - chunkEnd;
+            long ahead = (beyondChunk < 0 ? chunkEnd : nextChunk()) + beyondChunk;
+            background.execute(() -> Native.makeResident(ahead));
+        }
+        pooledBytes.addAndGet(PAGE_BYTES);
         nextPage += PAGE_BYTES;
         return nextPage - PAGE_BYTES;
     }

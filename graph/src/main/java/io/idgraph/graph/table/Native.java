@@ -24,6 +24,7 @@ final class Native {
     static final int CACHE_LINE_BYTES = 64;
 
     private static final int MADV_HUGEPAGE = 14;
+    private static final int MADV_POPULATE_WRITE = 23;
     private static final MemorySegment ALL = MemorySegment.NULL.reinterpret(Long.MAX_VALUE);
     private static final MethodHandle ALIGNED_ALLOC =
             function("aligned_alloc", FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_LONG));
@@ -44,6 +45,11 @@ final class Native {
             call(MADVISE, address, bytes, MADV_HUGEPAGE); // Only advice: a system without huge pages declines it.
         }
         return address;
+    }
+
+    /** Makes a huge page resident without touching its content, so any thread may do it at any time. Only advice. */
+    static void makeResident(long hugePage) {
+        call(MADVISE, hugePage, (long) HUGE_PAGE_BYTES, MADV_POPULATE_WRITE);
     }
 
     static void free(long address) {

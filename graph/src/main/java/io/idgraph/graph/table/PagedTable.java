@@ -104,7 +104,8 @@ public final class PagedTable implements Records {
         Entries found = new Entries();
         long limit = singles.collect(from, to, count, found);
         Entries inRange = new Entries();
-        long end = Math.min(limit, collectPages(from, limit, Math.ceilDiv(count, USUAL_RECORDS_PER_PAGE), inRange));
+        int pageCount = (int) Math.max(1, count * pages.size() / Math.max(1, paged));
+        long end = Math.min(limit, collectPages(from, limit, pageCount, inRange));
         for (int i = 0; i < inRange.size(); i++) {
             load(inRange.key(i));
             for (int at = 0; at < page.size(); at = end(at)) {
@@ -140,11 +141,11 @@ public final class PagedTable implements Records {
     /** Lists about this many whole pages, from the one that has this key on. Returns where the last one's range ends. */
     private long collectPages(long from, long to, int count, Entries out) {
         long next = pages.collect(from & -width(from), pageEnd(to - 1), count, out);
-        long end = pageEnd(next - 1);
-        while (next < end) {
-            next = pages.collect(next, end, count, out);
+        long last = pageKey(next - 1);
+        if (last >= next && pages.contains(last)) {
+            out.add(last, 0);
         }
-        return end;
+        return pageEnd(next - 1);
     }
 
     private void splitSome() {

@@ -111,16 +111,16 @@ final class Segment {
         size--;
     }
 
-    /** Adds the entries with keys from {@code from} up to but not including {@code to}, without a branch for each. */
+    /** Adds the entries with keys from {@code from} up to but not including {@code to}. */
     void collect(long from, long to, Entries out) {
         for (int group = 0; group < groups; group++) {
             long address = address(group);
-            int entries = Group.size(Group.header(address));
-            out.reserve(Group.ENTRIES);
-            for (int i = 0; i < Group.ENTRIES; i++) {
-                long key = Group.key(address + i);
-                long wanted = (i - entries) & (from - 1 - key) & (key - to);
-                out.addIfNegative(wanted, key, Group.value(address + i));
+            for (int near = Group.near(address, from, to); near != 0; near &= near - 1) {
+                long place = address + Integer.numberOfTrailingZeros(near);
+                long key = Group.key(place);
+                if (key >= from && key < to) {
+                    out.add(key, Group.value(place));
+                }
             }
         }
     }

@@ -5,18 +5,27 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.idgraph.graph.event.Event;
 import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.event.Op;
+import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.policy.PolicyChange;
 import io.idgraph.graph.profile.Profile;
+import io.idgraph.graph.profile.ProfileIds;
+import io.idgraph.graph.query.WholeResolution;
 import io.idgraph.graph.result.Changes;
 import io.idgraph.graph.rules.LocalTenant;
 import io.idgraph.graph.rules.Rules;
+import io.idgraph.graph.rules.Tidier;
 import io.idgraph.graph.slice.Slice;
 import io.idgraph.graph.slice.SliceContent;
 import io.idgraph.graph.slice.Table;
 import io.idgraph.graph.state.Home;
+import io.idgraph.graph.state.Sweep;
+import io.idgraph.graph.state.Tidying;
+import io.idgraph.graph.sweep.SweepSearch;
+import io.idgraph.graph.sweep.SweepStep;
 import io.idgraph.graph.table.Keys;
 import io.idgraph.graph.table.Memory;
 import io.idgraph.testkit.model.Identifiers;
+import io.idgraph.testkit.traffic.TinyWorld;
 import io.idgraph.wire.ByteReader;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -24,6 +33,7 @@ import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -55,6 +65,7 @@ class EpochTest {
     void tinyWorlds() {
         int settledRepeats = 0;
         int repeatsUnsettled = 0;
+        int repeatsRecalled = 0;
         int plansTooLarge = 0;
         int runsRestored = 0;
         for (int seed = 0; seed < SEEDS; seed++) {
@@ -74,13 +85,70 @@ class EpochTest {
             assertSameAsOneSlice("seed " + seed);
             settledRepeats += spread.settledRepeats;
             repeatsUnsettled += spread.repeatsUnsettled;
+            repeatsRecalled += spread.repeatsRecalled;
             plansTooLarge += spread.plansTooLarge;
             runsRestored += spread.runsRestored;
             spread.close();
             assertThat(spread.memory.usedBytes()).isZero();
         }
-        assertThat(List.of(settledRepeats, repeatsUnsettled, plansTooLarge, runsRestored))
+        assertThat(List.of(settledRepeats, repeatsUnsettled, repeatsRecalled, plansTooLarge, runsRestored))
                 .allMatch(count -> count > SEEDS);
+    }
+
+    @Test
+    void tinyWorldsThatForget() {
+        long expiries = 0;
+        for (int seed = 0; seed < SEEDS / 4; seed++) {
+            start(seed, seed % 3 == 0 ? Keys.colliding(seed, 2 + seed % 5) : new Keys(seed));
+            setPolicy(2 + random.nextInt(12), Map.of("login", 2));
+            changePolicy(PolicyChange.NONE.withForgetting(Map.of("cookie", 1, "crm", 2), null));
+
+            if (seed % 4 == 1) {
+                List.of(home, spread.home).forEach(each -> each.giantLine().moveTo(2));
+            }
+            spread.spreadOver(List.of(1, 2, 3));
+            spread.fillLookupTable(seed % 5, 1 << 20);
+            TinyWorld world = TinyWorld.forgetful(seed, 0, 6 + random.nextInt(20), TimeUnit.DAYS.toMillis(3_000));
+            for (int epoch = 0; epoch < 40; epoch++) {
+                List<Event> events = new ArrayList<>(world.next(1 + random.nextInt(24)).stream()
+                        .map(event -> LocalTenant.packed(event, LocalTenant::identifier))
+                        .toList());
+                expiries += sweepOneStep(TimeUnit.HOURS.toMillis(36 + 3 * epoch), events);
+                disturb();
+                List<Identifier> some = Stream.generate(world::identifier)
+                        .limit(12)
+                        .map(LocalTenant::identifier)
+                        .toList();
+                assertThat(spread.resolve(some, true))
+                        .isEqualTo(WholeResolution.resolve(home, whole, new ProfileIds(home.keys()), some));
+            }
+            assertSameAsOneSlice("seed " + seed);
+            if (seed % 3 != 0) { // An unknown identifier that shares its key with a giant's newcomer gets a pointer.
+                assertThat(spread.lookupKeys()).isEqualTo(home.counts().identifiers());
+            }
+        }
+        assertThat(expiries).isGreaterThan(SEEDS / 2);
+    }
+
+    private SweepStep nextStep(SweepSearch search) {
+        spread.read(search.takeTurn(spread.reads()));
+        return search.step();
+    }
+
+    /** The expiries go among the other events, so that drafts miss them. Returns how many identifiers they named. */
+    private long sweepOneStep(long nowMillis, List<Event> others) {
+        Sweep sweep = home.leftovers().sweep();
+        SweepStep step = sweep.isOver()
+                ? new SweepStep(EventBatch.of(List.of()), new Tidying(List.of(), sweep.next(nowMillis)))
+                : nextStep(new SweepSearch(spread.home, sweep));
+        List<Event> expiries = step.expiries().events();
+        others.addAll(random.nextInt(others.size()), expiries);
+        submit(others);
+        List<Tidying.Chore> chores = new ArrayList<>(step.tidying().chores());
+        chores.addAll(home.leftovers().deadPairs(random.nextInt(3)));
+        Tidier.run(home, whole, new Tidying(chores, step.tidying().sweep()));
+        spread.tidy(new Tidying(chores, step.tidying().sweep()));
+        return expiries.stream().mapToInt(expiry -> expiry.identifiers().size()).sum();
     }
 
     @Test
@@ -215,7 +283,10 @@ class EpochTest {
     }
 
     private void setPolicy(int maxProfileSize, Map<String, Integer> limits) {
-        PolicyChange change = new PolicyChange(maxProfileSize, limits, null, random.nextBoolean(), null, null);
+        changePolicy(new PolicyChange(maxProfileSize, limits, null, random.nextBoolean(), null, null));
+    }
+
+    private void changePolicy(PolicyChange change) {
         home.changePolicy(change);
         spread.home.changePolicy(change);
     }
@@ -230,7 +301,11 @@ class EpochTest {
         List<EventBatch> batches = IntStream.range(1, cuts.length)
                 .mapToObj(i -> EventBatch.of(events.subList(cuts[i - 1], cuts[i])))
                 .toList();
-        if (overlapping) {
+        if (overlapping && random.nextBoolean()) {
+            spread.submitThroughLanes(batches.stream()
+                    .gather(Gatherers.windowFixed(1 + random.nextInt(3)))
+                    .toList());
+        } else if (overlapping) {
             spread.submitOverlapping(
                     batches.stream().gather(Gatherers.windowFixed(2)).toList());
         } else {
@@ -297,7 +372,7 @@ class EpochTest {
     }
 
     private Op anyOp() {
-        return random.nextInt(3) == 0 ? OPS[random.nextInt(OPS.length)] : Op.LINK;
+        return random.nextInt(3) == 0 ? OPS[random.nextInt(Op.EXPIRE.ordinal())] : Op.LINK;
     }
 
     private static Event chainEvent(Op op, long ts, int place) {

@@ -15,6 +15,7 @@ import io.idgraph.graph.profile.ProfileView;
 import io.idgraph.graph.table.Keys;
 import java.util.List;
 import java.util.Random;
+import java.util.function.Consumer;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -38,7 +39,9 @@ class LookupTableTest {
             for (int step = 0; step < 50; step++) {
                 tenant.home.giantLine().moveTo(seed % 2 == 0 ? 1 + random.nextInt(12) : Profile.GIANT_ABOVE);
                 long ts = step;
-                tenant.submitOverlapping(Stream.generate(() -> randomEvent(random, ts, all))
+                Consumer<List<List<EventBatch>>> submit =
+                        step % 2 == 0 ? tenant::submitOverlapping : tenant::submitThroughLanes;
+                submit.accept(Stream.generate(() -> randomEvent(random, ts, all))
                         .limit(1 + random.nextInt(8))
                         .gather(Gatherers.windowFixed(3))
                         .map(events -> List.of(EventBatch.of(events)))

@@ -20,12 +20,17 @@ import io.idgraph.graph.slice.Slice;
 import io.idgraph.graph.slice.SliceContent;
 import io.idgraph.graph.slice.Table;
 import io.idgraph.graph.state.Home;
+import io.idgraph.graph.state.Tidying;
 import io.idgraph.graph.table.Keys;
 import io.idgraph.graph.table.Memory;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
+import java.util.Deque;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -46,6 +51,7 @@ final class SpreadTenant {
     int readSetBytesMax = EpochPlanner.READ_SET_BYTES_MAX;
     int settledRepeats;
     int repeatsUnsettled;
+    int repeatsRecalled;
     int plansTooLarge;
     int runsRestored;
     int lastRounds;
@@ -79,13 +85,77 @@ final class SpreadTenant {
             Map<Long, String> before = profilesByMember();
             runOrSplit(plan, epochs.get(i));
             if (plan != null) {
-                profilesByMember().forEach((key, profile) -> {
-                    if (!profile.equals(before.get(key))) {
-                        assertThat(draft.footprint().mayAffect(key)).isTrue();
-                    }
-                });
+                assertOnlyAffected(draft.footprint(), before);
             }
         }
+    }
+
+    /**
+     * The same with a lane for each batch. An epoch's repeats are recalled at any moment after its drafts and those before
+     * it are done, from what the home's leader would know then.
+     */
+    void submitThroughLanes(List<List<EventBatch>> epochs) {
+        List<List<Asking<Optional<EpochDraft>>>> asking = epochs.stream()
+                .map(batches -> batches.stream()
+                        .map(batch -> new Asking<>(new EpochPlanner(keys, placement, List.of(batch))))
+                        .toList())
+                .toList();
+        written.clear();
+        Deque<LaneEpoch> waiting = new ArrayDeque<>();
+        for (int i = 0; i < epochs.size() || !waiting.isEmpty(); ) {
+            asking.subList(i, epochs.size())
+                    .forEach(lanes -> lanes.forEach(lane ->
+                            lane.answerSome(random.nextInt(placement.shards().size() + 1))));
+            if (i < epochs.size() && (waiting.isEmpty() || random.nextBoolean())) {
+                waiting.add(recall(asking.get(i++), waiting));
+            } else {
+                runLanes(waiting.removeFirst());
+            }
+        }
+    }
+
+    private LaneEpoch recall(List<Asking<Optional<EpochDraft>>> lanes, Collection<LaneEpoch> ahead) {
+        List<LaneDraft> drafts = lanes.stream()
+                .map(lane -> new LaneDraft(keys, placement, lane.finish().orElseThrow(), 200, 0))
+                .toList();
+        List<EpochPlan> plans = Stream.concat(
+                        ahead.stream().flatMap(epoch -> epoch.parts().stream()).map(LaneEpoch.Part::offer),
+                        drafts.stream().map(LaneDraft::offer))
+                .map(offer -> offer.draft().plan())
+                .toList();
+        var contested = new ContestedProfiles(written, List.of(EpochPlan.profilesRead(plans)));
+        return new LaneEpoch(drafts.stream()
+                .map(draft -> new LaneEpoch.Part(
+                        draft.offer(),
+                        draft.recall(new LongOpenHashSet(draft.offer().profilesToRecall(contested)))))
+                .toList());
+    }
+
+    private void runLanes(LaneEpoch epoch) {
+        EpochDraft merged = sent(epoch).finish(keys, written).orElseThrow();
+        int offered = epoch.parts().stream()
+                .mapToInt(part -> part.offer().draft().plan().settledRepeats())
+                .sum();
+        if (merged.plan().settledRepeats() < offered) {
+            repeatsRecalled += offered - merged.plan().settledRepeats();
+            var unrecalled = epoch.parts().stream().map(part -> new LaneEpoch.Part(part.offer(), RecalledRepeats.NONE));
+            assertThat(new LaneEpoch(unrecalled.toList()).finish(keys, written)).isEmpty();
+        }
+        Map<Long, String> before = profilesByMember();
+        run(merged.plan());
+        assertOnlyAffected(merged.footprint(), before);
+    }
+
+    private void assertOnlyAffected(Footprint footprint, Map<Long, String> before) {
+        profilesByMember().forEach((key, profile) -> {
+            if (!profile.equals(before.get(key))) {
+                assertThat(footprint.mayAffect(key)).isTrue();
+            }
+        });
+    }
+
+    private static LaneEpoch sent(LaneEpoch epoch) {
+        return LaneEpoch.read(new ByteWriter().add(epoch::writeTo).reader());
     }
 
     void submit(List<EventBatch> batches) {
@@ -181,7 +251,18 @@ final class SpreadTenant {
     }
 
     Resolution resolve(List<Identifier> identifiers, boolean byLookupTable) {
-        var read = new ReadPlanner(keys, placement, home.position(), byLookupTable).resolve(identifiers, false);
+        return read(new ReadPlanner(keys, placement, home.position(), byLookupTable).resolve(identifiers, false));
+    }
+
+    void tidy(Tidying tidying) {
+        run(new Asking<>(EpochPlanner.tidy(keys, placement, tidying)).finish());
+    }
+
+    ReadPlanner reads() {
+        return new ReadPlanner(keys, placement, home.position());
+    }
+
+    <R> R read(ScatterGather<R> read) {
         lastRounds = 0;
         for (var round = read.nextRound(); !round.isEmpty(); round = read.nextRound(), lastRounds++) {
             round.forEach((shard, question) -> read.answer(
@@ -207,10 +288,17 @@ final class SpreadTenant {
         Map<SliceContent.Place, String> all = new TreeMap<>();
         slices.forEach((shard, slice) -> {
             var content = SliceContent.of(slice);
+            content.keySet().removeIf(place -> place.table() == Table.LOOKUP);
             assertThat(content.keySet()).allMatch(place -> placement.shardOfKey(place.key()) == shard);
             all.putAll(content);
         });
         return all;
+    }
+
+    long lookupKeys() {
+        return slices.values().stream()
+                .mapToLong(slice -> slice.size(Table.LOOKUP))
+                .sum();
     }
 
     void close() {
@@ -232,6 +320,14 @@ final class SpreadTenant {
         }
         assertThat(inHex(run.writeSets())).isEqualTo(ofAnotherReplica);
         run.writeSets().forEach((shard, mutations) -> slice(shard).apply(mutations));
+        LookupCopies.Rule lacked = run.lackedCopies();
+        if (lacked != null) {
+            Map<Integer, ByteWriter> added = new TreeMap<>();
+            var copies = new LookupCopies(
+                    keys, lacked, key -> added.computeIfAbsent(placement.shardOfKey(key), _ -> new ByteWriter()));
+            run.writeSets().values().forEach(copies::writeFor);
+            added.forEach((shard, mutations) -> slice(shard).apply(mutations.reader()));
+        }
         written.add(new WriteSetIndex(List.copyOf(run.writeSets().values())));
         placement = run.placement();
         run.close();

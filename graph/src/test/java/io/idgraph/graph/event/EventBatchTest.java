@@ -8,6 +8,7 @@ import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import io.idgraph.wire.MalformedException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -50,7 +51,7 @@ class EventBatchTest {
 
     @Test
     void refusesFlagsOfALaterRelease() {
-        EventBatch batch = EventBatch.of(List.of(new Event(Op.LINK, null, 1, List.of(LOGIN), 1 << 2)));
+        EventBatch batch = EventBatch.of(List.of(new Event(Op.LINK, null, 1, List.of(LOGIN), 1 << 7)));
 
         assertThatThrownBy(batch::check).isInstanceOf(MalformedException.class);
     }
@@ -68,6 +69,23 @@ class EventBatchTest {
         EventBatch slice = EventBatch.of(EVENTS).slice(1, 3);
         assertThat(slice.events()).isEqualTo(EVENTS.subList(1, 3));
         assertThat(slice.hasLinks()).isFalse();
+    }
+
+    @Test
+    void eventsKeepTheirOriginsWhenJoinedAndSliced() {
+        var first = new Origin(-7, 1_800_000_000_000L);
+        var second = Origin.system(1_800_000_000_001L);
+        EventBatch two = EventBatch.of(EVENTS.subList(0, 2));
+        EventBatch slice =
+                EventBatch.concat(List.of(two.from(first), two.from(second))).slice(1, 4);
+
+        slice.check();
+        List<Origin> origins = new ArrayList<>();
+        for (EventCursor event = slice.cursor(); event.next(); ) {
+            origins.add(event.origin());
+        }
+        assertThat(origins).containsExactly(first, second, second);
+        assertThat(slice.events()).containsExactly(EVENTS.get(1), EVENTS.get(0), EVENTS.get(1));
     }
 
     @Test

@@ -3,6 +3,7 @@ package io.idgraph.graph.rules;
 import io.idgraph.graph.answer.HeldPage;
 import io.idgraph.graph.event.Event;
 import io.idgraph.graph.event.EventBatch;
+import io.idgraph.graph.event.Flags;
 import io.idgraph.graph.event.Op;
 import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.identifier.Normaliser;
@@ -25,8 +26,15 @@ import io.idgraph.graph.slice.Scan;
 import io.idgraph.graph.slice.Slice;
 import io.idgraph.graph.slice.SliceContent;
 import io.idgraph.graph.state.Home;
+import io.idgraph.graph.state.Leftovers;
+import io.idgraph.graph.state.Tidying;
+import io.idgraph.graph.sweep.SweepSearch;
+import io.idgraph.graph.sweep.SweepStep;
 import io.idgraph.graph.table.Keys;
 import io.idgraph.graph.table.Memory;
+import io.idgraph.testkit.model.Entry;
+import io.idgraph.testkit.model.Expiry;
+import io.idgraph.testkit.model.Flag;
 import io.idgraph.wire.ByteWriter;
 import java.util.ArrayList;
 import java.util.HexFormat;
@@ -63,6 +71,24 @@ public final class LocalTenant {
     public static Event event(Op op, String id, long ts, String... identifiers) {
         return new Event(
                 op, id, ts, Stream.of(identifiers).map(LocalTenant::identifier).toList());
+    }
+
+    /** An event or an expiry of the model's. */
+    public static Event packed(Entry entry, Function<String, Identifier> spelling) {
+        if (entry instanceof Expiry(String type, long ts, List<String> named)) {
+            return new Event(Op.EXPIRE, type, ts, named.stream().map(spelling).toList());
+        }
+        var event = (io.idgraph.testkit.model.Event) entry;
+        int flags = (event.confirmed() ? Flags.CONFIRMED : 0)
+                | (event.is(Flag.RECEIVED) ? Flags.RECEIVED : 0)
+                | (event.is(Flag.NAMED_ONLY) ? Flags.ONLY_NAMED : 0)
+                | (event.is(Flag.SUPPRESS) ? Flags.SUPPRESS : 0);
+        return new Event(
+                Op.valueOf(event.op().name()),
+                event.id(),
+                event.ts(),
+                event.identifiers().stream().map(spelling).toList(),
+                flags);
     }
 
     /** As a new tenant packs it. */
@@ -153,6 +179,39 @@ public final class LocalTenant {
         return appended;
     }
 
+    /** Does what a leader does in a sweep that begins at this time, and returns the events it appended. */
+    public List<Event> sweep(long nowMillis) {
+        List<Event> appended = new ArrayList<>();
+        Leftovers leftovers = home.leftovers();
+        Tidier.run(home, slice, new Tidying(List.of(), leftovers.sweep().next(nowMillis)));
+        while (!leftovers.sweep().isOver()) {
+            SweepSearch search = new SweepSearch(home, leftovers.sweep());
+            read(search::takeTurn);
+            SweepStep step = search.step();
+            apply(step.expiries());
+            appended.addAll(step.expiries().events());
+            Tidier.run(home, slice, step.tidying());
+        }
+        tidy();
+        return appended;
+    }
+
+    /** What a leader does soon after a removal. */
+    public void tidy() {
+        Leftovers leftovers = home.leftovers();
+        while (leftovers.needsTidying()) {
+            Tidier.run(home, slice, new Tidying(leftovers.deadPairs(100), leftovers.sweep()));
+        }
+    }
+
+    /** All that a checkpoint would hold. */
+    public byte[] checkpoint() {
+        ByteWriter out = new ByteWriter();
+        drain(home.scan(), out::raw);
+        drain(slice.scan(), out::raw);
+        return out.toBytes();
+    }
+
     /** What a replica would restore from a checkpoint taken now. */
     public LocalTenant restoredCopy() {
         LocalTenant copy = new LocalTenant(keys, memory);
@@ -165,6 +224,7 @@ public final class LocalTenant {
     public List<String> state() {
         List<String> state = new ArrayList<>();
         try (Scan scan = home.scan()) {
+            state.add(HexFormat.of().formatHex(scan.next()));
             state.add(HexFormat.of().formatHex(scan.next()));
         }
         state.add(HexFormat.of()

@@ -1,5 +1,6 @@
 package io.idgraph.graph.rules;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.stream.Collectors.toMap;
 import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -7,10 +8,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.idgraph.graph.answer.Explanation;
 import io.idgraph.graph.answer.ProfileAnswer;
 import io.idgraph.graph.event.EventBatch;
-import io.idgraph.graph.event.Flags;
-import io.idgraph.graph.event.Op;
 import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.policy.PolicyChange;
+import io.idgraph.graph.profile.Marks;
 import io.idgraph.graph.profile.ProfileIds;
 import io.idgraph.graph.profile.ProfileView;
 import io.idgraph.graph.query.WholeResolution;
@@ -18,18 +18,25 @@ import io.idgraph.graph.result.Change;
 import io.idgraph.graph.result.Changes;
 import io.idgraph.graph.result.Counts;
 import io.idgraph.graph.result.Decided;
+import io.idgraph.graph.result.Effects;
 import io.idgraph.graph.result.HeldPair;
 import io.idgraph.graph.result.Outcomes;
 import io.idgraph.graph.result.Status;
 import io.idgraph.graph.slice.Table;
+import io.idgraph.graph.state.Horizons;
+import io.idgraph.graph.table.Fingerprint;
 import io.idgraph.graph.table.Keys;
 import io.idgraph.graph.table.Memory;
+import io.idgraph.testkit.model.Entry;
 import io.idgraph.testkit.model.Event;
+import io.idgraph.testkit.model.Expiry;
 import io.idgraph.testkit.model.Model;
 import io.idgraph.testkit.model.Outcome;
 import io.idgraph.testkit.model.Pair;
 import io.idgraph.testkit.model.Profile;
+import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -39,6 +46,8 @@ import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Gives the same log to the rules and to the naive model, and fails at the first difference. A replica that gets each
@@ -54,15 +63,25 @@ final class ModelComparison {
     LocalTenant tenant;
 
     private final LocalTenant unbroken;
+    /** Gets each event as the log has it, with stand-ins, and is never tidied. */
+    private final LocalTenant replayed;
+
     private final Random random;
     private final Map<Long, String> idsByModelId = new HashMap<>();
-    private final Map<Identifier, Long> seenTimes = new HashMap<>();
+
     private final Set<String> idsGiven = new TreeSet<>();
+
+    private final Set<String> named = new TreeSet<>();
+    /** Not after an upgrade, until a sweep has found those that were merged away before it. */
+    private boolean listsFormerIds = true;
+    /** Not after an expiry or the erasure of a hub, until a sweep. */
+    private boolean countsHeldPairs = true;
 
     ModelComparison(Keys keys, Memory memory, Random random) {
         this.random = random;
         tenant = new LocalTenant(keys, memory);
         unbroken = new LocalTenant(keys, memory);
+        replayed = new LocalTenant(keys, memory);
     }
 
     void setPolicy(io.idgraph.testkit.model.Policy policy) {
@@ -73,8 +92,11 @@ final class ModelComparison {
         var change = new PolicyChange(policy.maxProfileSize(), limits, weakTypes, policy.autoRepair(), null, null);
         if (policy.firstRules()) {
             change = change.underFirstEdition();
+            listsFormerIds = false;
         } else {
             if (model.policy().firstRules()) {
+                model.noteUpgrade(1);
+                listsFormerIds = false;
                 change(PolicyChange.upgrade(1));
             }
             change = change.withEmails(policy.confirmEmails(), policy.hashedEmails());
@@ -86,13 +108,37 @@ final class ModelComparison {
     private void change(PolicyChange change) {
         assertThat(tenant.home.changePolicy(change)).isTrue();
         unbroken.home.changePolicy(change);
+        replayed.home.changePolicy(change);
     }
 
     private Identifier identifier(String text) {
         return model.policy().hashedEmails() ? LocalTenant.identifier(text) : Identifier.of(text);
     }
 
-    void apply(List<Event> events) {
+    void sweep() {
+        List.of(tenant, unbroken).forEach(each -> each.sweep(0));
+        listsFormerIds = !model.policy().firstRules();
+        countsHeldPairs = true;
+        assertThat(tenant.home.scrubbedThrough()).isEqualTo(tenant.home.position());
+        String checkpoint = new String(tenant.checkpoint(), ISO_8859_1);
+        named.stream()
+                .filter(text -> model.isErased(text) && model.resolve(text) == null)
+                .forEach(text -> {
+                    note("SCRUBBED");
+                    Identifier erased = identifier(text);
+                    assertThat(Stream.of(erased, erased.canonical())
+                                    .map(spelling -> new String(spelling.packed(), ISO_8859_1)))
+                            .as(text)
+                            // Shorter ones turn up by chance.
+                            .noneMatch(packed -> packed.length() > Integer.BYTES && checkpoint.contains(packed));
+                });
+    }
+
+    void tidy() {
+        List.of(tenant, unbroken).forEach(LocalTenant::tidy);
+    }
+
+    void apply(List<? extends Entry> events) {
         EventBatch batch = pack(events);
         ByteWriter changes = new ByteWriter();
         for (int done = 0; done < events.size(); ) {
@@ -106,11 +152,39 @@ final class ModelComparison {
         if (hasTwins()) {
             seen.merge("TWINS", 1, Integer::sum);
         }
-        assertThat(changes.toBytes()).isEqualTo(unbroken.apply(batch).changes());
+        Decided whole = unbroken.apply(batch);
+        assertThat(changes.toBytes()).isEqualTo(whole.changes());
+        replay(batch, whole);
+    }
+
+    private void replay(EventBatch batch, Decided original) {
+        List<io.idgraph.graph.event.Event> logged = batch.events();
+        for (ByteReader rows = new ByteReader(original.effects()); rows.hasMore(); ) {
+            int place = (int) (rows.varint() - original.firstPosition());
+            var event = logged.get(place);
+            List<Identifier> shown = new ArrayList<>(event.identifiers());
+            Effects.readNotes(rows).stream()
+                    .filter(noted -> noted.note() == Effects.Note.HIDDEN)
+                    .forEach(noted -> shown.set(
+                            noted.first(),
+                            Fingerprint.of(tenant.keys, shown.get(noted.first()))
+                                    .standIn()));
+            logged.set(
+                    place, new io.idgraph.graph.event.Event(event.op(), event.id(), event.ts(), shown, event.flags()));
+        }
+        Decided again = replayed.apply(EventBatch.of(logged));
+        if (replayed.home.policy().upgradedAt() == 0) { // An earlier release's events are remembered by their text.
+            assertThat(Changes.decode(tenant.keys, again.changes()))
+                    .isEqualTo(Changes.decode(tenant.keys, original.changes()));
+            IntStream.range(0, batch.count())
+                    .forEach(i -> assertThat(again.outcomes().status(i))
+                            .isEqualTo(original.outcomes().status(i)));
+        }
     }
 
     void moveGiantLine(int size) {
-        List.of(tenant, unbroken).forEach(each -> each.home.giantLine().moveTo(size));
+        List.of(tenant, unbroken, replayed)
+                .forEach(each -> each.home.giantLine().moveTo(size));
     }
 
     /** Whether two profiles share a record. */
@@ -131,7 +205,19 @@ final class ModelComparison {
                 .isEqualTo(new Counts(
                         model.identifierCount(),
                         model.profiles().size(),
-                        model.heldPairs().size()));
+                        countsHeldPairs
+                                ? model.heldCount()
+                                : tenant.home.counts().held()));
+        if (listsFormerIds) {
+            Map<String, List<String>> formerIds = new HashMap<>();
+            model.profiles()
+                    .forEach(profile -> formerIds.put(idsByModelId.get(profile.id()), texts(model.formerIds(profile))));
+            assertThat(tenant.export().stream().collect(toMap(ProfileView::id, view -> sorted(view.formerIds()))))
+                    .isEqualTo(formerIds);
+            assertThat(tenant.slice.size(Table.IDS))
+                    .isEqualTo(formerIds.size()
+                            + formerIds.values().stream().mapToInt(List::size).sum());
+        }
         assertThat(sorted(tenant.export().stream().map(this::describe).toList()))
                 .isEqualTo(sorted(model.profiles().stream().map(this::describe).toList()));
         assertThat(describe(tenant.held(null, 1 + random.nextInt(50)))).isEqualTo(describe(model.heldPairs()));
@@ -139,10 +225,18 @@ final class ModelComparison {
                         .map(Identifier::toString)
                         .collect(toSet()))
                 .isEqualTo(model.blocked());
-        seenTimes.forEach(
-                (identifier, ts) -> assertThat(tenant.seen(identifier)).isEqualTo(ts));
+        named.forEach(text -> model.seen(text).ifPresent(ts -> {
+            long stored = tenant.seen(identifier(text));
+            if (stored != Marks.NONE || model.policy().hashedEmails()) {
+                assertThat(stored).isEqualTo(Math.clamp(ts, 1 - SEEN_TIMES_END, SEEN_TIMES_END - 1));
+            }
+        }));
         idsByModelId.forEach((number, id) -> {
             ProfileAnswer answer = tenant.read(reads -> reads.profile(id, false));
+            assertThat(answer.gone()).isEqualTo(model.isGone(number));
+            if (answer.gone()) {
+                return;
+            }
             long leadsTo = model.profile(number).id();
             assertThat(answer.profile().id()).isEqualTo(idsByModelId.get(leadsTo));
             assertThat(answer.redirectedFrom()).isEqualTo(leadsTo == number ? null : id);
@@ -183,19 +277,32 @@ final class ModelComparison {
     void close() {
         tenant.close();
         unbroken.close();
+        replayed.close();
     }
 
-    private void compareEvent(Event event, Outcomes outcomes, int i, List<Change> changesOfStep) {
+    private void compareEvent(Entry event, Outcomes outcomes, int i, List<Change> changesOfStep) {
         long position = outcomes.position(i);
         Outcome expected = model.apply(position, event);
         assertThat(outcomes.status(i) + " " + describe(outcomes.held(i)) + outcomes.stillConnected(i))
                 .as("%s at %d", event, position)
                 .isEqualTo(expected.status() + " " + describe(expected.held()) + expected.stillConnected());
         note(outcomes.status(i));
-        boolean sees = event.op().name().matches("LINK|RELEASE") && outcomes.status(i) != Status.DUPLICATE;
-        if (sees && model.policy().hashedEmails()) {
-            long ts = Math.clamp(event.ts(), 1 - SEEN_TIMES_END, SEEN_TIMES_END - 1);
-            event.identifiers().forEach(text -> seenTimes.merge(identifier(text).canonical(), ts, Math::max));
+        countsHeldPairs &= !(event instanceof Expiry)
+                && tenant.home.horizons().highest() == Horizons.NONE
+                && !tenant.home.leftovers().needsNewSweep();
+        if (event instanceof Event sent) {
+            named.addAll(sent.identifiers());
+            List<Identifier> inOrder = pack(List.of(sent)).events().getFirst().identifiers();
+            int leftOut = outcomes.expired(i) | outcomes.erased(i);
+            if (outcomes.status(i) != Status.ERASED && outcomes.status(i) != Status.EXPIRED) {
+                assertThat(IntStream.range(0, inOrder.size())
+                                .filter(place -> (leftOut >> place & 1) == 1)
+                                .mapToObj(place -> inOrder.get(place).canonical())
+                                .collect(toSet()))
+                        .isEqualTo(model.lastLeftOut().stream()
+                                .map(text -> identifier(text).canonical())
+                                .collect(toSet()));
+            }
         }
         outcomes.held(i).forEach(pair -> note(pair.reason()));
 
@@ -203,9 +310,11 @@ final class ModelComparison {
                 .filter(change -> change.position() == position)
                 .toList();
         changes.forEach(change -> note(change.kind()));
-        changes.forEach(change -> change.removed().forEach(_ -> seen.merge("RESPELT", 1, Integer::sum)));
+        changes.forEach(change ->
+                change.removed().forEach(_ -> note(change.kind() == Change.Kind.GROWN ? "RESPELT" : "REMOVED")));
+        changes.forEach(change -> change.redirects().values().forEach(id -> note(id == null ? "GONE" : "REDIRECTED")));
         changes.forEach(change -> change.moved().forEach(this::learnId));
-        assertThat(sorted(changes.stream().map(ModelComparison::describe).toList()))
+        assertThat(sorted(changes.stream().map(this::describe).toList()))
                 .as("changes of %s at %d", event, position)
                 .isEqualTo(
                         sorted(model.lastChanges().stream().map(this::describe).toList()));
@@ -219,7 +328,15 @@ final class ModelComparison {
     }
 
     private void note(Enum<?> value) {
-        seen.merge(value.name(), 1, Integer::sum);
+        note(value.name());
+    }
+
+    private void note(String name) {
+        seen.merge(name, 1, Integer::sum);
+    }
+
+    private List<String> texts(Collection<Long> modelIds) {
+        return sorted(modelIds.stream().map(idsByModelId::get).toList());
     }
 
     private String describe(ProfileView profile) {
@@ -232,18 +349,20 @@ final class ModelComparison {
                 : idsByModelId.get(profile.id()) + "@" + profile.version() + sorted(profile.members());
     }
 
-    private static String describe(Change change) {
+    private String describe(Change change) {
         return change.kind() + " " + sorted(change.from()) + sorted(change.to())
-                + sorted(change.moved().entrySet()) + sorted(change.removed());
+                + sorted(change.moved().entrySet()) + sorted(change.removed())
+                + (listsFormerIds ? sorted(change.redirects().entrySet()) : "");
     }
 
     private String describe(io.idgraph.testkit.model.Change<Long> change) {
         Map<String, String> moved = change.moved().entrySet().stream()
                 .collect(toMap(Map.Entry::getKey, entry -> String.valueOf(idsByModelId.get(entry.getValue()))));
-        return change.kind() + " "
-                + sorted(change.from().stream().map(idsByModelId::get).toList())
-                + sorted(change.to().stream().map(idsByModelId::get).toList()) + sorted(moved.entrySet())
-                + sorted(change.removed());
+        Map<String, String> redirects = new HashMap<>();
+        change.redirects().forEach((older, id) -> redirects.put(idsByModelId.get(older), idsByModelId.get(id)));
+        change.gone().forEach(older -> redirects.put(idsByModelId.get(older), null));
+        return change.kind() + " " + texts(change.from()) + texts(change.to()) + sorted(moved.entrySet())
+                + sorted(change.removed()) + (listsFormerIds ? sorted(redirects.entrySet()) : "");
     }
 
     private static List<String> describe(List<HeldPair> held) {
@@ -262,15 +381,9 @@ final class ModelComparison {
         return items.stream().map(String::valueOf).sorted().toList();
     }
 
-    private EventBatch pack(List<Event> events) {
-        EventBatch.Builder batch = new EventBatch.Builder();
-        for (Event event : events) {
-            List<Identifier> identifiers =
-                    event.identifiers().stream().map(this::identifier).toList();
-            int flags = event.confirmed() ? Flags.CONFIRMED : Flags.NONE;
-            batch.add(new io.idgraph.graph.event.Event(
-                    Op.valueOf(event.op().name()), event.id(), event.ts(), identifiers, flags));
-        }
-        return batch.build();
+    private EventBatch pack(List<? extends Entry> entries) {
+        return EventBatch.of(entries.stream()
+                .map(entry -> LocalTenant.packed(entry, this::identifier))
+                .toList());
     }
 }

@@ -20,7 +20,9 @@ class PolicyChangeTest {
         Map<String, Integer> limits = new HashMap<>(Map.of(" CRM", 2));
         limits.put("phone", null);
         ByteWriter out = new ByteWriter();
-        new PolicyChange(null, limits, null, false, "us", null).writeTo(out);
+        new PolicyChange(null, limits, null, false, "us", null)
+                .withForgetting(Map.of("Cookie", 30), 0)
+                .writeTo(out);
 
         Policy changed = PolicyChange.read(new ByteReader(out.toBytes())).applyTo(Policy.DEFAULT);
 
@@ -35,6 +37,8 @@ class PolicyChangeTest {
                         true,
                         true,
                         Edition.CURRENT,
+                        0,
+                        Map.of("cookie", 30),
                         0));
     }
 
@@ -44,6 +48,10 @@ class PolicyChangeTest {
         assertRefused("limits.email", () -> new PolicyChange(null, Map.of("email", 0), null, null, null, null));
         assertRefused("weak_types", () -> new PolicyChange(null, null, List.of("9x"), null, null, null));
         assertRefused("phone_region", () -> region("Atlantis"));
+        for (String type : List.of("login", "email", "email_sha256", "phone_sha256")) {
+            assertRefused("expire_after_days", () -> PolicyChange.NONE.withForgetting(Map.of(type, 9), null));
+        }
+        assertRefused("purge_after_hours", () -> PolicyChange.NONE.withForgetting(null, -1));
         assertRefused("partitions", () -> new PolicyChange(null, null, null, null, null, 0));
     }
 

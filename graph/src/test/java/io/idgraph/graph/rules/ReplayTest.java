@@ -36,7 +36,7 @@ class ReplayTest {
 
     @Test
     void giantsAreCutAndJoinedAsInTheThirdRelease() {
-        assertThat(checksum(2, false, POLICY)).isEqualTo(2011733747L).isEqualTo(checksum(2, true, POLICY));
+        assertThat(checksum(2, false, POLICY)).isEqualTo(3410031804L).isEqualTo(checksum(2, true, POLICY));
     }
 
     @Test
@@ -56,7 +56,7 @@ class ReplayTest {
         }
         sum.update(SliceContent.of(tenant.slice).toString().getBytes(UTF_8));
 
-        assertThat(sum.getValue()).isEqualTo(2188892004L);
+        assertThat(sum.getValue()).isEqualTo(1474228920L);
     }
 
     private static String anyType(int number, Random random) {

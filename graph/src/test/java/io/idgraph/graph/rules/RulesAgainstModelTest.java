@@ -8,6 +8,8 @@ import io.idgraph.graph.slice.Table;
 import io.idgraph.graph.table.Keys;
 import io.idgraph.graph.table.Memory;
 import io.idgraph.testkit.model.Event;
+import io.idgraph.testkit.model.Expiry;
+import io.idgraph.testkit.model.Flag;
 import io.idgraph.testkit.model.Identifiers;
 import io.idgraph.testkit.model.Op;
 import io.idgraph.testkit.model.Policy;
@@ -18,6 +20,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -65,13 +68,68 @@ class RulesAgainstModelTest {
     }
 
     @Test
+    void tinyWorldsThatForget() {
+        Set<String> seen = new TreeSet<>();
+        for (int seed = 0; seed < SEEDS / 2; seed++) {
+            ModelComparison comparison = start(seed, 1 + seed % 6);
+            int width = 6 + random.nextInt(20);
+            TinyWorld world = TinyWorld.forgetful(seed, 0, width, 3_000 * TimeUnit.DAYS.toMillis(1));
+            Policy policy = anyPolicy().withEmails(random.nextBoolean(), seed % 4 != 3);
+            if (seed % 4 == 3) {
+                comparison.setPolicy(policy.underFirstRules());
+                comparison.apply(world.next(100).stream()
+                        .filter(event -> event.op().compareTo(Op.ERASE) < 0)
+                        .map(this::timed)
+                        .toList());
+            }
+            comparison.setPolicy(policy);
+            for (int batch = 0; batch < 40; batch++) {
+                if (seed % 2 == 1 && batch % 10 == 5) {
+                    comparison.moveGiantLine(1 + batch / 20);
+                }
+                boolean expires = seed % 5 > 1;
+                comparison.apply(
+                        Stream.generate(() -> expires && random.nextInt(25) == 0 ? world.expiry() : timed(world.next()))
+                                .limit(1 + random.nextInt(30))
+                                .toList());
+                comparison.compareReads(world.identifier(), world.identifier());
+                switch (random.nextInt(16)) {
+                    case 0 -> comparison.sweep();
+                    case 1 -> comparison.tidy();
+                    case 2 -> comparison.restart();
+                    default -> {}
+                }
+                if (random.nextInt(5) == 0) {
+                    comparison.compareState();
+                }
+            }
+            comparison.sweep();
+            finish(comparison);
+            seen.addAll(comparison.seen.keySet());
+        }
+        assertThat(seen).contains("ERASED", "EXPIRED", "SHRUNK", "ENDED", "GONE", "REDIRECTED", "SCRUBBED", "TWINS");
+    }
+
+    @Test
+    void aLateCopyOfAnExpiryGoesByItsOwnTimeAndNotTheHorizon() {
+        ModelComparison comparison = start(0, 1);
+        comparison.setPolicy(Policy.DEFAULT);
+        var early = new Expiry("cookie", 1, List.of("cookie:c"));
+
+        comparison.apply(List.of(early, Event.link(1, "cookie:c"), new Expiry("cookie", 9, List.of()), early));
+
+        assertThat(comparison.model.resolve("cookie:c")).isNotNull();
+        finish(comparison);
+    }
+
+    @Test
     void denseProfilesReachTheEdgeLimit() {
         for (int seed = 0; seed < SEEDS / 10; seed++) {
             ModelComparison comparison = start(seed, 4);
             int size = 30 + random.nextInt(20);
             comparison.setPolicy(Policy.cappedAt(size));
             for (int batch = 0; batch < 60; batch++) {
-                Op op = batch < 30 || batch % 2 == 0 ? Op.LINK : Op.values()[random.nextInt(Op.values().length)];
+                Op op = batch < 30 || batch % 2 == 0 ? Op.LINK : Op.values()[random.nextInt(Op.ERASE.ordinal())];
                 List<String> identifiers = random.ints(0, size + 2)
                         .distinct()
                         .limit(2 + random.nextInt(15))
@@ -153,6 +211,10 @@ class RulesAgainstModelTest {
                 .mapToObj(_ -> joints.get(random.nextInt(joints.size())))
                 .flatMap(List::stream)
                 .toList();
+        if (ts > 60 && random.nextInt(8) == 0) {
+            Event erasure = Event.erase("e" + ts, ts - random.nextInt(40), identifiers.getFirst());
+            return random.nextInt(8) == 0 ? erasure : erasure.with(Flag.NAMED_ONLY);
+        }
         return new Event(op, "e" + ts, ts - random.nextInt(40), identifiers);
     }
 
@@ -174,6 +236,19 @@ class RulesAgainstModelTest {
             case 1 -> new Policy(12, Map.of("crm", 1, "cookie", 3, "login", 2), Set.of("crm", "email"), true);
             default -> TinyWorld.POLICY;
         };
+    }
+
+    /** As the API takes an event that has no time. */
+    private Event timed(Event event) {
+        return event.ts() != Event.NO_TS
+                ? event
+                : new Event(
+                                event.op(),
+                                event.id(),
+                                TimeUnit.HOURS.toMillis(random.nextInt(150)),
+                                event.identifiers(),
+                                event.flags())
+                        .with(Flag.RECEIVED);
     }
 
     private Event withAnyTime(Event event) {

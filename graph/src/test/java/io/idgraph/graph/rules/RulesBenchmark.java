@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.idgraph.graph.event.Event;
 import io.idgraph.graph.event.EventBatch;
+import io.idgraph.graph.event.Flags;
 import io.idgraph.graph.event.Op;
 import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.policy.PolicyChange;
@@ -24,9 +25,11 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Random;
 import java.util.UUID;
+import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
@@ -34,7 +37,7 @@ import java.util.stream.LongStream;
 
 /**
  * Times the rules alone, on one thread, by its CPU time. Not a test: run it with the test class path and
- * {@code traffic PEOPLE}, {@code splits} or {@code hub}.
+ * {@code traffic PEOPLE}, {@code splits}, {@code forgetting} or {@code hub}.
  */
 final class RulesBenchmark {
     private static final ObjectMapper JSON = new ObjectMapper();
@@ -51,6 +54,7 @@ final class RulesBenchmark {
         switch (args[0]) {
             case "traffic" -> traffic(Integer.parseInt(args[1]));
             case "splits" -> splits();
+            case "forgetting" -> IntStream.range(0, 3).forEach(_ -> forgetting());
             default -> hub();
         }
     }
@@ -122,6 +126,40 @@ final class RulesBenchmark {
             System.out.printf("block of a star's centre: %d ms%n", nanos / 1_000_000);
             tenant.close();
         }
+    }
+
+    private static void forgetting() {
+        int lone = 2_000_000;
+        EventBatch star = batchOf(GIANT - 1, i -> link(1, "login:centre", member(i)));
+        for (EventBatch links : List.of(batchOf(lone, i -> link(1, member(i))), star)) {
+            LocalTenant tenant = build(List.of(links));
+            tenant.home.changePolicy(PolicyChange.NONE.withForgetting(Map.of("cookie", 1), null));
+            long search = cpuNanos(() -> tenant.sweep(0)) / links.count();
+            long all = cpuNanos(() -> tenant.sweep(TimeUnit.DAYS.toMillis(2))) / links.count();
+            System.out.printf("%d cookies, ns each: %d to pass over, %d to expire; ", links.count(), search, all);
+            tenant.close();
+        }
+        for (int flags : List.of(Flags.NONE, Flags.ONLY_NAMED)) {
+            LocalTenant tenant = build(List.of(star));
+            var erasure =
+                    EventBatch.of(List.of(new Event(Op.ERASE, "e", 1, List.of(Identifier.of("login:centre")), flags)));
+            LongSummaryStatistics steps = new LongSummaryStatistics();
+            do {
+                steps.accept(cpuNanos(() -> Rules.decide(tenant.home, tenant.slice, erasure, 0, null, 1_000)));
+            } while (tenant.home.isMidEvent());
+            System.out.printf(
+                    "erasing a star's %s: %d ms, in steps of up to %.1f; ",
+                    flags == Flags.NONE ? "profile" : "centre", steps.getSum() / 1_000_000, steps.getMax() / 1e6);
+            tenant.close();
+        }
+        LocalTenant tenant = new LocalTenant();
+        long nanos = 0;
+        for (int ts = 1; ts <= 10_000; ts++) {
+            var flap = EventBatch.of(
+                    List.of(link(ts, "login:a", "cookie:b"), event(Op.UNLINK, "u" + ts, ts, "login:a", "cookie:b")));
+            nanos = cpuNanos(() -> tenant.apply(flap));
+        }
+        System.out.printf("a pair's 10,000th join and cut: %d us%n", nanos / 1_000);
     }
 
     private static LocalTenant build(List<EventBatch> batches) {

@@ -131,10 +131,10 @@ class RulesTest {
         byte[] changes = tenant.apply(link(1, "cookie:a"), link(1, "login:a", "login:b"), link(1, "cookie:b"))
                 .changes();
 
-        assertThat(Changes.decode(tenant.keys, Changes.select(changes, 1, 1)))
+        assertThat(Changes.decode(tenant.keys, Changes.select(changes, 1, 1).changes()))
                 .extracting(Change::position)
                 .containsExactly(2L, 2L);
-        assertThat(Changes.select(changes, 3, 10)).isEmpty();
+        assertThat(Changes.select(changes, 3, 10).changes()).isEmpty();
     }
 
     private static long markOfFirstLink(LocalTenant tenant) {

@@ -138,15 +138,15 @@ class SliceTest {
         slice.putPair(7, new byte[] {1}, new byte[] {10});
         slice.putPair(7, new byte[] {3}, new byte[] {30});
         slice.deletePair(7, new byte[] {3});
-        slice.addOp(new OpHash(1, 1));
+        slice.putOp(new OpHash(1, 1), new byte[0]);
 
         List<Byte> values = new ArrayList<>();
         assertThat(slice.walkPairs(0, 10, (key, name, value) -> values.add(value[0])))
                 .isEqualTo(Keys.END);
         assertThat(values).containsExactly((byte) 10, (byte) 20);
         assertThat(slice.pair(7, new byte[] {3})).isNull();
-        assertThat(slice.hasOp(new OpHash(1, 1))).isTrue();
-        assertThat(slice.hasOp(new OpHash(1, 2))).isFalse();
+        assertThat(slice.op(new OpHash(1, 1))).isNotNull();
+        assertThat(slice.op(new OpHash(1, 2))).isNull();
     }
 
     @Test
@@ -201,7 +201,7 @@ class SliceTest {
                 case 8 -> target.putId(n, key, i);
                 case 9 -> target.putPair(key, name, bytes);
                 case 10 -> target.deletePair(key, name);
-                default -> target.addOp(new OpHash(key << 16, name[0]));
+                default -> target.putOp(new OpHash(key << 16, name[0]), new byte[0]);
             }
         }
     }

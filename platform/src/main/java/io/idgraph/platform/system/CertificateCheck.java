@@ -9,10 +9,10 @@ import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** What is wrong, or soon will be, with the certificates that a node started with. */
+/** What is wrong, or soon will be, with the certificates that a node uses. */
 public final class CertificateCheck {
     private static final Duration NOTICE = Duration.ofDays(30);
-    private static final String REMEDY = "Run 'idgraph credentials' where ca.key is, copy the result here and restart";
+    private static final String REMEDY = "Run 'idgraph credentials' where ca.key is, and copy the result here";
 
     private final X509Certificate node;
     private final @Nullable X509Certificate authority;
@@ -47,9 +47,17 @@ public final class CertificateCheck {
                     + REMEDY;
         } else {
             trouble = "its certificate authority " + (now.isBefore(expiry) ? "expires" : "expired") + " at " + expiry
-                    + ". Every node needs a new ca.crt, and a certificate signed by that";
+                    + ". Replace it with 'idgraph rotate --authority'";
         }
         return List.of(new Problem("certificate", trouble));
+    }
+
+    boolean isForeign() {
+        return foreign;
+    }
+
+    boolean isUsable(Instant now) {
+        return !foreign && now.isBefore(expiry());
     }
 
     private boolean hasSigned(X509Certificate signer) {

@@ -9,11 +9,16 @@ import java.security.KeyPair;
 import java.security.KeyPairGenerator;
 import java.security.PrivateKey;
 import java.security.SecureRandom;
+import java.security.Signature;
+import java.security.cert.CertificateParsingException;
+import java.security.cert.X509Certificate;
 import java.security.spec.ECGenParameterSpec;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Collection;
 import java.util.Date;
 import java.util.List;
+import java.util.regex.Pattern;
 import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
 import org.bouncycastle.asn1.x500.X500Name;
 import org.bouncycastle.asn1.x509.BasicConstraints;
@@ -23,6 +28,7 @@ import org.bouncycastle.asn1.x509.GeneralName;
 import org.bouncycastle.asn1.x509.GeneralNames;
 import org.bouncycastle.asn1.x509.KeyPurposeId;
 import org.bouncycastle.asn1.x509.KeyUsage;
+import org.bouncycastle.asn1.x509.SubjectPublicKeyInfo;
 import org.bouncycastle.cert.X509CertificateHolder;
 import org.bouncycastle.cert.X509v3CertificateBuilder;
 import org.bouncycastle.cert.jcajce.JcaX509ExtensionUtils;
@@ -41,6 +47,8 @@ final class Certificates {
     private static final X500Name NODE = new X500Name("CN=idgraph node");
     static final Duration VALIDITY = Duration.ofDays(3_650);
     private static final Duration CLOCK_SKEW = Duration.ofDays(1);
+    private static final Pattern CERTIFICATE =
+            Pattern.compile("-----BEGIN CERTIFICATE-----[^-]+-----END CERTIFICATE-----");
 
     private Certificates() {}
 
@@ -80,6 +88,60 @@ final class Certificates {
             return sign(certificate, keys, issuerKey);
         } catch (GeneralSecurityException | OperatorCreationException failure) {
             throw new IOException("could not make a node certificate", failure);
+        }
+    }
+
+    /** The certificates of a PEM file, each as a file of its own. */
+    static List<String> split(String pem) {
+        return CERTIFICATE
+                .matcher(pem)
+                .results()
+                .map(found -> found.group() + "\n")
+                .toList();
+    }
+
+    /** Of several authorities, the one whose key this is. */
+    static Pem withKey(String certificates, String key) throws IOException {
+        for (String certificate : split(certificates)) {
+            if (belongTogether(parse(certificate, X509CertificateHolder.class).getSubjectPublicKeyInfo(), key)) {
+                return new Pem(certificate, key);
+            }
+        }
+        throw new IOException("ca.key is not the key of an authority in ca.crt");
+    }
+
+    static boolean belongTogether(X509Certificate certificate, String key) throws IOException {
+        return belongTogether(
+                SubjectPublicKeyInfo.getInstance(certificate.getPublicKey().getEncoded()), key);
+    }
+
+    static List<String> hostsOf(X509Certificate certificate) throws IOException {
+        try {
+            Collection<List<?>> names = certificate.getSubjectAlternativeNames();
+            return names == null
+                    ? List.of()
+                    : names.stream().map(name -> String.valueOf(name.get(1))).toList();
+        } catch (CertificateParsingException e) {
+            throw new IOException("the node certificate's hosts cannot be read", e);
+        }
+    }
+
+    private static boolean belongTogether(SubjectPublicKeyInfo publicKey, String key) throws IOException {
+        var converter = new JcaPEMKeyConverter();
+        PrivateKey privateKey = converter.getPrivateKey(parse(key, PrivateKeyInfo.class));
+        try {
+            Signature signature = Signature.getInstance(
+                    switch (privateKey.getAlgorithm()) {
+                        case "EC", "ECDSA" -> "SHA256withECDSA";
+                        case "RSA" -> "SHA256withRSA";
+                        default -> privateKey.getAlgorithm();
+                    });
+            signature.initSign(privateKey);
+            byte[] signed = signature.sign();
+            signature.initVerify(converter.getPublicKey(publicKey));
+            return signature.verify(signed);
+        } catch (GeneralSecurityException ofAnotherKind) {
+            return false;
         }
     }
 
@@ -131,7 +193,7 @@ final class Certificates {
         try (PEMParser parser = new PEMParser(new StringReader(pem))) {
             Object object = parser.readObject();
             if (!type.isInstance(object)) {
-                throw new IOException("the certificate authority needs a PEM certificate and a PKCS #8 key");
+                throw new IOException("certificates must be in PEM form, and keys in PKCS #8");
             }
             return type.cast(object);
         }

@@ -15,8 +15,10 @@ import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * A directory of a cluster's secrets, made once and copied to every node. A cluster on loopback needs only the
@@ -30,17 +32,22 @@ public final class ClusterCredentials {
     public static final String NODE_CERTIFICATE = "node.crt";
     public static final String NODE_KEY = "node.key";
 
+    /** Beside a secret's file, names one that lists others to accept, a line each. */
+    static final String ACCEPTED_SUFFIX = ".accepted";
+
     private static final int SECRET_BYTES = 32;
     private static final int SECRET_CHARACTERS_MIN = 16;
 
     private final Path directory;
-    private final String clusterSecret;
-    private final String adminKey;
+    /** The first of each is the one in use. */
+    private final List<String> clusterSecrets;
+
+    private final List<String> adminKeys;
 
     private ClusterCredentials(Path directory) throws IOException {
         this.directory = directory;
-        this.clusterSecret = readSecret(CLUSTER_SECRET);
-        this.adminKey = readSecret(ADMIN_KEY);
+        this.clusterSecrets = readAll(CLUSTER_SECRET);
+        this.adminKeys = readAll(ADMIN_KEY);
     }
 
     /** Makes the cluster secret and the admin key, keeping any that are already there. */
@@ -48,9 +55,7 @@ public final class ClusterCredentials {
         OwnerOnly.createDirectories(directory);
         for (String name : List.of(CLUSTER_SECRET, ADMIN_KEY)) {
             if (!Files.exists(directory.resolve(name))) {
-                byte[] secret = new byte[SECRET_BYTES];
-                new SecureRandom().nextBytes(secret);
-                OwnerOnly.write(directory, name, HexFormat.of().formatHex(secret) + "\n");
+                OwnerOnly.write(directory, name, newSecret() + "\n");
             }
         }
         return load(directory);
@@ -58,6 +63,26 @@ public final class ClusterCredentials {
 
     public static ClusterCredentials load(Path directory) throws IOException {
         return new ClusterCredentials(directory);
+    }
+
+    /** What the files that a node reads now hold, for telling when they change. One that cannot be read is empty. */
+    public static List<String> contentOf(Path directory) {
+        List<String> content = new ArrayList<>();
+        for (String name : List.of(
+                ADMIN_KEY,
+                ADMIN_KEY + ACCEPTED_SUFFIX,
+                CLUSTER_SECRET,
+                CLUSTER_SECRET + ACCEPTED_SUFFIX,
+                CA_CERTIFICATE,
+                NODE_CERTIFICATE,
+                NODE_KEY)) {
+            try {
+                content.add(read(directory, name));
+            } catch (IOException missing) {
+                content.add("");
+            }
+        }
+        return content;
     }
 
     /**
@@ -74,7 +99,7 @@ public final class ClusterCredentials {
         if (!Files.exists(caCertificate())) {
             save(Certificates.newAuthority(), CA_CERTIFICATE, CA_KEY);
         }
-        Certificates.Pem authority = new Certificates.Pem(read(CA_CERTIFICATE), read(CA_KEY));
+        Certificates.Pem authority = Certificates.withKey(read(directory, CA_CERTIFICATE), read(directory, CA_KEY));
         save(Certificates.issue(authority, hosts, expiry), NODE_CERTIFICATE, NODE_KEY);
     }
 
@@ -88,8 +113,24 @@ public final class ClusterCredentials {
                 Files.exists(caCertificate()) ? certificates(CA_CERTIFICATE) : List.of());
     }
 
+    /** Throws if the node's key is not its certificate's, or if its peers would turn that certificate away. */
+    public void requireUsableCertificate() throws IOException {
+        if (!Certificates.belongTogether(certificates(NODE_CERTIFICATE).getFirst(), read(directory, NODE_KEY))) {
+            throw new IOException(NODE_KEY + " is not the key of " + NODE_CERTIFICATE);
+        }
+        if (!checkCertificate().isUsable(Instant.now())) {
+            throw new IOException(
+                    NODE_CERTIFICATE + " has expired, or was not signed by an authority in " + CA_CERTIFICATE);
+        }
+    }
+
     public String adminKey() {
-        return adminKey;
+        return adminKeys.getFirst();
+    }
+
+    /** All that are accepted. */
+    public List<String> adminKeys() {
+        return adminKeys;
     }
 
     /** What an HTTPS client must trust. */
@@ -122,8 +163,41 @@ public final class ClusterCredentials {
                 .build();
     }
 
-    byte[] clusterSecret() {
-        return clusterSecret.getBytes(UTF_8);
+    /** All that are accepted, and first the one in use. */
+    List<byte[]> clusterSecrets() {
+        return clusterSecrets.stream().map(secret -> secret.getBytes(UTF_8)).toList();
+    }
+
+    List<String> certifiedHosts() throws IOException {
+        return Certificates.hostsOf(certificates(NODE_CERTIFICATE).getFirst());
+    }
+
+    boolean isSignedByLastAuthority() throws IOException {
+        return !new CertificateCheck(
+                        certificates(NODE_CERTIFICATE),
+                        List.of(certificates(CA_CERTIFICATE).getLast()))
+                .isForeign();
+    }
+
+    static String newSecret() {
+        byte[] secret = new byte[SECRET_BYTES];
+        new SecureRandom().nextBytes(secret);
+        return HexFormat.of().formatHex(secret);
+    }
+
+    static String readSecret(Path directory, String name) throws IOException {
+        return requireLong(read(directory, name).strip(), directory.resolve(name));
+    }
+
+    static List<String> readAccepted(Path directory, String name) throws IOException {
+        Path file = directory.resolve(name + ACCEPTED_SUFFIX);
+        List<String> accepted = new ArrayList<>();
+        for (String line : Files.exists(file) ? Files.readAllLines(file) : List.<String>of()) {
+            if (!line.isBlank()) {
+                accepted.add(requireLong(line.strip(), file));
+            }
+        }
+        return accepted;
     }
 
     private List<X509Certificate> certificates(String name) throws IOException {
@@ -145,21 +219,28 @@ public final class ClusterCredentials {
         OwnerOnly.write(directory, certificateName, pem.certificate());
     }
 
-    private String readSecret(String name) throws IOException {
-        String secret = read(name).strip();
+    private List<String> readAll(String name) throws IOException {
+        return Stream.concat(Stream.of(readSecret(directory, name)), readAccepted(directory, name).stream())
+                .distinct()
+                .toList();
+    }
+
+    private static String requireLong(String secret, Path file) throws IOException {
         if (secret.length() < SECRET_CHARACTERS_MIN) {
-            throw new IOException(
-                    directory.resolve(name) + " must hold " + SECRET_CHARACTERS_MIN + " characters or more");
+            throw new IOException(file + " must hold " + SECRET_CHARACTERS_MIN + " characters or more");
         }
         return secret;
     }
 
-    private String read(String name) throws IOException {
-        return Files.readString(file(name).toPath());
+    private static String read(Path directory, String name) throws IOException {
+        return Files.readString(readable(directory.resolve(name)).toPath());
     }
 
     private File file(String name) throws IOException {
-        Path path = directory.resolve(name);
+        return readable(directory.resolve(name));
+    }
+
+    private static File readable(Path path) throws IOException {
         if (!Files.isReadable(path)) {
             throw new IOException(path + " is missing or cannot be read");
         }

@@ -13,12 +13,18 @@ import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
 /** One TCP connection to another node, used in both directions: its handshake, its input, and its signs of life. */
 final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
+    /** Copying, encrypting and sending this much takes a fraction of a millisecond. */
+    static final int WRITE_BYTES = 256 << 10;
+
     private static final int HANDSHAKE_BYTES_MAX = 1536;
 
     private final Channel channel;
@@ -28,6 +34,11 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     private final Events events;
     private final FrameReader reader = new FrameReader();
     private final CompletableFuture<Void> handshakeEnded = new CompletableFuture<>();
+    /** What must wait until the long message that is being written has ended. */
+    private final List<Runnable> afterLongMessage = new ArrayList<>(0);
+
+    private boolean isInLongMessage;
+    private @Nullable Runnable whenWritable;
     private @Nullable Hello claimed;
     private @Nullable Verdict verdict;
     private boolean failed;
@@ -120,6 +131,58 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
         channel.writeAndFlush(messages).addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
     }
 
+    boolean isWritable() {
+        return !isInLongMessage && channel.isWritable();
+    }
+
+    /** The loop serves its other sockets between the pieces. */
+    void writeInPieces(Frame message) {
+        isInLongMessage = true;
+        channel.write(message.writeHeader(channel.alloc().ioBuffer(Frame.HEADER_BYTES)));
+        writePiece(message.body(), 0);
+    }
+
+    private void writePiece(byte[] body, int from) {
+        if (!channel.isWritable()) {
+            whenWritable = () -> writePiece(body, from);
+            return;
+        }
+        int bytes = Math.min(WRITE_BYTES, body.length - from);
+        write(channel.alloc().ioBuffer(bytes).writeBytes(body, from, bytes));
+        channel.eventLoop()
+                .schedule(
+                        from + bytes < body.length
+                                ? () -> writePiece(body, from + bytes)
+                                : (Runnable) this::endLongMessage,
+                        0,
+                        TimeUnit.MILLISECONDS);
+    }
+
+    private void endLongMessage() {
+        isInLongMessage = false;
+        afterLongMessage.forEach(Runnable::run);
+        afterLongMessage.clear();
+        goOnWriting();
+    }
+
+    private void goOnWriting() {
+        Runnable piece = whenWritable;
+        whenWritable = null;
+        if (piece != null) {
+            piece.run();
+        } else if (claimed != null && state == State.OPEN && isWritable()) {
+            events.writable(claimed.node());
+        }
+    }
+
+    private void betweenMessages(Runnable write) {
+        if (isInLongMessage) {
+            afterLongMessage.add(write);
+        } else {
+            write.run();
+        }
+    }
+
     void ping(long token) {
         if (isOpen()) {
             awaitsReceipt = true;
@@ -139,7 +202,13 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
             owesReceipt = false;
             send(Frame.signal(Frame.RECEIPT));
         } else if (state == State.OPEN && idleTicks > timeouts.idleTicks()) {
-            // The other side closes, so that what it has already sent still arrives.
+            retire();
+        }
+    }
+
+    /** The other side closes, so that what it has already sent still arrives. */
+    void retire() {
+        if (isOpen()) {
             state = State.RETIRING;
             awaitsReceipt = true;
             send(Frame.signal(Frame.GOODBYE));
@@ -171,9 +240,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
 
     @Override
     public void channelWritabilityChanged(ChannelHandlerContext context) {
-        if (claimed != null && state == State.OPEN && channel.isWritable()) {
-            events.writable(claimed.node());
-        }
+        goOnWriting();
     }
 
     @Override
@@ -231,7 +298,8 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
         } else if (frame.kind() == Frame.GOODBYE) {
             state = State.RETIRING;
             awaitsReceipt = true;
-            channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
+            betweenMessages(
+                    () -> channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE));
         }
     }
 
@@ -241,7 +309,8 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     }
 
     private void send(Frame frame) {
-        channel.writeAndFlush(frame.writeTo(channel.alloc().ioBuffer(frame.size())));
+        betweenMessages(
+                () -> channel.writeAndFlush(frame.writeTo(channel.alloc().ioBuffer(frame.size()))));
     }
 
     /** Closes below any TLS handler, which would first wait to flush to a peer that may be gone. */

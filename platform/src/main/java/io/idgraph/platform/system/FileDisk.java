@@ -33,6 +33,8 @@ public final class FileDisk implements Disk, AutoCloseable {
     private final FileChannel directoryChannel;
     private final DiskThreads threads;
     private final MemoryNote note;
+    private final WholeFileWriter wholeFiles = new WholeFileWriter();
+    private final boolean blocksSuitDirectIo;
 
     /** Creates the directory, for its owner only, if there is none. */
     public FileDisk(Path directory, Loop loop) throws IOException {
@@ -41,6 +43,7 @@ public final class FileDisk implements Disk, AutoCloseable {
         this.lock = new DirectoryLock(directory);
         this.directoryChannel = FileChannel.open(directory, READ);
         this.threads = new DiskThreads(loop);
+        this.blocksSuitDirectIo = blocksSuitDirectIo(directory);
         this.note = new MemoryNote(SHARED_MEMORY, directory);
     }
 
@@ -63,6 +66,17 @@ public final class FileDisk implements Disk, AutoCloseable {
     @Override
     public Appender appendTo(String name, long position) throws IOException {
         return new BlockAppender(openPastCache(path(name)), position, threads);
+    }
+
+    @Override
+    public CompletableFuture<Void> writeWhole(String name, byte[] source, int length) {
+        Path file = path(name);
+        return threads.run(() -> {
+            OwnerOnly.open(file, CREATE, READ, WRITE).close();
+            try (FileChannel channel = openPastCache(file)) {
+                wholeFiles.writeAndSync(channel, source, length);
+            }
+        });
     }
 
     @Override
@@ -142,13 +156,22 @@ public final class FileDisk implements Disk, AutoCloseable {
     /** Direct I/O spares the kernel a new page and a copy for every block. Not every file system has it. */
     private FileChannel openPastCache(Path file) throws IOException {
         try {
-            if (BlockAppender.BLOCK_BYTES % Files.getFileStore(file).getBlockSize() == 0) {
+            if (blocksSuitDirectIo) {
                 return FileChannel.open(file, READ, WRITE, directOption());
             }
         } catch (IOException | UnsupportedOperationException e) {
             LOG.debug("Writing through the page cache", e);
         }
         return FileChannel.open(file, READ, WRITE);
+    }
+
+    private static boolean blocksSuitDirectIo(Path directory) {
+        try {
+            return BlockAppender.BLOCK_BYTES % Files.getFileStore(directory).getBlockSize() == 0;
+        } catch (IOException | UnsupportedOperationException e) {
+            LOG.debug("Cannot tell the size of the disk's blocks", e);
+            return false;
+        }
     }
 
     /** The JDK exports it, but javac warns of any use by name, and @SuppressWarnings does not stop it. */

@@ -40,6 +40,10 @@ record Frame(int kind, byte[] body) {
     }
 
     ByteBuf writeTo(ByteBuf out) {
-        return out.writeInt(body.length).writeByte(kind).writeBytes(body);
+        return writeHeader(out).writeBytes(body);
+    }
+
+    ByteBuf writeHeader(ByteBuf out) {
+        return out.writeInt(body.length).writeByte(kind);
     }
 }

@@ -6,6 +6,7 @@ import io.idgraph.wire.MalformedException;
 import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
 import java.security.SecureRandom;
+import java.util.List;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
 
@@ -19,14 +20,15 @@ final class Handshake {
     private static final String MAC = "HmacSHA256";
     private static final SecureRandom RANDOM = new SecureRandom();
 
-    private final byte[] secret;
+    private final List<byte[]> secrets;
     private final boolean dialer;
     private final Hello local;
     private final byte[] hello;
     private byte[] peerHello = new byte[0];
 
-    Handshake(byte[] secret, Hello local, boolean dialer) {
-        this.secret = secret;
+    /** It proves the first secret, and accepts a proof of any. */
+    Handshake(List<byte[]> secrets, Hello local, boolean dialer) {
+        this.secrets = secrets;
         this.dialer = dialer;
         this.local = local;
         byte[] nonce = new byte[NONCE_BYTES];
@@ -58,16 +60,17 @@ final class Handshake {
     }
 
     byte[] proof() {
-        return mac(dialer, hello, peerHello);
+        return mac(secrets.getFirst(), dialer, hello, peerHello);
     }
 
     void verify(byte[] peerProof) {
-        if (!MessageDigest.isEqual(peerProof, mac(!dialer, peerHello, hello))) {
+        if (secrets.stream()
+                .noneMatch(secret -> MessageDigest.isEqual(peerProof, mac(secret, !dialer, peerHello, hello)))) {
             throw new MalformedException("it has a different cluster secret");
         }
     }
 
-    private byte[] mac(boolean byDialer, byte[] proverHello, byte[] verifierHello) {
+    private static byte[] mac(byte[] secret, boolean byDialer, byte[] proverHello, byte[] verifierHello) {
         try {
             Mac mac = Mac.getInstance(MAC);
             mac.init(new SecretKeySpec(secret, MAC));

@@ -16,8 +16,6 @@ final class Peer {
     /** Counted for each queued message, so that tiny ones cannot pile up without bound. */
     private static final int MESSAGE_OVERHEAD_BYTES = 64;
 
-    private static final int WRITE_BYTES = 256 << 10;
-
     final String node;
     final boolean isExpress;
 
@@ -77,25 +75,33 @@ final class Peer {
 
     /** Writes as many messages as the socket has room for, many to a system call. */
     void flush() {
-        while (hasMessages() && connection != null && connection.channel().isWritable()) {
+        while (hasMessages() && connection != null && connection.isWritable()) {
+            if (queue.element().size() > Connection.WRITE_BYTES) {
+                connection.writeInPieces(takeMessage());
+                continue;
+            }
             int bytes = nextWriteBytes();
             ByteBuf out = connection.channel().alloc().ioBuffer(bytes);
             while (out.readableBytes() < bytes) {
-                Frame message = queue.remove();
-                queuedBytes -= message.size() + MESSAGE_OVERHEAD_BYTES;
-                message.writeTo(out);
+                takeMessage().writeTo(out);
             }
             connection.write(out);
         }
     }
 
+    private Frame takeMessage() {
+        Frame message = queue.remove();
+        queuedBytes -= message.size() + MESSAGE_OVERHEAD_BYTES;
+        return message;
+    }
+
     private int nextWriteBytes() {
         int bytes = 0;
         for (Frame message : queue) {
-            bytes += message.size();
-            if (bytes >= WRITE_BYTES) {
+            if (bytes + message.size() > Connection.WRITE_BYTES) {
                 break;
             }
+            bytes += message.size();
         }
         return bytes;
     }

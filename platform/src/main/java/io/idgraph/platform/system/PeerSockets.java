@@ -22,23 +22,42 @@ final class PeerSockets {
 
     private final SystemLoop loop;
     private final int connectMillis;
-    private final @Nullable SslContext listenerTls;
-    private final @Nullable SslContext dialerTls;
+    private final boolean usesTls;
+    /** Read by the loop that accepts for all of a node's. */
+    private volatile Tls tls;
+
+    /** Both are null without TLS. */
+    record Tls(@Nullable SslContext listener, @Nullable SslContext dialer) {}
 
     PeerSockets(SystemLoop loop, ClusterCredentials credentials, boolean tls, PeerTimeouts timeouts)
             throws IOException {
         this.loop = loop;
         this.connectMillis = timeouts.connectTicks() * timeouts.tickMillis();
-        this.listenerTls = tls ? credentials.peerListenerContext() : null;
-        this.dialerTls = tls ? credentials.peerDialerContext() : null;
+        this.usesTls = tls;
+        this.tls = tlsOf(credentials);
     }
 
-    void listen(InetSocketAddress address, Consumer<Channel> onChannel) throws IOException {
+    Tls tlsOf(ClusterCredentials credentials) throws IOException {
+        return usesTls
+                ? new Tls(credentials.peerListenerContext(), credentials.peerDialerContext())
+                : new Tls(null, null);
+    }
+
+    void use(Tls next) {
+        tls = next;
+    }
+
+    /** Prepares an accepted socket for this loop. */
+    Consumer<Channel> accepting(Consumer<Channel> onChannel) {
+        return channel -> onChannel.accept(prepare(channel, tls.listener()));
+    }
+
+    void listen(InetSocketAddress address, Consumer<Channel> onAccepted) throws IOException {
         ChannelFuture bound = new ServerBootstrap()
                 .group(loop.eventLoop())
                 .channel(Transport.BEST.serverChannel())
                 .option(ChannelOption.SO_REUSEADDR, true)
-                .childHandler(initializer(listenerTls, onChannel))
+                .childHandler(initializer(onAccepted))
                 .bind(address)
                 .awaitUninterruptibly();
         if (!bound.isSuccess()) {
@@ -50,11 +69,15 @@ final class PeerSockets {
     }
 
     /** A host name may take seconds to look up, so that is done off the loop. One of the callbacks follows, on it. */
-    void dial(String address, Consumer<Channel> onChannel, Consumer<String> onFailure) {
+    void dial(String node, String address, Consumer<Channel> onChannel, Consumer<String> onFailure) {
+        Consumer<Channel> onOpened = channel -> {
+            SharedPeerPort.askFor(node, channel);
+            onChannel.accept(prepare(channel, tls.dialer()));
+        };
         Thread.startVirtualThread(() -> {
             try {
                 InetSocketAddress resolved = resolve(address);
-                loop.execute(() -> connect(resolved, onChannel, onFailure));
+                loop.execute(() -> connect(resolved, onOpened, onFailure));
             } catch (IOException | IllegalArgumentException failure) {
                 loop.execute(() -> onFailure.accept(String.valueOf(failure.getMessage())));
             }
@@ -66,7 +89,7 @@ final class PeerSockets {
                 .group(loop.eventLoop())
                 .channel(Transport.BEST.clientChannel())
                 .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, connectMillis)
-                .handler(initializer(dialerTls, onChannel))
+                .handler(initializer(onChannel))
                 .register();
         registered.addListener(done -> {
             if (done.isSuccess()) {
@@ -83,23 +106,27 @@ final class PeerSockets {
             throw new IOException(address + " is not host:port");
         }
         InetAddress host = InetAddress.getByName(address.substring(0, colon));
-        if (dialerTls == null && !host.isLoopbackAddress()) {
+        if (!usesTls && !host.isLoopbackAddress()) {
             throw new IOException("a node that listens on loopback only talks to loopback, not to " + address);
         }
         return new InetSocketAddress(host, Integer.parseInt(address.substring(colon + 1)));
     }
 
-    private static ChannelInitializer<Channel> initializer(@Nullable SslContext tls, Consumer<Channel> onChannel) {
+    private static Channel prepare(Channel channel, @Nullable SslContext tls) {
+        channel.config()
+                .setWriteBufferWaterMark(WRITE_BUFFER)
+                .setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(16 << 10, 64 << 10, 256 << 10))
+                .setOption(ChannelOption.TCP_NODELAY, true);
+        if (tls != null) {
+            channel.pipeline().addLast(tls.newHandler(channel.alloc()));
+        }
+        return channel;
+    }
+
+    private static ChannelInitializer<Channel> initializer(Consumer<Channel> onChannel) {
         return new ChannelInitializer<>() {
             @Override
             protected void initChannel(Channel channel) {
-                channel.config()
-                        .setWriteBufferWaterMark(WRITE_BUFFER)
-                        .setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(16 << 10, 64 << 10, 256 << 10))
-                        .setOption(ChannelOption.TCP_NODELAY, true);
-                if (tls != null) {
-                    channel.pipeline().addLast(tls.newHandler(channel.alloc()));
-                }
                 onChannel.accept(channel);
             }
         };

@@ -9,7 +9,9 @@ import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.SingleThreadEventExecutor;
 import java.lang.management.ManagementFactory;
+import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -31,31 +33,50 @@ public final class SystemLoop implements Loop, AutoCloseable {
     private static final int EXIT_TASK_FAILED = 70;
 
     private final EventLoop eventLoop;
+    private final PollPace pace;
     private final Consumer<Throwable> onFailure;
     private final Queue<Runnable> ready = new ConcurrentLinkedQueue<>();
     private final Queue<Runnable> afterTurn = new ArrayDeque<>();
     private final AtomicBoolean turnDue = new AtomicBoolean();
     private final Runnable turn = this::takeTurn;
     private final RandomGenerator random = new SecureRandom();
+    private final StolenTime stolen = new StolenTime(Path.of("/proc/stat"));
     private final long startNanos = System.nanoTime();
     private volatile boolean stopped;
 
     /** A loop that halts the process when a task throws, since the node's state can no longer be trusted. */
     public SystemLoop() {
-        this(SystemLoop::halt);
+        this(Duration.ZERO);
+    }
+
+    /** @param pollInterval how long a steady stream of lookups may be left to gather */
+    public SystemLoop(Duration pollInterval) {
+        this(pollInterval, SystemLoop::halt);
     }
 
     /** @param onFailure told of the first task that throws, after which no task runs */
     public SystemLoop(Consumer<Throwable> onFailure) {
+        this(Duration.ZERO, onFailure);
+    }
+
+    private SystemLoop(Duration pollInterval, Consumer<Throwable> onFailure) {
+        pace = new PollPace(pollInterval.toNanos(), PacedSockets.CLOCK.nanoTime());
         this.onFailure = onFailure;
         this.eventLoop = new MultiThreadIoEventLoopGroup(
-                        1, new DefaultThreadFactory("protocol"), Transport.BEST.ioHandlers())
+                        1,
+                        new DefaultThreadFactory("protocol"),
+                        thread -> new PacedSockets(Transport.BEST.ioHandlers().newHandler(thread), pace::intervalAt))
                 .next();
     }
 
     /** For other sockets that should share this thread. */
     public EventLoop eventLoop() {
         return eventLoop;
+    }
+
+    /** From the loop only. */
+    public void countLookup(boolean wasAnsweredAtOnce) {
+        pace.countLookup(wasAnsweredAtOnce);
     }
 
     @Override
@@ -87,6 +108,11 @@ public final class SystemLoop implements Loop, AutoCloseable {
     public long cpuNanos() {
         long thread = ((SingleThreadEventExecutor) eventLoop).threadProperties().id();
         return ManagementFactory.getThreadMXBean().getThreadCpuTime(thread);
+    }
+
+    @Override
+    public double stolenShare() {
+        return stolen.share();
     }
 
     /** Unpredictable, because hash keys and API keys are drawn from it. */

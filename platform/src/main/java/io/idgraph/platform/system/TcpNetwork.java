@@ -1,6 +1,7 @@
 package io.idgraph.platform.system;
 
 import io.idgraph.platform.InternalErrors;
+import io.idgraph.platform.LoopIds;
 import io.idgraph.platform.Network;
 import io.idgraph.platform.Network.Lane;
 import io.idgraph.platform.Problem;
@@ -31,13 +32,14 @@ public final class TcpNetwork implements Network {
     private static final Logger LOG = LoggerFactory.getLogger(TcpNetwork.class);
     private static final Lane[] LANES = Lane.values();
     private static final int REDIAL_MILLIS = 100;
+    private static final int RETIRE_MILLIS = 5_000;
     private static final int EXPRESS_BYTES_MAX = 16 << 10;
     private static final int WARNING_GAP_MILLIS = 10_000;
 
     private final SystemLoop loop;
     private final String localNode;
     private final Gatekeeper gatekeeper;
-    private final byte[] secret;
+
     private final PeerTimeouts timeouts;
     private final SequencedSet<Connection> unproven = new LinkedHashSet<>();
     private final PeerSockets sockets;
@@ -47,10 +49,11 @@ public final class TcpNetwork implements Network {
     private final Map<Lane, Receiver> receivers = new EnumMap<>(Lane.class);
     private final List<Consumer<String>> unreachableListeners = new ArrayList<>();
     private final Connection.Events events = new ConnectionEvents();
+    private List<byte[]> secrets;
     private long nextWarningMillis;
     private long messagesReceived;
 
-    private TcpNetwork(
+    TcpNetwork(
             SystemLoop loop,
             ClusterMembership membership,
             String advertised,
@@ -61,17 +64,18 @@ public final class TcpNetwork implements Network {
         this.loop = loop;
         this.localNode = membership.node();
         this.gatekeeper = new Gatekeeper(loop, membership, advertised);
-        this.secret = credentials.clusterSecret();
+        this.secrets = credentials.clusterSecrets();
         this.timeouts = timeouts;
         this.sockets = new PeerSockets(loop, credentials, tls, timeouts);
+        loop.execute(() -> loop.every(timeouts.tickMillis(), this::tick));
     }
 
     /**
-     * Starts listening, with mutual TLS unless the address is on loopback. Not to be called from the loop.
+     * One loop's network, with mutual TLS unless the address at which it is to {@link #accept} is on loopback.
      *
      * @param advertised the {@code host:port} at which other nodes reach this one
      */
-    public static TcpNetwork start(
+    public static TcpNetwork open(
             SystemLoop loop,
             ClusterMembership membership,
             InetSocketAddress listen,
@@ -85,22 +89,22 @@ public final class TcpNetwork implements Network {
         if (tls && !credentials.hasCertificate()) {
             throw new IOException("listening beyond loopback needs TLS, but the credentials have no certificate");
         }
-        return start(loop, membership, listen, advertised, credentials, tls, PeerTimeouts.DEFAULT);
+        return new TcpNetwork(loop, membership, advertised, credentials, tls, PeerTimeouts.DEFAULT);
     }
 
-    static TcpNetwork start(
-            SystemLoop loop,
-            ClusterMembership membership,
-            InetSocketAddress listen,
-            String advertised,
-            ClusterCredentials credentials,
-            boolean tls,
-            PeerTimeouts timeouts)
-            throws IOException {
-        TcpNetwork network = new TcpNetwork(loop, membership, advertised, credentials, tls, timeouts);
-        network.sockets.listen(listen, channel -> network.adopt(channel, null));
-        loop.execute(() -> loop.every(timeouts.tickMillis(), network::tick));
-        return network;
+    /** Starts listening for all of a node's loops, given in order. Not to be called from any of them. */
+    public static void accept(InetSocketAddress address, List<TcpNetwork> loops) throws IOException {
+        List<SharedPeerPort.Taker> takers =
+                loops.stream().map(TcpNetwork::taker).toList();
+        TcpNetwork first = loops.getFirst();
+        long silenceMillis = (long) first.timeouts.handshakeTicks() * first.timeouts.tickMillis();
+        first.sockets.listen(
+                address,
+                takers.size() == 1 ? takers.getFirst().take() : new SharedPeerPort(takers, silenceMillis)::accept);
+    }
+
+    private SharedPeerPort.Taker taker() {
+        return new SharedPeerPort.Taker(loop.eventLoop(), sockets.accepting(channel -> adopt(channel, null)));
     }
 
     @Override
@@ -157,6 +161,22 @@ public final class TcpNetwork implements Network {
         return messagesReceived;
     }
 
+    /**
+     * Gives what makes this network use these credentials, from any thread. Every connection is then made again, so that
+     * no peer stays in on credentials that are no longer accepted.
+     */
+    public Runnable prepareToUse(ClusterCredentials credentials) throws IOException {
+        PeerSockets.Tls tls = sockets.tlsOf(credentials);
+        return () -> loop.execute(() -> {
+            sockets.use(tls);
+            secrets = credentials.clusterSecrets();
+            List<Connection> old = List.copyOf(connections);
+            old.forEach(
+                    connection -> InternalErrors.whenDone(connection.handshakeEnded(), (_, _) -> connection.retire()));
+            loop.schedule(RETIRE_MILLIS, () -> old.forEach(Connection::abort));
+        });
+    }
+
     /** Why handshakes have failed lately. */
     public List<Problem> problems() {
         return gatekeeper.problems();
@@ -202,7 +222,7 @@ public final class TcpNetwork implements Network {
     private void dial(Peer peer, String address) {
         if (!peer.dialing) {
             peer.dialing = true;
-            sockets.dial(address, channel -> adopt(channel, peer), reason -> {
+            sockets.dial(peer.node, address, channel -> adopt(channel, peer), reason -> {
                 warn("Cannot reach " + peer.node + ": " + reason);
                 dialEnded(peer);
             });
@@ -211,7 +231,7 @@ public final class TcpNetwork implements Network {
 
     private void adopt(Channel channel, @Nullable Peer dialed) {
         Handshake handshake =
-                new Handshake(secret, gatekeeper.hello(dialed != null && dialed.isExpress), dialed != null);
+                new Handshake(secrets, gatekeeper.hello(dialed != null && dialed.isExpress), dialed != null);
         Connection connection =
                 new Connection(channel, handshake, dialed == null ? null : dialed.node, timeouts, events);
         channel.pipeline().addLast(connection);
@@ -308,7 +328,8 @@ public final class TcpNetwork implements Network {
 
         @Override
         public void received(String node, Frame message) {
-            messagesReceived++;
+            // A node whose loops hear only one another is cut off.
+            messagesReceived += LoopIds.shareNode(node, localNode) ? 0 : 1;
             int lane = message.kind() - Frame.FIRST_LANE;
             if (lane < LANES.length) {
                 loop.runNow(() -> deliver(node, LANES[lane], message.body()));

@@ -37,7 +37,8 @@ class ClusterCredentialsTest {
         ClusterCredentials second = ClusterCredentials.create(directory);
 
         assertThat(second.adminKey()).isEqualTo(first.adminKey()).hasSize(64);
-        assertThat(second.clusterSecret()).isEqualTo(first.clusterSecret());
+        assertThat(second.clusterSecrets().getFirst())
+                .isEqualTo(first.clusterSecrets().getFirst());
     }
 
     @Test

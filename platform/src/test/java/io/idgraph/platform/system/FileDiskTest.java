@@ -73,6 +73,21 @@ class FileDiskTest {
     }
 
     @Test
+    void aWholeFileOfAnySizeHasOnlyZerosAfterItsBytes() throws IOException {
+        byte[] written = new byte[1_200_000];
+        new SplittableRandom(3).nextBytes(written);
+
+        for (int length : new int[] {1_100_001, 524_288, 4_096, 1}) {
+            disk.writeWhole("file-" + length, written, length).join();
+
+            byte[] read = Files.readAllBytes(directory.resolve("file-" + length));
+            assertThat(read.length).isGreaterThanOrEqualTo(length);
+            assertThat(Arrays.mismatch(read, Arrays.copyOf(Arrays.copyOf(written, length), read.length)))
+                    .isEqualTo(-1);
+        }
+    }
+
+    @Test
     void finishesASyncOnTheLoopEvenIfTheFileIsClosedMeanwhile() throws IOException {
         DiskFile file = fileHolding("log", 1);
 

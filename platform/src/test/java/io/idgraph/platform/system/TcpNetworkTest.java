@@ -74,6 +74,22 @@ class TcpNetworkTest {
     }
 
     @Test
+    void carriesLongMessagesBothWaysAtOnce() throws Exception {
+        TestNode a = start("a", PATIENT);
+        TestNode b = connected(a, "b", PATIENT);
+        byte[] message = new byte[4_000_000];
+        new SplittableRandom(1).nextBytes(message);
+
+        for (int round = 0; round < 10; round++) {
+            a.run(() -> a.network.send("b", Lane.REPLICATION, message));
+            b.run(() -> b.network.send("a", Lane.REPLICATION, message));
+
+            assertThat(next(b.inbox).message()).isEqualTo(message);
+            assertThat(next(a.inbox).message()).isEqualTo(message);
+        }
+    }
+
+    @Test
     void answersOnTheConnectionItWasCalledOn() throws Exception {
         TestNode a = start("a", PATIENT);
         TestNode b = connected(a, "b", PATIENT);
@@ -302,7 +318,7 @@ class TcpNetworkTest {
         ClusterCredentials secretsOnly = ClusterCredentials.create(directory.resolve("plain"));
         try (SystemLoop loop = new SystemLoop(failure -> {})) {
             assertThatIOException()
-                    .isThrownBy(() -> TcpNetwork.start(
+                    .isThrownBy(() -> TcpNetwork.open(
                             loop, TestNode.member(directory, "a", 1), new InetSocketAddress(0), "a:1", secretsOnly))
                     .withMessageContaining("needs TLS");
         }

@@ -10,6 +10,7 @@ import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
@@ -35,7 +36,8 @@ final class TestNode implements AutoCloseable {
         this.name = membership.node();
         this.port = port;
         InetSocketAddress listen = new InetSocketAddress(InetAddress.getLoopbackAddress(), port);
-        network = TcpNetwork.start(loop, membership, listen, address(port), credentials, tls, timeouts);
+        network = new TcpNetwork(loop, membership, address(port), credentials, tls, timeouts);
+        TcpNetwork.accept(listen, List.of(network));
         run(() -> {
             for (Lane lane : Lane.values()) {
                 network.listen(lane, (from, message) -> inbox.add(new Received(from, lane, message)));

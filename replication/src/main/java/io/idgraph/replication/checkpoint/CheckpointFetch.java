@@ -5,6 +5,7 @@ import io.idgraph.replication.model.Message.CheckpointChunk;
 import io.idgraph.replication.model.Message.FetchCheckpoint;
 import io.idgraph.replication.node.NodeContext;
 import io.idgraph.wire.ByteReader;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Pulls a checkpoint from another replica, one frame at a time, at the node's pace. */
@@ -87,7 +88,8 @@ final class CheckpointFetch {
     private void begin(CheckpointChunk chunk) {
         CommitPoint position = CommitPoint.read(new ByteReader(chunk.frame()));
         if (position.index() >= minIndex && !position.members().voters().isEmpty()) {
-            writer = new CheckpointWriter(context.platform(), context.store(), group, position, this::cancel);
+            writer =
+                    new CheckpointWriter(context.platform(), context.store(), group, position, List.of(), this::cancel);
             fileId = chunk.fileId();
             offset = chunk.nextOffset();
             askNext();

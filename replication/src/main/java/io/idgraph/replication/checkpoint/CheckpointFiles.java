@@ -45,6 +45,7 @@ public final class CheckpointFiles {
     private static void recoverOne(Disk disk, NodeStore store, GroupStore group) throws IOException {
         try (CheckpointReader reader = CheckpointReader.open(disk, group.id())) {
             group.checkpointed(reader.position(), reader.size());
+            store.attachments().holdOnlyForCheckpoint(group.id(), reader.attachments());
         } catch (CorruptFileException e) {
             LOG.warn("{} is damaged ({}) and will be replaced", name(group.id()), e.getMessage());
             if (group.isSaved() && !group.hasLog()) {

@@ -20,6 +20,7 @@ final class CheckpointJob {
     private final StateMachine.Snapshot snapshot;
     private final CheckpointWriter writer;
     private final int restPerWork;
+    private final Runnable onSuccess;
     private final Runnable onFailure;
     private boolean snapshotOpen = true;
     private boolean over;
@@ -31,13 +32,16 @@ final class CheckpointJob {
             StateMachine machine,
             CommitPoint position,
             boolean isUrgent,
+            Runnable onSuccess,
             Runnable onFailure) {
+        this.onSuccess = onSuccess;
         this.context = context;
         this.store = store;
         restPerWork = isUrgent ? 1 : REST_PER_WORK;
         this.onFailure = onFailure;
         this.snapshot = machine.snapshot();
-        this.writer = new CheckpointWriter(context.platform(), context.store(), store.id(), position, this::failed);
+        this.writer = new CheckpointWriter(
+                context.platform(), context.store(), store.id(), position, snapshot.attachments(), this::failed);
     }
 
     boolean isOver() {
@@ -46,6 +50,10 @@ final class CheckpointJob {
 
     void step() {
         if (over) {
+            return;
+        }
+        if (snapshot.isObsolete()) {
+            failed();
             return;
         }
         long started = context.loop().nanoTime();
@@ -85,6 +93,7 @@ final class CheckpointJob {
         writer.finish(() -> {
             cancel();
             store.checkpointed(writer.position(), writer.size());
+            onSuccess.run();
         });
     }
 

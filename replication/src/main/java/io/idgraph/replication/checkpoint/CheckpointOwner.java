@@ -20,6 +20,9 @@ public interface CheckpointOwner {
     /** The least that any follower still in touch has of this leader's log. */
     long slowestMatchIndex();
 
+    /** Loads the state machine again, which checks all that its checkpoint names. */
+    void reloadState();
+
     /** A fetched checkpoint is now durable. */
     void install(CommitPoint position, long bytes);
 }

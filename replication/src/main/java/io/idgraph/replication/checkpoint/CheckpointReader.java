@@ -1,23 +1,27 @@
 package io.idgraph.replication.checkpoint;
 
 import io.idgraph.platform.Disk;
+import io.idgraph.replication.Attachment;
 import io.idgraph.replication.log.CorruptFileException;
 import io.idgraph.replication.log.FrameFile;
 import io.idgraph.replication.model.CommitPoint;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.MalformedException;
 import java.io.IOException;
+import java.util.List;
 
 /**
- * Reads a checkpoint: a frame with its group and position, then frames of the state machine's chunks, then an empty
+ * Reads a checkpoint: a frame with its group, position and attachments, then frames of the state machine's chunks, then an empty
  * frame. It stays readable after a newer checkpoint has replaced it.
  */
 public final class CheckpointReader implements AutoCloseable {
     private final FrameFile file;
     private final CommitPoint position;
+    private final List<Attachment> attachments;
     private final long firstOffset;
 
-    private CheckpointReader(FrameFile file, CommitPoint position, long firstOffset) {
+    private CheckpointReader(FrameFile file, CommitPoint position, List<Attachment> attachments, long firstOffset) {
+        this.attachments = attachments;
         this.file = file;
         this.position = position;
         this.firstOffset = firstOffset;
@@ -31,7 +35,11 @@ public final class CheckpointReader implements AutoCloseable {
             if (in.i32() != group) {
                 throw new CorruptFileException("it belongs to another group");
             }
-            return new CheckpointReader(file, CommitPoint.read(in), offsetAfter(FrameFile.HEADER_BYTES, frame));
+            CommitPoint position = CommitPoint.read(in);
+            // Versions 1 and 2 have none.
+            List<Attachment> attachments = in.hasMore() ? in.list(Attachment::read) : List.of();
+            return new CheckpointReader(
+                    file, position, attachments, FrameFile.offsetAfter(FrameFile.HEADER_BYTES, frame));
         } catch (IOException e) {
             file.close();
             throw e;
@@ -41,8 +49,8 @@ public final class CheckpointReader implements AutoCloseable {
         }
     }
 
-    public static long offsetAfter(long offset, byte[] frame) {
-        return offset + FrameFile.FRAME_HEADER_BYTES + frame.length;
+    public List<Attachment> attachments() {
+        return attachments;
     }
 
     public CommitPoint position() {

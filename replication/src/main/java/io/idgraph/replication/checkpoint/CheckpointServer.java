@@ -8,8 +8,10 @@ import io.idgraph.replication.model.Message.FetchCheckpoint;
 import io.idgraph.replication.node.NodeContext;
 import io.idgraph.wire.ByteWriter;
 import java.io.IOException;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -18,14 +20,14 @@ final class CheckpointServer {
     private static final Logger LOG = LoggerFactory.getLogger(CheckpointServer.class);
     private static final int IDLE_SILENCES_MAX = 10;
 
-    private record Download(CheckpointReader reader, long usedAtMillis) {}
-
     private final NodeContext context;
     private final GroupStore store;
+    private final CheckpointOwner owner;
     private final Map<String, Download> downloads = new TreeMap<>();
     private long wantedIndex;
 
-    CheckpointServer(NodeContext context, GroupStore store) {
+    CheckpointServer(NodeContext context, GroupStore store, CheckpointOwner owner) {
+        this.owner = owner;
         this.context = context;
         this.store = store;
     }
@@ -52,7 +54,7 @@ final class CheckpointServer {
             }
             Download download = downloads.get(node);
             if (download != null && download.reader().fileId() == fetch.fileId()) {
-                sendFrame(node, download.reader(), fetch.offset());
+                sendPiece(node, download, fetch.offset());
             }
         } catch (IOException e) {
             failed(node, e);
@@ -62,32 +64,39 @@ final class CheckpointServer {
     void heartbeat() {
         long oldest = context.now() - IDLE_SILENCES_MAX * context.settings().silenceMillis();
         downloads.entrySet().stream()
-                .filter(download -> download.getValue().usedAtMillis() < oldest)
+                .filter(download -> download.getValue().usedAtMillis < oldest)
                 .map(Map.Entry::getKey)
                 .toList()
                 .forEach(this::end);
     }
 
-    private void sendFrame(String node, CheckpointReader reader, long offset) {
-        context.store()
-                .io()
-                .run(
-                        () -> reader.readFrame(offset),
-                        frame -> {
-                            if (isServing(node, reader)) {
-                                send(node, reader, offset, CheckpointReader.offsetAfter(offset, frame), frame);
-                            }
-                        },
-                        failure -> {
-                            if (isServing(node, reader)) {
-                                failed(node, failure);
-                            }
-                        });
+    void endAll() {
+        List.copyOf(downloads.keySet()).forEach(this::end);
     }
 
-    private boolean isServing(String node, CheckpointReader reader) {
-        Download download = downloads.get(node);
-        return download != null && download.reader().equals(reader);
+    private void sendPiece(String node, Download download, long offset) {
+        download.read(
+                offset,
+                whileServing(node, download, piece -> send(node, download, offset, piece)),
+                whileServing(node, download, failure -> attachmentFailed(node, failure)),
+                whileServing(node, download, failure -> failed(node, failure)));
+    }
+
+    private <T> Consumer<T> whileServing(String node, Download download, Consumer<T> callback) {
+        return result -> {
+            if (download.equals(downloads.get(node))) {
+                callback.accept(result);
+            }
+        };
+    }
+
+    /** A new checkpoint would name the same file. */
+    private void attachmentFailed(String node, IOException cause) {
+        LOG.warn("Cannot read an attachment of group {}: {}", store.id(), cause.toString());
+        end(node);
+        if (cause instanceof CorruptFileException) {
+            owner.reloadState();
+        }
     }
 
     private void failed(String node, IOException cause) {
@@ -109,23 +118,24 @@ final class CheckpointServer {
         }
         end(node);
         CheckpointReader reader = CheckpointReader.open(context.platform().disk(), store.id());
-        send(
-                node,
-                reader,
-                0,
-                reader.firstOffset(),
-                reader.position().write(new ByteWriter()).toBytes());
+        var download = new Download(context.store(), reader);
+        downloads.put(node, download);
+        byte[] position = reader.position().write(new ByteWriter()).toBytes();
+        send(node, download, 0, new Download.Piece(position, Download.FIRST_OFFSET));
     }
 
-    private void send(String node, CheckpointReader reader, long offset, long nextOffset, byte[] frame) {
-        downloads.put(node, new Download(reader, context.now()));
-        context.send(node, store.id(), new CheckpointChunk(reader.fileId(), offset, nextOffset, frame));
+    private void send(String node, Download download, long offset, Download.Piece piece) {
+        download.usedAtMillis = context.now();
+        context.send(
+                node,
+                store.id(),
+                new CheckpointChunk(download.reader().fileId(), offset, piece.nextOffset(), piece.chunks()));
     }
 
     private void end(String node) {
         Download download = downloads.remove(node);
         if (download != null) {
-            download.reader().close();
+            download.close();
         }
     }
 }

@@ -3,12 +3,14 @@ package io.idgraph.replication.checkpoint;
 import io.idgraph.platform.Disk;
 import io.idgraph.platform.Loop;
 import io.idgraph.platform.Platform;
+import io.idgraph.replication.Attachment;
 import io.idgraph.replication.log.FrameFile;
 import io.idgraph.replication.log.IoSteps;
 import io.idgraph.replication.log.NodeStore;
 import io.idgraph.replication.model.CommitPoint;
 import io.idgraph.wire.ByteWriter;
 import java.io.IOException;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -26,6 +28,7 @@ public final class CheckpointWriter {
     private final NodeStore store;
     private final int group;
     private final CommitPoint position;
+    private final List<Attachment> attachments;
     private final Runnable onFailure;
     private final ByteWriter frame = FrameFile.newFrame();
     private @Nullable FrameFile file;
@@ -33,7 +36,15 @@ public final class CheckpointWriter {
     private long syncedSize;
     private boolean closed;
 
-    public CheckpointWriter(Platform platform, NodeStore store, int group, CommitPoint position, Runnable onFailure) {
+    public CheckpointWriter(
+            Platform platform,
+            NodeStore store,
+            int group,
+            CommitPoint position,
+            List<Attachment> attachments,
+            Runnable onFailure) {
+        this.attachments = attachments;
+        store.attachments().hold(attachments);
         this.loop = platform.loop();
         this.disk = platform.disk();
         this.store = store;
@@ -84,14 +95,20 @@ public final class CheckpointWriter {
 
     /** Ends the file and makes it the group's checkpoint, durably. */
     public void finish(Runnable whenDurable) {
-        Runnable publish = () -> afterwards(whenDurable, IoSteps.start(() -> {
+        Runnable published = () -> {
+            store.attachments().holdOnlyForCheckpoint(group, attachments);
+            whenDurable.run();
+        };
+        Runnable publish = () -> afterwards(published, IoSteps.start(() -> {
+            store.attachments().holdAlsoForCheckpoint(group, attachments);
             disk.rename(CheckpointFiles.draftName(group), CheckpointFiles.name(group));
             return disk.syncDirectory();
         }));
         afterwards(publish, IoSteps.start(() -> {
             FrameFile draft = draft();
             size = draft.writeFrame(size, FrameFile.newFrame());
-            return draft.sync();
+            // The attachments' names must be durable before the checkpoint's is.
+            return attachments.isEmpty() ? draft.sync() : IoSteps.then(draft.sync(), disk::syncDirectory);
         }));
     }
 
@@ -99,6 +116,7 @@ public final class CheckpointWriter {
     public void close() {
         if (!closed) {
             closed = true;
+            store.attachments().release(attachments);
             store.discard(CheckpointFiles.draftName(group));
             if (file != null) {
                 file.close();
@@ -111,7 +129,8 @@ public final class CheckpointWriter {
             file = FrameFile.create(
                     disk, CheckpointFiles.draftName(group), loop.random().nextLong());
             size = file.writeFrame(
-                    FrameFile.HEADER_BYTES, position.write(FrameFile.newFrame().i32(group)));
+                    FrameFile.HEADER_BYTES,
+                    position.write(FrameFile.newFrame().i32(group)).list(attachments, Attachment::writeTo));
         }
         return file;
     }

@@ -8,6 +8,7 @@ import io.idgraph.replication.model.Membership;
 import io.idgraph.replication.model.Message.CheckpointChunk;
 import io.idgraph.replication.model.Message.FetchCheckpoint;
 import io.idgraph.replication.node.NodeContext;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Decides when one replica writes or fetches a checkpoint. It never does both at once: they share a file. */
@@ -30,6 +31,12 @@ public final class Checkpoints {
     private @Nullable CheckpointJob job;
     private @Nullable CheckpointFetch fetch;
     private long weightAtLastJob;
+    private long keptFromSegment;
+
+    /** Each renewal has the next number, and a checkpoint meets those that came before it was begun. */
+    private long renewalsAsked;
+
+    private long renewalsMet;
     private long seenWeight;
     private long grewAtMillis;
     private long retryAtMillis = Long.MIN_VALUE;
@@ -38,11 +45,26 @@ public final class Checkpoints {
         this.context = context;
         this.store = store;
         this.owner = owner;
-        this.server = new CheckpointServer(context, store);
+        this.server = new CheckpointServer(context, store, owner);
     }
 
     public boolean isWriting() {
         return job != null && !job.isOver();
+    }
+
+    /** Asks for a checkpoint that is begun after this call. */
+    public void renew() {
+        renewalsAsked++;
+    }
+
+    /** Whether that is durable, and no older one is being read. */
+    public boolean isRenewed() {
+        return (renewalsMet == renewalsAsked || !store.hasLog()) && server.oldestServedIndex() == Long.MAX_VALUE;
+    }
+
+    /** Asks for a checkpoint if one would do that. */
+    public void letGoOfSegmentsBefore(long number) {
+        keptFromSegment = number;
     }
 
     /** Zero if no checkpoint is due. Otherwise, the higher the sooner. */
@@ -50,7 +72,11 @@ public final class Checkpoints {
         long applied =
                 owner.committedState() == null ? 0 : owner.appliedPosition().index();
         long last = store.checkpointIndex();
-        if (applied <= last || applied < store.log().baseIndex() || isFetching() || context.now() < retryAtMillis) {
+        boolean mustRenew = renewalsMet < renewalsAsked;
+        if (applied < Math.max(1, mustRenew ? last : last + 1)
+                || applied < store.log().baseIndex()
+                || isFetching()
+                || context.now() < retryAtMillis) {
             return 0;
         }
         long needed = Math.max(server.wantedIndex(), store.log().baseIndex());
@@ -62,7 +88,11 @@ public final class Checkpoints {
         // The state may have grown by as much as the group has logged, and a first checkpoint has no other guide.
         long likelyBytes = store.checkpointBytes() + store.log().appendedWeight() - weightAtLastJob;
         long pinnedMax = Math.max(settings.checkpointLogBytes(), PINNED_LOG_FACTOR * likelyBytes);
-        boolean isDue = pinned > Math.min(pinnedMax, context.store().logBytesMax()) || ownLogWeight() > ownLogMax();
+        boolean pinsOldLog = store.log().segmentAfter(last) < keptFromSegment;
+        boolean isDueForScrub = (mustRenew || pinsOldLog) && store.log().segmentAfter(applied) >= keptFromSegment;
+        boolean isDue = isDueForScrub
+                || pinned > Math.min(pinnedMax, context.store().logBytesMax())
+                || ownLogWeight() > ownLogMax();
         return isDue ? pinned / (1 + rank()) + 1 : 0;
     }
 
@@ -105,7 +135,8 @@ public final class Checkpoints {
         long last = store.checkpointIndex();
         boolean isUrgent = last < Math.max(server.wantedIndex(), store.log().baseIndex())
                 || context.store().bytesPinnedBy(store, last) > context.store().logBytesMax();
-        job = new CheckpointJob(context, store, machine, position, isUrgent, () -> {
+        long renewals = renewalsAsked;
+        job = new CheckpointJob(context, store, machine, position, isUrgent, () -> renewalsMet = renewals, () -> {
             weightAtLastJob = earlierWeight;
             retryAtMillis = context.now() + RETRY_SILENCES * context.settings().silenceMillis();
         });
@@ -168,7 +199,9 @@ public final class Checkpoints {
     /** Deletes the checkpoint of a replica that has no log. */
     public void drop() {
         cancelFetching();
+        server.endAll();
         context.store().discard(CheckpointFiles.name(store.id()));
+        context.store().attachments().holdOnlyForCheckpoint(store.id(), List.of());
     }
 
     public void cancelFetching() {

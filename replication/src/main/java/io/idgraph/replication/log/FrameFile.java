@@ -26,7 +26,7 @@ public final class FrameFile {
     private final DiskFile file;
     private final long salt;
 
-    private FrameFile(DiskFile file, long salt) {
+    FrameFile(DiskFile file, long salt) {
         this.file = file;
         this.salt = salt;
     }
@@ -35,8 +35,7 @@ public final class FrameFile {
     public static FrameFile create(Disk disk, String name, long salt) throws IOException {
         disk.delete(name);
         DiskFile file = disk.open(name);
-        ByteWriter header = new ByteWriter().i32(MAGIC).i32(VERSION).i64(salt);
-        header.i32(Checksum.of(header.array(), 0, header.size()));
+        ByteWriter header = header(salt);
         try {
             file.write(0, header.array(), 0, header.size());
         } catch (IOException e) {
@@ -44,6 +43,11 @@ public final class FrameFile {
             throw e;
         }
         return new FrameFile(file, salt);
+    }
+
+    static ByteWriter header(long salt) {
+        ByteWriter header = new ByteWriter().i32(MAGIC).i32(VERSION).i64(salt);
+        return header.i32(Checksum.of(header.array(), 0, header.size()));
     }
 
     public static FrameFile open(Disk disk, String name) throws IOException {
@@ -79,11 +83,19 @@ public final class FrameFile {
         return offset + frame.size();
     }
 
+    public static long offsetAfter(long offset, byte[] frame) {
+        return offset + FRAME_HEADER_BYTES + frame.length;
+    }
+
     /** Fills in the header of a frame that is to be written at this offset. */
     void seal(long offset, ByteWriter frame) {
+        seal(salt, offset, frame);
+    }
+
+    static void seal(long salt, long offset, ByteWriter frame) {
         byte[] bytes = frame.array();
         int length = frame.size() - FRAME_HEADER_BYTES;
-        LittleEndian.putLong(bytes, 0, sealOf(offset, length));
+        LittleEndian.putLong(bytes, 0, sealOf(salt, offset, length));
         LittleEndian.putInt(bytes, 8, length);
         LittleEndian.putInt(bytes, 12, Checksum.of(bytes, FRAME_HEADER_BYTES, length));
     }
@@ -161,10 +173,10 @@ public final class FrameFile {
     }
 
     private boolean isSealed(byte[] bytes, int at, long offset) {
-        return LittleEndian.getLong(bytes, at) == sealOf(offset, LittleEndian.getInt(bytes, at + 8));
+        return LittleEndian.getLong(bytes, at) == sealOf(salt, offset, LittleEndian.getInt(bytes, at + 8));
     }
 
-    private long sealOf(long offset, int length) {
+    private static long sealOf(long salt, long offset, int length) {
         return salt + offset + length * 0x9E3779B97F4A7C15L;
     }
 

@@ -24,6 +24,7 @@ public final class GroupLog {
     private long baseIndex;
     private int baseTerm;
     private long appendedWeight;
+    private boolean hasClearedEntries;
 
     public long baseIndex() {
         return baseIndex;
@@ -63,6 +64,11 @@ public final class GroupLog {
     /** Grows with every entry added, by its size and a fixed weight. */
     public long appendedWeight() {
         return appendedWeight;
+    }
+
+    /** Whether it has given up entries, read from the disk or added since, that no checkpoint of its own replaced. */
+    public boolean hasClearedEntries() {
+        return hasClearedEntries;
     }
 
     public boolean holds(EntryId id) {
@@ -147,6 +153,7 @@ public final class GroupLog {
     }
 
     void clear(EntryId base) {
+        hasClearedEntries |= !entries.isEmpty();
         entries.clear();
         memberChanges.clear();
         baseIndex = base.index();
@@ -154,7 +161,7 @@ public final class GroupLog {
     }
 
     /** The segment that holds the entry after this index, or {@code Long.MAX_VALUE} if none does yet. */
-    long segmentAfter(long index) {
+    public long segmentAfter(long index) {
         long next = Math.max(index, baseIndex) + 1;
         Segment segment = next > lastIndex() ? null : get(next).segment;
         return segment == null ? Long.MAX_VALUE : segment.number;

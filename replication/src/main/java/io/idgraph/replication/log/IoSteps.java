@@ -9,11 +9,11 @@ import org.jspecify.annotations.Nullable;
 public final class IoSteps {
     private IoSteps() {}
 
-    public interface Step {
-        CompletableFuture<Void> run() throws IOException;
+    public interface Step<T> {
+        CompletableFuture<T> run() throws IOException;
     }
 
-    public static CompletableFuture<Void> start(Step step) {
+    public static <T> CompletableFuture<T> start(Step<T> step) {
         try {
             return step.run();
         } catch (IOException e) {
@@ -21,7 +21,7 @@ public final class IoSteps {
         }
     }
 
-    static CompletableFuture<Void> then(CompletableFuture<Void> first, Step next) {
+    public static CompletableFuture<Void> then(CompletableFuture<Void> first, Step<Void> next) {
         return first.thenCompose(done -> start(next));
     }
 

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import org.slf4j.Logger;
@@ -39,6 +40,7 @@ public final class NodeStore {
     private final Disk disk;
     private final ReplicationSettings settings;
     private final SharedLog log;
+    private final Attachments attachments;
     private final DiskRecord record;
     private final Map<Integer, GroupStore> groups = new TreeMap<>();
 
@@ -52,6 +54,7 @@ public final class NodeStore {
         this.disk = platform.disk();
         this.settings = settings;
         this.log = new SharedLog(platform, settings, this::writeAllStates);
+        this.attachments = new Attachments(io(), this);
         // Stands unless recovery finds a record.
         this.record = new DiskRecord(loop.random().nextLong(Member.FOUNDER + 1, Long.MAX_VALUE));
     }
@@ -97,6 +100,10 @@ public final class NodeStore {
 
     public BackgroundIo io() {
         return new BackgroundIo(loop, disk);
+    }
+
+    public Attachments attachments() {
+        return attachments;
     }
 
     public SharedLog log() {
@@ -153,6 +160,9 @@ public final class NodeStore {
     /** Deletes the segments that hold no entry after the index that each group names. */
     public void tidy(ToLongFunction<GroupStore> keepAfter) {
         measureFreeSpace();
+        if (hasDamagedFiles && !log.isFailing() && hasMadeGoodAllDamage()) {
+            deleteDamagedFiles();
+        }
         List<Segment> segments = log.segments();
         if (segments.size() < 2 || log.isFailing()) {
             return;
@@ -164,9 +174,20 @@ public final class NodeStore {
         if (first > Math.max(record.firstSegment, segments.getFirst().number)) {
             deleteSegmentsBefore(first);
         }
-        if (hasDamagedFiles && hasMadeGoodAllDamage()) {
-            deleteDamagedFiles();
-        }
+    }
+
+    /** Calls back with the number of a segment, about to begin, that has none of the records so far. */
+    public void startSegment(LongConsumer then) {
+        log.afterSync(() -> {
+            long number = log.endSegment();
+            record.write(log.record());
+            then.accept(number);
+        });
+    }
+
+    /** Those that were set aside count too. */
+    public boolean hasSegmentsBefore(long number) {
+        return hasDamagedFiles || log.segments().getFirst().number < number;
     }
 
     /** Deletes a file that nothing depends on. If that fails, the next start deletes it. */
@@ -179,6 +200,7 @@ public final class NodeStore {
     }
 
     private void replay(LogRecovery recovery, OtherFiles others, Runnable whenDone) {
+        List<String> names;
         try {
             if (recovery.step()) {
                 loop.execute(() -> replay(recovery, others, whenDone));
@@ -189,7 +211,8 @@ public final class NodeStore {
                     ? recovery.firstFreeNumber()
                     : recovery.chain().getFirst().number;
             groups.values().forEach(GroupStore::recovered);
-            hasDamagedFiles = disk.list().stream().anyMatch(name -> name.startsWith(DAMAGED_PREFIX));
+            names = disk.list();
+            hasDamagedFiles = names.stream().anyMatch(name -> name.startsWith(DAMAGED_PREFIX));
             others.recover(!recovery.trust().isForgetful());
         } catch (IOException e) {
             throw unreadable(e);
@@ -199,6 +222,7 @@ public final class NodeStore {
         groups.values().forEach(group -> group.distrust(trustAtStart));
         record.write(log.record());
         log.afterSync(() -> recovery.strays().forEach(name -> setAside(name, recovery.trust() == Trust.LOST)));
+        log.afterSync(() -> attachments.discardUnheld(names));
         measureFreeSpace();
         log.afterSync(whenDone);
     }

@@ -53,6 +53,7 @@ public final class SharedLog {
     private @Nullable Appender appender;
     private long nextNumber;
     private boolean hasOwnSegment;
+    private boolean wantsNewSegment;
     private boolean failing;
     private boolean crowded;
     private long flushedAtMillis;
@@ -115,6 +116,12 @@ public final class SharedLog {
         gathering.entries.add(entry);
     }
 
+    /** The next frame begins a new segment. Returns the least number of one that is not synced yet. */
+    long endSegment() {
+        wantsNewSegment = true;
+        return nextNumber;
+    }
+
     void evict(StoredEntry entry) {
         cache.evict(entry);
     }
@@ -146,7 +153,9 @@ public final class SharedLog {
             gathering.frame = spareFrame;
             spareFrame = null;
         }
-        boolean startsSegment = !hasOwnSegment || segments.getLast().length >= settings.segmentBytes();
+        boolean startsSegment =
+                wantsNewSegment || !hasOwnSegment || segments.getLast().length >= settings.segmentBytes();
+        wantsNewSegment = false;
         if (startsSegment) {
             writeAllStates.accept(batch.frame);
         }

@@ -7,10 +7,11 @@ import io.idgraph.wire.ByteWriter;
  * How well a node could do a leader's work just now.
  *
  * @param isAvailable it is neither loading its state nor about to stop
+ * @param isOnProbation it has kept losing groups for being slow, so it is offered none for a while
  * @param syncMillis how long its log has lately taken to sync
  */
-public record Fitness(boolean canWrite, boolean isAvailable, long syncMillis) {
-    public static final Fitness UNKNOWN = new Fitness(true, false, 0);
+public record Fitness(boolean canWrite, boolean isAvailable, boolean isOnProbation, long syncMillis) {
+    public static final Fitness UNKNOWN = new Fitness(true, false, false, 0);
 
     private static final int SLOW_FACTOR = 3;
     private static final int NOISE_MILLIS = 5;
@@ -24,10 +25,10 @@ public record Fitness(boolean canWrite, boolean isAvailable, long syncMillis) {
     }
 
     public ByteWriter write(ByteWriter out) {
-        return out.bool(canWrite).bool(isAvailable).varint(syncMillis);
+        return out.bool(canWrite).bool(isAvailable).bool(isOnProbation).varint(syncMillis);
     }
 
     public static Fitness read(ByteReader in) {
-        return new Fitness(in.bool(), in.bool(), in.smallVarint());
+        return new Fitness(in.bool(), in.bool(), in.bool(), in.smallVarint());
     }
 }

@@ -9,21 +9,33 @@ import io.idgraph.replication.log.NodeStore;
 import io.idgraph.replication.model.Envelope;
 import io.idgraph.replication.model.Fitness;
 import io.idgraph.replication.model.Message;
+import java.util.OptionalLong;
+import java.util.function.Supplier;
 
-/** What the replicas of one node share. */
+/**
+ * What the replicas of one node share.
+ *
+ * @param clusterMillis the time by the clocks of several nodes, once some have been read
+ */
 public record NodeContext(
         Platform platform,
         ReplicationSettings settings,
         NodeStore store,
         StateMachineFactory machines,
+        Supplier<OptionalLong> clusterMillis,
         RateLimiter fetchRate,
         Availability availability) {
-    public NodeContext(Platform platform, ReplicationSettings settings, StateMachineFactory machines) {
+    public NodeContext(
+            Platform platform,
+            ReplicationSettings settings,
+            StateMachineFactory machines,
+            Supplier<OptionalLong> clusterMillis) {
         this(
                 platform,
                 settings,
                 new NodeStore(platform, settings),
                 machines,
+                clusterMillis,
                 new RateLimiter(settings.catchUpBytesPerSecond()),
                 new Availability());
     }
@@ -32,6 +44,7 @@ public record NodeContext(
         return new Fitness(
                 store.canWrite(),
                 !availability.isLoading() && !availability.isRetiring(),
+                availability.isOnProbation(now()),
                 store.log().syncMillis());
     }
 

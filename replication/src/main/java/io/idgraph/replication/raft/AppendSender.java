@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Among three voters a commit needs only one follower, so only the <em>partner</em> gets entries at once. The
  * <em>spare</em> gets them in batches, on a beat, which saves most of its messages and syncs, and becomes the partner as soon as it
- * is the first to acknowledge one. News of a commit rides on the next append, or goes with the next beat.
+ * is the first to acknowledge one. It skips beats while the partner keeps up with a steady flow. News of a commit rides on the next append, or goes with the next beat.
  *
  * <p>Bytes sent are what limit a busy leader, so the partner passes large batches on. If that brings no answer, the
  * leader sends them itself for a while.
@@ -31,6 +31,14 @@ final class AppendSender {
     static final int HURRY_MILLIS = 100;
 
     static final int FORWARD_TIMEOUT_MILLIS = 250;
+
+    /** While small entries keep coming and the partner keeps up, the spare gets a batch only this often. */
+    static final int STEADY_BATCH_MILLIS = 200;
+
+    private static final int STEADY_GAP_MILLIS_MAX = 125;
+
+    /** A short burst would gain little, and so reaches the third disk as soon as any lone write. */
+    private static final int STEADY_AFTER_MILLIS = 1_000;
 
     private static final int APPEND_BYTES = 1 << 20;
 
@@ -45,6 +53,7 @@ final class AppendSender {
         long flow;
         long toldCommitIndex;
         long sentIndex;
+        long sentAtMillis = Long.MIN_VALUE;
         long directUntilMillis = Long.MIN_VALUE;
         Loop.@Nullable Timer directTimer;
         boolean wasSentAll;
@@ -64,6 +73,9 @@ final class AppendSender {
     private final Map<String, Follower> followers = new TreeMap<>();
     private @Nullable String partner;
     private long partnerIndex;
+    private long lastIndexAtBeat;
+    private long grewAtMillis;
+    private long steadyFromMillis;
     private boolean beatScheduled;
     private boolean stopped;
 
@@ -74,6 +86,7 @@ final class AppendSender {
         this.store = store;
         this.owner = owner;
         this.forwardBytes = forwardBytes;
+        steadyFromMillis = loop.millis() + STEADY_AFTER_MILLIS;
     }
 
     boolean isCurrent() {
@@ -189,11 +202,35 @@ final class AppendSender {
 
     private void sendOnBeat() {
         beatScheduled = false;
+        boolean isSteady = judgeFlow();
         for (Follower follower : followers.values()) {
-            if (isOwed(follower)) {
+            if (isSteady && follower.due && mayWait(follower) && hasSmallRecentBatch(follower)) {
+                scheduleBeat();
+            } else if (isOwed(follower)) {
                 send(follower);
             }
         }
+    }
+
+    /** Whether entries have been coming for a while without a gap, and all but the newest are committed. */
+    private boolean judgeFlow() {
+        long now = loop.millis();
+        if (now - grewAtMillis >= STEADY_GAP_MILLIS_MAX) {
+            steadyFromMillis = now + STEADY_AFTER_MILLIS;
+        }
+        boolean partnerKeepsUp = store.commitIndex() >= lastIndexAtBeat;
+        if (store.log().lastIndex() > lastIndexAtBeat) {
+            lastIndexAtBeat = store.log().lastIndex();
+            grewAtMillis = now;
+        }
+        return partnerKeepsUp && now >= steadyFromMillis;
+    }
+
+    private boolean hasSmallRecentBatch(Follower spare) {
+        GroupLog log = store.log();
+        return loop.millis() < spare.sentAtMillis + STEADY_BATCH_MILLIS
+                && spare.sentIndex >= log.oldestKnownIndex()
+                && log.endOfRun(spare.sentIndex, log.lastIndex(), (int) forwardBytes) == log.lastIndex();
     }
 
     private void send(Follower follower) {
@@ -262,6 +299,7 @@ final class AppendSender {
         follower.toldCommitIndex = flow == 0 ? store.commitIndex() : Math.min(store.commitIndex(), last);
         follower.wasSentAll = last == store.log().lastIndex();
         follower.sentIndex = last;
+        follower.sentAtMillis = loop.millis();
     }
 
     /** Not for a follower that is far behind, since the partner would have to read its disk. */

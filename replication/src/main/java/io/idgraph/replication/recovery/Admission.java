@@ -261,6 +261,7 @@ public final class Admission {
         owner.stopRaft();
         owner.applied().discard();
         store.dismiss(removal);
+        owner.scrubLog();
         leave();
     }
 

@@ -18,6 +18,9 @@ public interface RecoveryOwner {
 
     void stopRaft();
 
+    /** Soon gets the entries of a replica that has left out of the node's log, where no purge would look for them. */
+    void scrubLog();
+
     /** Hands over the entries after one index and up to another: at once, later, or never if they are damaged. */
     void readRun(long previous, long last, Consumer<List<Entry>> then);
 }

@@ -6,7 +6,6 @@ import io.idgraph.replication.checkpoint.Checkpoints;
 import io.idgraph.replication.log.GroupStore;
 import io.idgraph.replication.model.CommitPoint;
 import io.idgraph.replication.model.EntryId;
-import io.idgraph.replication.node.NodeContext;
 
 /**
  * Starts a group's history afresh from this replica's log, when later entries may be lost. It applies the whole log,
@@ -25,12 +24,11 @@ final class Reopening {
     private final int seconds;
     private final CommitPoint position;
 
-    Reopening(
-            NodeContext context, GroupStore store, AppliedState applier, Checkpoints checkpoints, Survivors survivors) {
+    Reopening(GroupStore store, AppliedState applier, Checkpoints checkpoints, Survivors survivors, long nowMillis) {
         this.store = store;
         this.applier = applier;
         this.checkpoints = checkpoints;
-        seconds = Counters.secondsSince2025(context.loop().wallMillis());
+        seconds = Counters.secondsSince2025(nowMillis);
         int term = Math.toIntExact(Counters.leap(survivors.present().highestTerm(), seconds, TERM_LEAP));
         long index = Counters.leap(store.log().lastIndex(), seconds * INDEXES_PER_SECOND, INDEX_LEAP);
         position = new CommitPoint(new EntryId(term, index), survivors.reopenedMembers());

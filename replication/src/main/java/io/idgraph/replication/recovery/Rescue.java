@@ -76,7 +76,12 @@ public final class Rescue {
         return cause == null ? null : survivors.stall(store.id(), context.self(), cause);
     }
 
+    /** Counters leap by the time. A clock that is behind would repeat an earlier leap's, and one ahead spoil all later. */
     private void reopen(Survivors survivors) {
+        context.clusterMillis().get().ifPresent(now -> reopen(survivors, now));
+    }
+
+    private void reopen(Survivors survivors, long nowMillis) {
         accepted = survivors.stall(store.id(), context.self(), Stall.Cause.REOPENING);
         LOG.warn(
                 "Group {} reopens from this node's log, which ends at index {}. Any later writes are lost",
@@ -84,7 +89,7 @@ public final class Rescue {
                 store.log().lastIndex());
         owner.stopRaft();
         admission.reset();
-        reopening = new Reopening(context, store, owner.applied(), owner.checkpoints(), survivors);
+        reopening = new Reopening(store, owner.applied(), owner.checkpoints(), survivors, nowMillis);
         reopening.carryOn();
     }
 

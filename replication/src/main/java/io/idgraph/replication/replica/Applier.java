@@ -155,13 +155,13 @@ final class Applier implements AppliedState {
             return;
         }
         StateMachine loaded = machine();
-        if (loaded == null) {
+        if ((machine != null && machine.waitsForDisk()) || (loaded != null && isFarBehind() && loaded.hasBacklog())) {
+            stepScheduled = true;
+            context.loop().schedule(1, this::step);
+        } else if (loaded == null) {
             if (loadSome()) {
                 wake();
             }
-        } else if (isFarBehind() && loaded.hasBacklog()) {
-            stepScheduled = true;
-            context.loop().schedule(1, this::step);
         } else {
             applySome(loaded);
             wake();
@@ -190,7 +190,7 @@ final class Applier implements AppliedState {
     private void beginLoading() throws IOException {
         CommitPoint start = CommitPoint.NONE;
         if (store.checkpointIndex() > 0) {
-            loading = new CheckpointLoad(context.store().io(), store.id(), this::wake);
+            loading = new CheckpointLoad(context.store(), store.id(), this::wake);
             start = loading.position();
         }
         index = start.index();

@@ -113,7 +113,8 @@ final class Leadership {
     void handOver(String voter) {
         boolean isStepBack = isOtherVoter(voter)
                 && context.fitness().mayLead()
-                && rounds.follower(voter).fitness.isMuchSlowerThan(context.fitness());
+                && (rounds.follower(voter).fitness.isOnProbation()
+                        || rounds.follower(voter).fitness.isMuchSlowerThan(context.fitness()));
         if (!isStepBack) {
             beginHandover(voter);
         }
@@ -126,7 +127,12 @@ final class Leadership {
             successors()
                     .filter(voter -> !mayLead || isMuchFaster(voter))
                     .max(Comparator.comparingLong(raft::matchIndex))
-                    .ifPresent(this::beginHandover);
+                    .ifPresent(voter -> {
+                        if (mayLead && successor == null) {
+                            context.availability().wasTooSlow(context.now());
+                        }
+                        beginHandover(voter);
+                    });
         }
     }
 
@@ -153,6 +159,10 @@ final class Leadership {
         } else if (ack.term() == term && store.members().contains(node)) {
             raft.heardFromFollower(node, ack.commitIndex());
             rounds.acknowledged(node, ack);
+            if (node.equals(successor) && !ack.fitness().mayLead()) {
+                successor = null;
+                wake();
+            }
             if (context.availability().isRetiring()) {
                 handOverIfUnfit();
             }
@@ -200,7 +210,9 @@ final class Leadership {
                 successor = null;
             }
             reconcile();
-            slowHeartbeats = successors().anyMatch(this::isMuchFaster) ? slowHeartbeats + 1 : 0;
+            slowHeartbeats = successors().anyMatch(this::isMuchFaster)
+                    ? Math.min(SLOW_HEARTBEATS_MAX, slowHeartbeats + 1)
+                    : Math.max(0, slowHeartbeats - 2);
             handOverIfUnfit();
             wake();
         }
@@ -210,6 +222,12 @@ final class Leadership {
 
     private void beginHandover(String voter) {
         if (successor == null && !isChanging() && canSucceed(voter)) {
+            LOG.info(
+                    "Handing group {} to {}. Syncs take {} ms here and {} there",
+                    store.id(),
+                    voter,
+                    context.fitness().syncMillis(),
+                    rounds.follower(voter).fitness.syncMillis());
             successor = voter;
             successorDeadline = context.now() + context.settings().silenceMillis();
             raft.hurry(voter);

@@ -40,6 +40,7 @@ final class Replica implements RaftOwner, CheckpointOwner, RecoveryOwner {
     private final Checkpoints checkpoints;
     private final Freshness freshness;
     private final Rescue rescue;
+    private final Scrubs scrubs;
     private final Group group;
     private final boolean ledLast;
 
@@ -51,7 +52,10 @@ final class Replica implements RaftOwner, CheckpointOwner, RecoveryOwner {
 
     private boolean leaderIsDraining;
 
-    Replica(NodeContext context, GroupStore store) {
+    /** Then its old entries may hold what has been purged since, and a fetch would pass over the order. */
+    private boolean mayHaveGoneBack;
+
+    Replica(NodeContext context, GroupStore store, Scrubs scrubs) {
         this.context = context;
         this.store = store;
         this.freshness = new Freshness(context.loop());
@@ -59,8 +63,13 @@ final class Replica implements RaftOwner, CheckpointOwner, RecoveryOwner {
         this.admission = new Admission(context, store, this);
         this.checkpoints = new Checkpoints(context, store, this);
         this.rescue = new Rescue(context, store, this, admission);
+        this.scrubs = scrubs;
         this.ledLast = context.self().equals(store.votedFor());
-        this.group = new ReplicaGroup(this, store, freshness);
+        this.group = new ReplicaGroup(this, store, freshness, scrubs);
+        mayHaveGoneBack = store.hasLog() && store.trust() != Trust.PROVEN;
+        if (store.log().hasClearedEntries() || (store.hasLog() && store.trust().isForgetful())) {
+            scrubs.add(checkpoints);
+        }
     }
 
     Group group() {
@@ -151,6 +160,8 @@ final class Replica implements RaftOwner, CheckpointOwner, RecoveryOwner {
             return;
         }
         switch (message) {
+            // The leader may have chosen it by what this node's last life said.
+            case Message.TakeOver _ when context.availability().isLoading() -> {}
             case Message.Raft m -> {
                 if (raft != null) {
                     raft.receive(from, m);
@@ -270,8 +281,18 @@ final class Replica implements RaftOwner, CheckpointOwner, RecoveryOwner {
     }
 
     @Override
+    public void reloadState() {
+        applier.reloadSoon();
+    }
+
+    @Override
     public long slowestMatchIndex() {
         return leadership == null ? Long.MAX_VALUE : leadership.slowestMatchIndex();
+    }
+
+    @Override
+    public void scrubLog() {
+        scrubs.add(checkpoints);
     }
 
     @Override
@@ -298,6 +319,10 @@ final class Replica implements RaftOwner, CheckpointOwner, RecoveryOwner {
         LOG.info("Fetched a checkpoint of group {} at index {}", store.id(), position.index());
         stopRaft();
         store.checkpointed(position, bytes);
+        if (mayHaveGoneBack) {
+            mayHaveGoneBack = false;
+            scrubLog();
+        }
         if (applier.appliedIndex() < position.index()) {
             applier.discard();
         }

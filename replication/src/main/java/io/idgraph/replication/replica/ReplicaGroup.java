@@ -15,8 +15,10 @@ final class ReplicaGroup implements Group {
     private final Replica replica;
     private final GroupStore store;
     private final Freshness freshness;
+    private final Scrubs scrubs;
 
-    ReplicaGroup(Replica replica, GroupStore store, Freshness freshness) {
+    ReplicaGroup(Replica replica, GroupStore store, Freshness freshness, Scrubs scrubs) {
+        this.scrubs = scrubs;
         this.replica = replica;
         this.store = store;
         this.freshness = freshness;
@@ -105,8 +107,13 @@ final class ReplicaGroup implements Group {
     }
 
     @Override
+    public CompletableFuture<Void> scrub() {
+        return scrubs.request(replica.checkpoints());
+    }
+
+    @Override
     public void reloadState() {
-        replica.applied().reloadSoon();
+        replica.reloadState();
     }
 
     @Override

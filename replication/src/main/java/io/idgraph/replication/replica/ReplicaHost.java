@@ -11,17 +11,22 @@ import io.idgraph.replication.ReplicationSettings;
 import io.idgraph.replication.Stall;
 import io.idgraph.replication.checkpoint.CheckpointFiles;
 import io.idgraph.replication.checkpoint.Checkpoints;
+import io.idgraph.replication.log.Attachments;
 import io.idgraph.replication.log.NodeStore;
 import io.idgraph.replication.model.Envelope;
 import io.idgraph.replication.model.Membership;
 import io.idgraph.replication.model.Message;
 import io.idgraph.replication.node.NodeContext;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -30,12 +35,27 @@ public final class ReplicaHost implements Replicas {
 
     private final NodeContext context;
     private final NodeStore store;
+    private final Scrubs scrubs;
     private final Map<Integer, Replica> replicas = new TreeMap<>();
+    /** The groups of which this node has been told that it is a founder, with this disk or an earlier one. */
+    private final Set<Integer> announced = new HashSet<>();
+
     private @Nullable Member self;
 
+    /** Goes by this machine's own clock. */
     public ReplicaHost(Platform platform, ReplicationSettings settings, StateMachineFactory machines) {
-        this.context = new NodeContext(platform, settings, machines);
+        this(platform, settings, machines, () -> OptionalLong.of(platform.loop().wallMillis()));
+    }
+
+    /** @param clusterMillis the time by the clocks of several nodes, once some have been read */
+    public ReplicaHost(
+            Platform platform,
+            ReplicationSettings settings,
+            StateMachineFactory machines,
+            Supplier<OptionalLong> clusterMillis) {
+        this.context = new NodeContext(platform, settings, machines, clusterMillis);
         this.store = context.store();
+        this.scrubs = new Scrubs(context);
     }
 
     /** Gives an empty disk the founder's incarnation. Fails on a disk that has been used. */
@@ -46,6 +66,10 @@ public final class ReplicaHost implements Replicas {
     /** Declares that a stopped node's disk was put back from a snapshot, which nothing on it can show. */
     public static CompletableFuture<Void> markRestored(Disk disk) {
         return NodeStore.markRestored(disk);
+    }
+
+    public Attachments attachments() {
+        return store.attachments();
     }
 
     /** Begins reading the disk, and returns at once. */
@@ -87,7 +111,11 @@ public final class ReplicaHost implements Replicas {
         if (nodes.isEmpty() || nodes.size() > 3 || nodes.size() != founders.size()) {
             throw new IllegalArgumentException("a group needs one to three different founders, not " + founders);
         }
-        if (self != null && founders.contains(self) && !store.group(id).isSaved()) {
+        if (self == null) {
+            return;
+        }
+        announced.add(id);
+        if (founders.contains(self) && !store.group(id).isSaved()) {
             replica(id).found(new Membership(nodes, List.of()));
         }
     }
@@ -138,11 +166,22 @@ public final class ReplicaHost implements Replicas {
 
     private void receive(String from, Envelope envelope) {
         Message message = envelope.message();
+        if (message instanceof Message.Call call && isEarly(envelope.group(), call)) {
+            return;
+        }
         boolean invites = message instanceof Message.Probe || message instanceof Message.Call;
         Replica replica = invites ? replica(envelope.group()) : replicas.get(envelope.group());
         if (replica != null) {
             replica.receive(from, message);
         }
+    }
+
+    /**
+     * A founder that has yet to hear of its group would answer as an empty disk. The group would open without it, and
+     * one real loss would then look like two.
+     */
+    private boolean isEarly(int group, Message.Call call) {
+        return call.caller().term() == 0 && !announced.contains(group) && !replicas.containsKey(group);
     }
 
     private void heartbeat() {
@@ -151,6 +190,7 @@ public final class ReplicaHost implements Replicas {
         }
         all().forEach(Replica::heartbeat);
         store.tidy(group -> replica(group.id()).checkpoints().keepAfterIndex());
+        scrubs.heartbeat(replicas.values().stream().map(Replica::checkpoints).toList());
         startMostUrgentCheckpoint();
     }
 
@@ -175,7 +215,7 @@ public final class ReplicaHost implements Replicas {
     }
 
     private Replica replica(int id) {
-        return replicas.computeIfAbsent(id, key -> new Replica(context, store.group(id)));
+        return replicas.computeIfAbsent(id, key -> new Replica(context, store.group(id), scrubs));
     }
 
     /** A copy, since a state machine may found a group from any callback. */

@@ -39,13 +39,13 @@ public final class Api implements Application {
             Administration administration,
 
             NodeHealth health,
-            String adminKey,
+            AdminKeys adminKeys,
             boolean openMetrics) {}
 
     public Api(Backend backend, Metrics metrics) {
         this.metrics = metrics;
         health = backend.health();
-        authenticator = new Authenticator(backend.adminKey(), backend.administration());
+        authenticator = new Authenticator(backend.adminKeys(), backend.administration());
         Tenants tenants = new Tenants(backend.service(), backend.administration());
         var intake = new EventIntake(backend.service(), metrics, health);
         routes = Stream.of(
@@ -53,9 +53,11 @@ public final class Api implements Application {
                         new MixedEventCalls(tenants, intake).routes(),
                         new LookupCalls(tenants).routes(),
                         new ProfileCalls(tenants).routes(),
+                        new RejoinCalls(tenants, intake).routes(),
                         new FeedCalls(tenants, readShares).routes(),
                         new RouteCalls(backend.service(), backend.administration()).routes(),
                         new TenantCalls(tenants).routes(),
+                        new BackupCalls(tenants).routes(),
                         new KeyCalls(backend.administration(), authenticator).routes(),
                         new OperatorCalls(backend, metrics).routes(),
                         StaticFiles.routes())
@@ -108,7 +110,7 @@ public final class Api implements Application {
      */
     private void rehearse() {
         JsonBody.rehearse();
-        new Metrics().answered("", failure(HttpError.unavailable("")).status().code(), 0);
+        Metrics.alone().answered("", failure(HttpError.unavailable("")).status().code(), 0);
     }
 
     private Admission admit(Router.Match match, Request request, Caller caller) {
@@ -122,7 +124,7 @@ public final class Api implements Application {
     }
 
     /** A regular expression would cost as much as routing does. */
-    private static boolean isTenantName(String name) {
+    static boolean isTenantName(String name) {
         boolean valid = !name.isEmpty() && name.length() <= TENANT_NAME_LENGTH_MAX;
         for (int i = 0; valid && i < name.length(); i++) {
             char c = name.charAt(i);
@@ -136,6 +138,9 @@ public final class Api implements Application {
         if (health.isCutOff() && (route.kind().isQuick() || route.path().startsWith(Route.TENANT))) {
             throw HttpError.unavailable(NodeHealth.CUT_OFF);
         }
+        if (route.kind() == Route.Kind.EVENTS && health.isStarting()) {
+            throw HttpError.unavailable("this node is starting; try another");
+        }
         route.gate().check(call);
         boolean hasKey = call.caller() != null;
         String account = call.account();
@@ -146,7 +151,18 @@ public final class Api implements Application {
                 hasKey,
                 hasKey ? route.kind().work : Work.OTHER,
                 maxBodyBytes,
-                () -> serve(route, call));
+                () -> hasKey && call.request().wasBodyLate() ? serveIfKeyStands(route, call) : serve(route, call));
+    }
+
+    /** A sender can hold back a body for minutes, until its key is revoked or its tenant's name is somebody else's. */
+    private CompletableFuture<Response> serveIfKeyStands(Route route, Call call) {
+        Request request = call.request();
+        if (authenticator.recognise(request) != null) {
+            return serve(route, call);
+        }
+        String key = Authenticator.headerKey(request, route.access() == Access.SEGMENT);
+        return request.within(call.timeoutMillis(), authenticator.identify(key, request))
+                .thenCompose(_ -> serve(route, call));
     }
 
     private CompletableFuture<Response> serve(Route route, Call call) {

@@ -29,12 +29,12 @@ final class Authenticator {
     private record LastKey(
             @Nullable String header, KeyHash hash, @Nullable KeyEntry entry, Caller caller) {}
 
-    private final KeyHash adminKey;
+    private final AdminKeys adminKeys;
     private final Administration administration;
     private final SecureRandom random = new SecureRandom();
 
-    Authenticator(String adminKey, Administration administration) {
-        this.adminKey = KeyHash.of(adminKey);
+    Authenticator(AdminKeys adminKeys, Administration administration) {
+        this.adminKeys = adminKeys;
         this.administration = administration;
     }
 
@@ -75,7 +75,9 @@ final class Authenticator {
         boolean stands = last != null
                 && last.header != null
                 && last.header.equals(request.authorization())
-                && (last.entry == null || last.entry.equals(administration.cachedKey(last.hash)));
+                && (last.entry == null
+                        ? adminKeys.contains(last.hash)
+                        : last.entry.equals(administration.cachedKey(last.hash)));
         return last != null && stands ? last.caller : null;
     }
 
@@ -84,7 +86,7 @@ final class Authenticator {
             throw new HttpError(401, "unauthorized", "this call needs the header Authorization: Bearer KEY");
         }
         KeyHash hash = KeyHash.of(key);
-        if (hash.equals(adminKey)) {
+        if (adminKeys.contains(hash)) {
             return CompletableFuture.completedFuture(remember(request, key, hash, null));
         }
         KeyEntry cached = administration.cachedKey(hash);

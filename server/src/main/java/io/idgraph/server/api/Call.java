@@ -1,6 +1,7 @@
 package io.idgraph.server.api;
 
 import io.idgraph.cluster.api.IdentityService;
+import io.idgraph.graph.event.Origin;
 import io.idgraph.server.http.HttpError;
 import io.idgraph.server.http.Request;
 import java.util.List;
@@ -35,6 +36,10 @@ record Call(
 
     String tenant() {
         return Objects.requireNonNull(knownTenant);
+    }
+
+    Origin originAt(long nowMillis) {
+        return new Origin(Objects.requireNonNull(caller).key(), nowMillis);
     }
 
     /** Gives back what was asked, if the caller's key allows that. */

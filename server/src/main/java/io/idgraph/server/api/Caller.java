@@ -2,6 +2,7 @@ package io.idgraph.server.api;
 
 import io.idgraph.control.api.KeyEntry;
 import io.idgraph.control.api.KeyScope;
+import io.idgraph.graph.event.Origin;
 import io.idgraph.server.http.HttpError;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
@@ -11,14 +12,25 @@ import org.jspecify.annotations.Nullable;
  *
  * @param tenant null for a key for every tenant, which the cluster's admin key is too
  * @param account whose share of a node is used by a call that names no tenant
+ * @param key as an {@link Origin} names it
  */
-record Caller(@Nullable String tenant, KeyScope scope, boolean isClusterAdmin, String account) {
-    static final Caller CLUSTER_ADMIN = new Caller(null, KeyScope.ADMIN, true, "(operator)");
+record Caller(@Nullable String tenant, KeyScope scope, boolean isClusterAdmin, String account, long key) {
+    static final Caller CLUSTER_ADMIN = new Caller(null, KeyScope.ADMIN, true, "(operator)", Origin.CLUSTER_ADMIN);
 
     static Caller of(KeyEntry key) {
         return key.tenant().equals(KeyEntry.EVERY_TENANT)
-                ? new Caller(null, key.scope(), false, "(key " + key.id() + ")")
-                : new Caller(key.tenant(), key.scope(), false, key.tenant());
+                ? new Caller(
+                        null,
+                        key.scope(),
+                        false,
+                        "(key " + key.id() + ")",
+                        key.hash().first())
+                : new Caller(
+                        key.tenant(),
+                        key.scope(),
+                        false,
+                        key.tenant(),
+                        key.hash().first());
     }
 
     boolean mayUse(String wantedTenant) {

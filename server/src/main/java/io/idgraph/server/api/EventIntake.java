@@ -24,12 +24,17 @@ final class EventIntake {
     private final IdentityService service;
     private final Metrics metrics;
     private final NodeHealth health;
+    private final WriteShedder shedder = new WriteShedder();
     private final LongParses longParses = new LongParses(LONG_BODY_WAIT_MILLIS);
 
     EventIntake(IdentityService service, Metrics metrics, NodeHealth health) {
         this.health = health;
         this.service = service;
         this.metrics = metrics;
+    }
+
+    WriteShedder shedder() {
+        return shedder;
     }
 
     /** The time of receipt. */

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.idgraph.graph.event.EventCursor;
 import io.idgraph.graph.event.Op;
+import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.result.Outcomes;
 import io.idgraph.graph.result.Status;
 import io.idgraph.server.http.BodySink;
@@ -15,6 +16,7 @@ import io.idgraph.server.intake.Submission;
 import io.idgraph.wire.ByteWriter;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
@@ -107,8 +109,8 @@ final class EventResults {
     private final class Cursor {
         private final Part part;
 
-        /** Only an unlink's result depends on its op, so a batch of links is not walked again. */
-        private final @Nullable EventCursor ops;
+        /** Few results depend on their event, so the batch is walked again only as far as those. */
+        private @Nullable EventCursor events;
 
         private int index;
         private int remarksUsed;
@@ -116,7 +118,6 @@ final class EventResults {
 
         Cursor(Part part) {
             this.part = part;
-            ops = part.submission.hasUnlinks() ? part.submission.batch().cursor() : null;
         }
 
         /** Returns false if the event must be sent again. */
@@ -124,7 +125,7 @@ final class EventResults {
             Remark remark = takeRemark();
             RefusalReason refusal = remark == null ? null : remark.refusal();
             boolean isInBatch = refusal == null || refusal.isLogged();
-            boolean isUnlink = isInBatch && ops != null && ops.next() && ops.op() == Op.UNLINK;
+
             if (remark != null && refusal != null) {
                 writeRefused(remark, sink.bytes());
                 sink.passOnIfFull();
@@ -132,7 +133,7 @@ final class EventResults {
                 sink.bytes().raw(RETRIES[part.retry.ordinal()]);
                 return false;
             } else {
-                writeSaved(Objects.requireNonNull(part.outcomes), saved, remark, isUnlink, sink);
+                writeSaved(Objects.requireNonNull(part.outcomes), remark, sink);
             }
             saved += isInBatch ? 1 : 0;
             return true;
@@ -145,6 +146,59 @@ final class EventResults {
                     ? remarks.get(remarksUsed++)
                     : null;
         }
+
+        private void writeSaved(Outcomes all, @Nullable Remark remark, BodySink sink) throws IOException {
+            ByteWriter out = sink.bytes();
+            Status status = all.status(saved);
+            boolean showStatus = status == Status.HELD || !discreet;
+            boolean showHeld = status == Status.HELD && !discreet;
+            boolean showLeftOut = !discreet && (all.expired(saved) | all.erased(saved)) != 0;
+            boolean isUnlink = part.submission.hasUnlinks() && event().op() == Op.UNLINK;
+            if (remark == null && !showHeld && !showLeftOut && !isUnlink) {
+                out.raw(showStatus ? OPENINGS[status.ordinal()] : SAVED_OPENING);
+                JsonParts.number(out, all.position(saved)).u8('}');
+                return;
+            }
+            List<JsonParts.Ignored> ignored =
+                    new ArrayList<>(remark == null ? List.of() : JsonParts.Ignored.in(remark));
+            if (showLeftOut) {
+                addLeftOut(all, ignored);
+            }
+            append(out, json -> {
+                json.writeStringField("status", showStatus ? status.text() : SAVED);
+                json.writeNumberField("position", all.position(saved));
+                if (showHeld) {
+                    JsonParts.held(json, all.held(saved));
+                }
+                if (isUnlink && status == Status.APPLIED) {
+                    json.writeBooleanField("still_connected", all.stillConnected(saved));
+                }
+                JsonParts.ignored(json, ignored);
+            });
+            sink.passOnIfFull();
+        }
+
+        /** Senders log their results, so an erased value is not repeated even to the one who sent it. */
+        private void addLeftOut(Outcomes all, List<JsonParts.Ignored> ignored) {
+            for (int i = 0; i < event().identifierCount(); i++) {
+                Identifier identifier = event().identifier(i);
+                if ((all.erased(saved) >> i & 1) != 0) {
+                    ignored.add(new JsonParts.Ignored("#erased:" + identifier.type(), Status.ERASED.text()));
+                } else if ((all.expired(saved) >> i & 1) != 0) {
+                    ignored.add(new JsonParts.Ignored(identifier.toString(), Status.EXPIRED.text()));
+                }
+            }
+        }
+
+        private EventCursor event() {
+            if (events == null) {
+                events = part.submission.batch().cursor();
+            }
+            while (events.index() < saved) {
+                events.next();
+            }
+            return events;
+        }
     }
 
     private static void writeRefused(Remark remark, ByteWriter out) {
@@ -152,33 +206,6 @@ final class EventResults {
             json.writeStringField("status", "refused");
             JsonParts.remark(json, remark);
         });
-    }
-
-    private void writeSaved(Outcomes all, int event, @Nullable Remark remark, boolean isUnlink, BodySink sink)
-            throws IOException {
-        ByteWriter out = sink.bytes();
-        Status status = all.status(event);
-        boolean showStatus = status == Status.HELD || !discreet;
-        boolean showHeld = status == Status.HELD && !discreet;
-        if (remark == null && !showHeld && !isUnlink) {
-            out.raw(showStatus ? OPENINGS[status.ordinal()] : SAVED_OPENING);
-            JsonParts.number(out, all.position(event)).u8('}');
-            return;
-        }
-        append(out, json -> {
-            json.writeStringField("status", showStatus ? status.text() : SAVED);
-            json.writeNumberField("position", all.position(event));
-            if (showHeld) {
-                JsonParts.held(json, all.held(event));
-            }
-            if (isUnlink && status == Status.APPLIED) {
-                json.writeBooleanField("still_connected", all.stillConnected(event));
-            }
-            if (remark != null) {
-                JsonParts.remark(json, remark);
-            }
-        });
-        sink.passOnIfFull();
     }
 
     private static void append(ByteWriter out, JsonFields fields) {

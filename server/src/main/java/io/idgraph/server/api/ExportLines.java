@@ -13,6 +13,7 @@ import io.idgraph.server.http.JsonFields;
 import io.idgraph.server.http.LongBody;
 import io.idgraph.wire.ByteWriter;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -27,6 +28,9 @@ final class ExportLines implements BodyStream {
 
     /** Used by one page's writer after another. */
     private int membersToCome;
+
+    /** Each part of a giant brings its own. */
+    private final List<String> formerIds = new ArrayList<>();
 
     ExportLines(Call call, IdentityService.Export export) {
         this.call = call;
@@ -78,7 +82,15 @@ final class ExportLines implements BodyStream {
                 }
                 for (Identifier member : Objects.requireNonNull(profile.members())) {
                     json.writeString(member.toString());
-                    json.writeRaw(--membersToCome > 0 ? "," : "]}\n");
+                    json.writeRaw(--membersToCome > 0 ? "," : "],\"former_ids\":[");
+                }
+                formerIds.addAll(profile.formerIds());
+                if (membersToCome == 0) {
+                    for (int i = 0; i < formerIds.size(); i++) {
+                        json.writeRaw((i == 0 ? "\"" : ",\"") + formerIds.get(i) + '"');
+                    }
+                    json.writeRaw("]}\n");
+                    formerIds.clear();
                 }
             }
         }

@@ -3,13 +3,17 @@ package io.idgraph.server.api;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+import io.idgraph.cluster.api.ChangePage;
 import io.idgraph.cluster.api.HistoryPage;
 import io.idgraph.cluster.api.IdentityService;
 import io.idgraph.cluster.history.LogEntry;
 import io.idgraph.graph.event.Event;
 import io.idgraph.graph.event.Flags;
+import io.idgraph.graph.event.Op;
+import io.idgraph.graph.event.Origin;
 import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.result.Change;
+import io.idgraph.graph.result.Effects;
 import io.idgraph.server.http.JsonFields;
 import io.idgraph.server.http.Response;
 import io.idgraph.wire.ByteWriter;
@@ -20,9 +24,9 @@ import java.util.concurrent.CompletableFuture;
 
 /** The calls with which a consumer keeps a copy: the log, the changes and the export. */
 record FeedCalls(Tenants tenants, ReadShares shares) {
-    private static final int DEFAULT_PAGE = 1000;
-    private static final int PAGE_MAX = 10_000;
-    private static final long WAIT_SECONDS_MAX = 30;
+    static final int DEFAULT_PAGE = 1000;
+    static final int PAGE_MAX = 10_000;
+    static final long WAIT_SECONDS_MAX = 30;
 
     /** A page of this size is unpacked in a fraction of a millisecond. */
     private static final int SHORT_PAGE_BYTES = 16 << 10;
@@ -36,15 +40,24 @@ record FeedCalls(Tenants tenants, ReadShares shares) {
         return List.of(
                 Route.get(Route.TENANT + "/log", Access.READ, this::log),
                 Route.get(Route.TENANT + "/changes", Access.READ, this::changes).as(Route.Kind.OTHER),
+                Route.post("/v1/changes", Access.READ, call -> new MixedChanges(tenants, shares, call).answer())
+                        .withBodyUpTo(MixedChanges.BODY_BYTES_MAX),
                 Route.get(Route.TENANT + "/export", Access.READ, this::export));
     }
 
     private CompletableFuture<Response> log(Call call) {
         long after = call.number("after", 0, 0);
         int limit = call.limit(DEFAULT_PAGE, PAGE_MAX);
-        return tenants.onLoop(call, tenant -> tenants.service().log(tenant, after, limit))
-                .thenApply(page ->
-                        answer(page, json -> JsonParts.objects(json, "events", page, entry -> write(json, entry))));
+        boolean effective = call.flag("effective");
+        IdentityService service = tenants.service();
+        return tenants.onLoop(
+                        call,
+                        tenant -> effective
+                                ? service.effectiveLog(tenant, after, limit)
+                                : service.log(tenant, after, limit))
+                .thenApply(page -> answer(
+                        page.packedBytes(),
+                        json -> JsonParts.objects(json, "events", page, entry -> write(json, entry))));
     }
 
     private CompletableFuture<Response> changes(Call call) {
@@ -54,19 +67,17 @@ record FeedCalls(Tenants tenants, ReadShares shares) {
         return ReadShares.ifRoom(
                 call.request(),
                 poll(call, after, limit, after, waitMillis)
-                        .thenApply(page -> answer(
-                                page,
-                                json -> JsonParts.objects(json, "changes", page, change -> write(json, change)))));
+                        .thenApply(page -> answer(page.changes().packedBytes(), fieldsOf(page))));
     }
 
     /** A poll holds no turn while it waits, and takes a new one when it is woken. */
-    private CompletableFuture<HistoryPage<Change>> poll(Call call, long after, int limit, long seen, long waitMillis) {
+    private CompletableFuture<ChangePage> poll(Call call, long after, int limit, long seen, long waitMillis) {
         IdentityService service = tenants.service();
         return shares.step(
                         call, () -> tenants.onLoop(call, waitMillis, tenant -> service.changes(tenant, after, limit)))
                 .thenCompose(page -> {
                     long left = waitMillis - call.request().ageMillis();
-                    if (!page.isEmpty() || left <= 0) {
+                    if (!page.changes().isEmpty() || left <= 0) {
                         return completedFuture(page);
                     }
                     return tenants.onLoop(call, waitMillis, tenant -> service.awaitChange(tenant, seen, left))
@@ -75,8 +86,7 @@ record FeedCalls(Tenants tenants, ReadShares shares) {
                 });
     }
 
-    private static Response answer(HistoryPage<?> page, JsonFields fields) {
-        long packed = page.packedBytes();
+    static Response answer(long packed, JsonFields fields) {
         long heldBytes = 2 * packed + Math.min(UNPACKED_PER_BYTE * packed, UNPACKED_BYTES_MAX);
         return packed <= SHORT_PAGE_BYTES
                 ? Response.json(heldBytes, fields)
@@ -94,6 +104,11 @@ record FeedCalls(Tenants tenants, ReadShares shares) {
 
     private static void write(JsonGenerator json, LogEntry entry) throws IOException {
         json.writeNumberField("position", entry.position());
+        Origin origin = entry.origin();
+        if (origin != null) {
+            json.writeNumberField("received_at", origin.receivedAt());
+            json.writeStringField("key_id", origin.keyId());
+        }
         switch (entry) {
             case LogEntry.OfPolicy change -> {
                 json.writeStringField("op", "policy");
@@ -105,7 +120,7 @@ record FeedCalls(Tenants tenants, ReadShares shares) {
             case LogEntry.OfEvent saved -> {
                 Event event = saved.event();
                 json.writeStringField("op", event.op().text());
-                json.writeStringField("id", event.id());
+                json.writeStringField(event.op() == Op.EXPIRE ? "type" : "id", event.id());
                 json.writeNumberField("ts", event.ts());
                 JsonParts.texts(
                         json,
@@ -116,11 +131,45 @@ record FeedCalls(Tenants tenants, ReadShares shares) {
                 if (event.is(Flags.CONFIRMED)) {
                     json.writeBooleanField("confirmed", true);
                 }
+                if (event.op() == Op.ERASE) {
+                    json.writeStringField("scope", event.is(Flags.ONLY_NAMED) ? "identifier" : "profile");
+                    json.writeBooleanField("suppress", event.is(Flags.SUPPRESS));
+                }
                 if (event.is(Flags.RECEIVED)) {
                     json.writeBooleanField("received", true);
                 }
+                boolean triesPairs = event.op() == Op.LINK || event.op() == Op.RELEASE || event.op() == Op.RETRY;
+                if (triesPairs && (origin != null || !saved.notes().isEmpty())) {
+                    writePairs(json, "linked", saved.pairs(Effects.Note.LINKED));
+                    writePairs(json, "held", saved.pairs(Effects.Note.HELD));
+                }
             }
         }
+    }
+
+    private static void writePairs(JsonGenerator json, String name, List<List<Identifier>> pairs) throws IOException {
+        json.writeArrayFieldStart(name);
+        for (List<Identifier> pair : pairs) {
+            json.writeArray(
+                    pair.stream()
+                            .sorted(Identifier.STRONGEST_FIRST)
+                            .map(Identifier::toString)
+                            .toArray(String[]::new),
+                    0,
+                    2);
+        }
+        json.writeEndArray();
+    }
+
+    static JsonFields fieldsOf(ChangePage page) {
+        return json -> {
+            JsonParts.objects(json, "changes", page.changes(), change -> write(json, change));
+            json.writeNumberField("as_of", page.asOf());
+        };
+    }
+
+    static JsonFields emptyPage(long asOf) {
+        return fieldsOf(new ChangePage(new HistoryPage<>(0, List::of), asOf));
     }
 
     private static void write(JsonGenerator json, Change change) throws IOException {
@@ -135,6 +184,13 @@ record FeedCalls(Tenants tenants, ReadShares shares) {
         json.writeEndObject();
         if (!change.removed().isEmpty()) {
             JsonParts.texts(json, "removed", change.removed());
+        }
+        if (change.kind().takesMembers()) {
+            json.writeObjectFieldStart("redirects");
+            for (var redirect : change.redirects().entrySet()) {
+                json.writeStringField(redirect.getKey(), redirect.getValue());
+            }
+            json.writeEndObject();
         }
     }
 }

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.idgraph.cluster.api.IdentityService;
 import io.idgraph.cluster.api.Refusal;
+import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.result.Outcomes;
 import io.idgraph.graph.result.Status;
 import io.idgraph.rpc.Futures;
@@ -38,11 +39,12 @@ final class IntakeCalls {
     private final IdentityService service;
     private final Authenticator authenticator;
     private final Metrics metrics;
-    private final WriteShedder shedder = new WriteShedder();
+    private final WriteShedder shedder;
     private final EventIntake intake;
 
     IntakeCalls(Tenants tenants, Authenticator authenticator, Metrics metrics, EventIntake intake) {
         this.intake = intake;
+        shedder = intake.shedder();
         this.tenants = tenants;
         this.service = tenants.service();
         this.authenticator = authenticator;
@@ -158,18 +160,20 @@ final class IntakeCalls {
             long now = intake.nowMillis();
             var parser = new EventParser(body.array(), body.length(), tenant.spelling(), now);
             return intake.parse(call, body.length(), () -> parse.apply(parser))
-                    .thenCompose(sent -> write(call, tenant, sent)
+                    .thenCompose(sent -> write(call, tenant, sent, now)
                             .thenApply(outcomes ->
                                     answer.of(intake.saved(call, tenant.entry(), sent, outcomes, source, now))));
         });
     }
 
-    private CompletableFuture<@Nullable Outcomes> write(Call call, Tenants.Tenant tenant, Submission submission) {
+    private CompletableFuture<@Nullable Outcomes> write(
+            Call call, Tenants.Tenant tenant, Submission submission, long now) {
         call.request().body().replaceWith(submission.bytes());
         if (submission.batch().count() == 0) {
             return completedFuture(null);
         }
-        return call.onLoop(() -> service.write(tenant.entry(), tenant.spellingCode(), submission.batch()));
+        EventBatch batch = submission.batch().from(call.originAt(now));
+        return call.onLoop(() -> service.write(tenant.entry(), tenant.spellingCode(), batch));
     }
 
     private interface Answer {

@@ -31,6 +31,15 @@ final class JsonParts {
         return out;
     }
 
+    /** A value that did not count in its event. */
+    record Ignored(String identifier, String reason) {
+        static List<Ignored> in(Remark remark) {
+            return remark.ignored().stream()
+                    .map(left -> new Ignored(left.text(), left.flaw().code()))
+                    .toList();
+        }
+    }
+
     /** Writes the fields of one item's object. */
     interface Item<T> {
         void write(T item) throws IOException;
@@ -122,10 +131,14 @@ final class JsonParts {
             json.writeStringField("reason", remark.refusal().code());
             json.writeStringField("message", remark.refusal().explanation());
         }
-        if (!remark.ignored().isEmpty()) {
-            objects(json, "ignored", remark.ignored(), ignored -> {
-                json.writeStringField("identifier", ignored.text());
-                json.writeStringField("reason", ignored.flaw().code());
+        ignored(json, Ignored.in(remark));
+    }
+
+    static void ignored(JsonGenerator json, List<Ignored> all) throws IOException {
+        if (!all.isEmpty()) {
+            objects(json, "ignored", all, ignored -> {
+                json.writeStringField("identifier", ignored.identifier());
+                json.writeStringField("reason", ignored.reason());
             });
         }
     }

@@ -3,6 +3,8 @@ package io.idgraph.server.api;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.idgraph.cluster.api.IdentityService;
+import io.idgraph.graph.event.EventBatch;
+import io.idgraph.graph.event.Origin;
 import io.idgraph.graph.identifier.Spelling;
 import io.idgraph.graph.policy.Policy;
 import io.idgraph.graph.result.Outcomes;
@@ -24,13 +26,20 @@ import org.jspecify.annotations.Nullable;
 /** Takes the events of many tenants in one call. Each tenant's are saved, or not, whatever becomes of the others'. */
 final class MixedEventCalls {
 
+    /** A request for this many tenants is a collector's, which has gathered its events for a while already. */
+    private static final int TENANTS_OF_A_COLLECTOR = 32;
+
+    private static final int SAVED_PER_WAITING = 3;
+    private static final long TIMEOUT_TO_LINGER_MILLIS = 1_000;
+
     private final Tenants tenants;
     private final EventIntake intake;
-    private final WriteShedder shedder = new WriteShedder();
+    private final WriteShedder shedder;
 
     MixedEventCalls(Tenants tenants, EventIntake intake) {
         this.tenants = tenants;
         this.intake = intake;
+        shedder = intake.shedder();
     }
 
     List<Route> routes() {
@@ -54,14 +63,17 @@ final class MixedEventCalls {
                         .thenCompose(mixed -> {
                             body.replaceWith(mixed.bytes());
                             return request.save(mixed, timeoutMillis);
-                        }));
+                        }),
+                request::isMostlyDone);
     }
 
     private final class MixedRequest implements MixedSubmission.Tenants<Tenants.Tenant> {
         private final Call call;
         private final String source;
         private final long now;
+        private final ArrayList<TenantWrite> writes = new ArrayList<>();
         private boolean isAnswered;
+        private boolean mayLinger;
 
         MixedRequest(Call call, String source, long now) {
             this.call = call;
@@ -89,7 +101,8 @@ final class MixedEventCalls {
         }
 
         CompletableFuture<Response> save(MixedSubmission<Tenants.Tenant> mixed, long timeoutMillis) {
-            List<TenantWrite> writes = new ArrayList<>(mixed.parts().size());
+            mayLinger = mixed.parts().size() >= TENANTS_OF_A_COLLECTOR && timeoutMillis >= TIMEOUT_TO_LINGER_MILLIS;
+            writes.ensureCapacity(mixed.parts().size());
             List<TenantWrite> ready = new ArrayList<>(mixed.parts().size());
             List<CompletableFuture<?>> underWay = new ArrayList<>();
             for (MixedSubmission.Part<Tenants.Tenant> part : mixed.parts()) {
@@ -110,11 +123,29 @@ final class MixedEventCalls {
             });
         }
 
+        /** Whether three quarters of the events have their results. One slow tenant's are left out, however many they are. */
+        boolean isMostlyDone() {
+            int done = 0;
+            int waiting = 0;
+            int mostWaiting = 0;
+            for (TenantWrite write : writes) {
+                CompletableFuture<Outcomes> outcomes = write.outcomes;
+                if (outcomes != null && outcomes.isDone()) {
+                    done += write.eventCount();
+                } else {
+                    waiting += write.eventCount();
+                    mostWaiting = Math.max(mostWaiting, write.eventCount());
+                }
+            }
+            return !writes.isEmpty() && done >= SAVED_PER_WAITING * (waiting - mostWaiting);
+        }
+
         /** One trip to the loop and back, however many tenants there are. */
-        private CompletableFuture<?> send(List<TenantWrite> writes) {
+        private CompletableFuture<?> send(List<TenantWrite> ready) {
+            Origin origin = call.originAt(now);
             return call.onLoop(() -> {
-                List<CompletableFuture<Outcomes>> outcomes = new ArrayList<>(writes.size());
-                writes.forEach(write -> outcomes.add(write.start(tenants.service())));
+                List<CompletableFuture<Outcomes>> outcomes = new ArrayList<>(ready.size());
+                ready.forEach(write -> outcomes.add(write.start(tenants.service(), origin, mayLinger)));
                 return Futures.allEnded(outcomes);
             });
         }
@@ -178,7 +209,7 @@ final class MixedEventCalls {
         }
     }
 
-    private static final class TenantWrite {
+    private final class TenantWrite {
         MixedSubmission.Part<Tenants.Tenant> part;
 
         /** Set on the loop, and read on the request's thread when time is up, whether or not it has been set. */
@@ -189,15 +220,27 @@ final class MixedEventCalls {
         }
 
         boolean hasEvents() {
-            return part instanceof MixedSubmission.Parsed<Tenants.Tenant> parsed
-                    && parsed.submission().batch().count() > 0;
+            return part instanceof MixedSubmission.Parsed<Tenants.Tenant> && eventCount() > 0;
         }
 
-        CompletableFuture<Outcomes> start(IdentityService service) {
+        /** Of those that are to be saved. */
+        int eventCount() {
+            return switch (part) {
+                case MixedSubmission.Parsed<Tenants.Tenant> parsed ->
+                    parsed.submission().batch().count();
+                case MixedSubmission.Unparsed<Tenants.Tenant> unparsed -> unparsed.eventCount();
+                case MixedSubmission.Strays<Tenants.Tenant> _ -> 0;
+            };
+        }
+
+        CompletableFuture<Outcomes> start(IdentityService service, Origin origin, boolean mayLinger) {
             var parsed = (MixedSubmission.Parsed<Tenants.Tenant>) part;
             Tenants.Tenant tenant = parsed.tenant();
-            var started = Futures.attempt(() -> service.write(
-                    tenant.entry(), tenant.spellingCode(), parsed.submission().batch()));
+            EventBatch events = parsed.submission().batch().from(origin);
+            var started = Futures.attempt(() -> shedder.runOrRefusePart(
+                    tenant.entry().name(),
+                    events,
+                    () -> service.write(tenant.entry(), tenant.spellingCode(), events, mayLinger)));
             outcomes = started;
             return started;
         }

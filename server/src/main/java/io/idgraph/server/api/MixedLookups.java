@@ -105,8 +105,10 @@ final class MixedLookups {
     }
 
     private CompletableFuture<Resolution> resolve(Tenant tenant, List<Identifier> identifiers, long atLeast) {
-        return call.onLoop(
-                () -> tenants.service().resolve(tenant.entry(), identifiers, members, atLeast, timeoutMillis));
+        return ReadShares.persistently(
+                call,
+                () -> call.onLoop(
+                        () -> tenants.service().resolve(tenant.entry(), identifiers, members, atLeast, timeoutMillis)));
     }
 
     /** A default read is at the end of the log, so it shows which of the least positions lie beyond that. */

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.idgraph.control.api.ClusterView;
 import io.idgraph.control.api.StallReport;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.server.http.HttpError;
@@ -11,6 +12,7 @@ import io.idgraph.server.http.Response;
 import io.idgraph.wire.ByteWriter;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /** The calls about the cluster and this node. */
@@ -33,7 +35,9 @@ record OperatorCalls(Api.Backend backend, Metrics metrics) {
 
     private CompletableFuture<Response> cluster(Call call) {
         return call.onLoop(backend.administration()::cluster)
-                .thenApply(view -> Response.json(json -> {
+                .thenApply(ofLoops -> Response.json(json -> {
+                    ClusterView view = ofLoops.withLoopsJoined();
+                    Map<String, List<ClusterView.Node>> loops = ofLoops.loopsByNode();
                     JsonParts.objects(json, "nodes", view.nodes(), node -> {
                         json.writeStringField("id", node.id());
                         json.writeStringField("url", node.url());
@@ -41,6 +45,11 @@ record OperatorCalls(Api.Backend backend, Metrics metrics) {
                         json.writeStringField("zone", node.zone());
                         json.writeNumberField("cell", node.cell());
                         json.writeNumberField("bytes", node.bytes());
+                        JsonParts.objects(json, "loops", loops.getOrDefault(node.id(), List.of()), loop -> {
+                            json.writeStringField("endpoint", loop.endpoint());
+                            json.writeNumberField("cell", loop.cell());
+                            json.writeNumberField("bytes", loop.bytes());
+                        });
                     });
                     JsonParts.objects(json, "shards", view.shards(), shard -> {
                         json.writeNumberField("id", shard.id());
@@ -115,7 +124,7 @@ record OperatorCalls(Api.Backend backend, Metrics metrics) {
     }
 
     private CompletableFuture<Response> scrape(Call call) {
-        return call.tellLoop(metrics::readGauges)
+        return call.onLoop(metrics::readGauges)
                 .thenApply(_ -> Response.of(
                         "text/plain; version=0.0.4; charset=utf-8",
                         new ByteWriter().raw(metrics.scrape().getBytes(UTF_8))));

@@ -23,7 +23,9 @@ final class PolicyJson {
             "phone_region",
             "partitions",
             "confirm_emails",
-            "hashed_emails");
+            "hashed_emails",
+            "expire_after_days",
+            "purge_after_hours");
 
     private PolicyJson() {}
 
@@ -31,14 +33,17 @@ final class PolicyJson {
         try {
             return new PolicyChange(
                             field(body, "max_profile_size", value -> integer("max_profile_size", value)),
-                            field(body, "limits", PolicyJson::limits),
+                            field(body, "limits", value -> byType("limits", value)),
                             field(body, "weak_types", PolicyJson::weakTypes),
                             field(body, "auto_repair", value -> bool("auto_repair", value)),
                             field(body, "phone_region", PolicyJson::phoneRegion),
                             field(body, "partitions", value -> integer("partitions", value)))
                     .withEmails(
                             field(body, "confirm_emails", value -> bool("confirm_emails", value)),
-                            field(body, "hashed_emails", value -> bool("hashed_emails", value)));
+                            field(body, "hashed_emails", value -> bool("hashed_emails", value)))
+                    .withForgetting(
+                            field(body, "expire_after_days", value -> byType("expire_after_days", value)),
+                            field(body, "purge_after_hours", value -> integer("purge_after_hours", value)));
         } catch (IllegalArgumentException e) {
             throw HttpError.malformed("" + e.getMessage());
         }
@@ -46,11 +51,7 @@ final class PolicyJson {
 
     static void write(JsonGenerator json, Policy policy) throws IOException {
         json.writeNumberField("max_profile_size", policy.maxProfileSize());
-        json.writeObjectFieldStart("limits");
-        for (var limit : policy.limits().entrySet()) {
-            json.writeNumberField(limit.getKey(), limit.getValue());
-        }
-        json.writeEndObject();
+        write(json, "limits", policy.limits());
         JsonParts.texts(json, "weak_types", policy.weakTypes());
         json.writeBooleanField("auto_repair", policy.autoRepair());
         json.writeStringField("phone_region", policy.phoneRegion());
@@ -58,7 +59,17 @@ final class PolicyJson {
         if (policy.edition() == Edition.CURRENT) {
             json.writeBooleanField("confirm_emails", policy.confirmEmails());
             json.writeBooleanField("hashed_emails", policy.hashedEmails());
+            write(json, "expire_after_days", policy.expireAfterDays());
+            json.writeNumberField("purge_after_hours", policy.purgeAfterHours());
         }
+    }
+
+    private static void write(JsonGenerator json, String name, Map<String, Integer> byType) throws IOException {
+        json.writeObjectFieldStart(name);
+        for (var each : byType.entrySet()) {
+            json.writeNumberField(each.getKey(), each.getValue());
+        }
+        json.writeEndObject();
     }
 
     private static <T> @Nullable T field(JsonNode body, String name, Function<JsonNode, T> read) {
@@ -72,11 +83,12 @@ final class PolicyJson {
         return value.intValue();
     }
 
-    private static Map<String, @Nullable Integer> limits(JsonNode value) {
-        JsonBody.require(value.isObject(), "limits must be an object, such as {\"email\": 5}");
-        Map<String, @Nullable Integer> limits = new TreeMap<>();
-        value.forEachEntry((type, limit) -> limits.put(type, limit.isNull() ? null : integer("limits." + type, limit)));
-        return limits;
+    private static Map<String, @Nullable Integer> byType(String name, JsonNode value) {
+        JsonBody.require(value.isObject(), name + " must be an object, such as {\"device\": 5}");
+        Map<String, @Nullable Integer> numbers = new TreeMap<>();
+        value.forEachEntry(
+                (type, number) -> numbers.put(type, number.isNull() ? null : integer(name + "." + type, number)));
+        return numbers;
     }
 
     private static List<String> weakTypes(JsonNode value) {

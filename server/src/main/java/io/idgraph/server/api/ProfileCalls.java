@@ -1,10 +1,12 @@
 package io.idgraph.server.api;
 
 import io.idgraph.cluster.api.Query;
+import io.idgraph.graph.answer.ProfileLinks;
 import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.profile.ProfileView;
 import io.idgraph.server.api.Tenants.Tenant;
 import io.idgraph.server.http.HttpError;
+import io.idgraph.server.http.JsonFields;
 import io.idgraph.server.http.Response;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -21,6 +23,7 @@ record ProfileCalls(Tenants tenants) {
                         .asQuick(),
                 Route.get(Route.TENANT + "/explain", Access.READ, tenants.withSpelling(this::explain)),
                 Route.get(Route.TENANT + "/links", Access.READ, tenants.withSpelling(this::links)),
+                Route.get(Route.TENANT + "/subject", Access.READ, tenants.withSpelling(this::subject)),
                 Route.get(Route.TENANT + "/held", Access.READ, tenants.withSpelling(this::held)),
                 Route.get(Route.TENANT + "/blocked", Access.READ, this::blocked),
                 Route.get(Route.TENANT + "/hotspots", Access.READ, this::hotspots));
@@ -31,7 +34,10 @@ record ProfileCalls(Tenants tenants) {
                 .thenApply(found -> {
                     ProfileView profile = found.profile();
                     if (profile == null) {
-                        return unknown("unknown_profile", "no profile has, or ever had, this ID", found.asOf());
+                        HttpError error = found.gone()
+                                ? new HttpError(410, "gone", "an erasure or an expiry has ended this ID")
+                                : new HttpError(404, "unknown_profile", "no profile has, or ever had, this ID");
+                        return error.toResponse(json -> json.writeNumberField("as_of", found.asOf()));
                     }
                     return Response.json(profile.heldBytes(), json -> {
                         JsonParts.profile(json, profile, found.asOf());
@@ -52,16 +58,28 @@ record ProfileCalls(Tenants tenants) {
     }
 
     private CompletableFuture<Response> links(Call call, Tenant tenant) {
-        return read(call, Query.links(tenant.identifier(call, "identifier"))).thenApply(found -> {
-            ProfileView profile = found.profile();
-            if (profile == null) {
-                return LookupResults.unknownIdentifier(found.asOf());
-            }
-            return Response.json(json -> {
-                JsonParts.profile(json, profile, found.asOf());
-                JsonParts.links(json, found.links());
-                json.writeBooleanField("truncated", found.truncated());
-            });
+        return read(call, Query.links(tenant.identifier(call, "identifier")))
+                .thenApply(found -> linked(found, _ -> {}));
+    }
+
+    private CompletableFuture<Response> subject(Call call, Tenant tenant) {
+        return read(call, Query.subject(tenant.identifier(call, "identifier")))
+                .thenApply(found -> linked(found.linked(), json -> {
+                    JsonParts.holds(json, found.held(), true);
+                    JsonParts.texts(json, "blocked", found.blocked());
+                }));
+    }
+
+    private static Response linked(ProfileLinks found, JsonFields more) {
+        ProfileView profile = found.profile();
+        if (profile == null) {
+            return LookupResults.unknownIdentifier(found.asOf());
+        }
+        return Response.json(profile.heldBytes() + JsonParts.linkBytes(found.links()), json -> {
+            JsonParts.profile(json, profile, found.asOf());
+            JsonParts.links(json, found.links());
+            more.write(json);
+            json.writeBooleanField("truncated", found.truncated());
         });
     }
 
@@ -103,9 +121,5 @@ record ProfileCalls(Tenants tenants) {
         long atLeast = call.atLeast();
         long timeoutMillis = call.timeoutMillis();
         return tenants.onLoop(call, tenant -> tenants.service().read(tenant, query, atLeast, timeoutMillis));
-    }
-
-    private static Response unknown(String code, String message, long asOf) {
-        return new HttpError(404, code, message).toResponse(json -> json.writeNumberField("as_of", asOf));
     }
 }

@@ -2,13 +2,11 @@ package io.idgraph.server.api;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.Futures;
 import io.idgraph.rpc.ServiceException;
 import io.idgraph.server.http.Request;
 import io.idgraph.server.http.Response;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Supplier;
@@ -56,12 +54,17 @@ final class ReadShares {
         });
     }
 
-    private static <T> CompletableFuture<T> inTurn(
-            Turns turns, int weight, Call call, Supplier<CompletableFuture<T>> read) {
-        CompletableFuture<T> first = once(turns, weight, call, read);
+    /** Asks again for a while, if the answering node puts the read off. */
+    static <T> CompletableFuture<T> persistently(Call call, Supplier<CompletableFuture<T>> read) {
+        CompletableFuture<T> first = read.get();
         return first.state() == Future.State.SUCCESS
                 ? first
-                : persist(first, call, call.request().ageMillis(), () -> once(turns, weight, call, read));
+                : persist(first, call, call.request().ageMillis(), read);
+    }
+
+    private static <T> CompletableFuture<T> inTurn(
+            Turns turns, int weight, Call call, Supplier<CompletableFuture<T>> read) {
+        return persistently(call, () -> once(turns, weight, call, read));
     }
 
     private static <T> CompletableFuture<T> once(
@@ -96,7 +99,8 @@ final class ReadShares {
         return last.exceptionallyCompose(thrown -> {
             long age = call.request().ageMillis();
             long pause = Math.clamp((age - startMillis) / 2, PAUSE_MILLIS_MIN, PAUSE_MILLIS_MAX);
-            if (!wasPutOff(thrown) || age - startMillis > Turns.WAIT_MILLIS_MAX || age + pause > limitMillis(call)) {
+            boolean wasPutOff = ServiceException.overloadMessage(thrown) != null;
+            if (!wasPutOff || age - startMillis > Turns.WAIT_MILLIS_MAX || age + pause > limitMillis(call)) {
                 return last;
             }
             return call.request()
@@ -108,11 +112,6 @@ final class ReadShares {
     /** Without a {@code timeout} the waits here end by themselves, and a long poll may be of any age. */
     private static long limitMillis(Call call) {
         return call.text("timeout") == null ? Long.MAX_VALUE : call.timeoutMillis();
-    }
-
-    private static boolean wasPutOff(Throwable thrown) {
-        Throwable cause = thrown instanceof CompletionException ? thrown.getCause() : thrown;
-        return cause instanceof ServiceException error && error.failure() == Failure.OVERLOADED;
     }
 
     private static Turns turns(int weightMax) {

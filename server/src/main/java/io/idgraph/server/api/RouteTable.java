@@ -67,7 +67,7 @@ record RouteTable(ClusterView cluster, List<TenantEntry> tenants, Map<String, Pl
         }
         json.writeEndArray();
         JsonParts.objects(json, "endpoints", endpoints.keySet(), node -> {
-            json.writeStringField("url", node.url());
+            json.writeStringField("url", node.endpoint());
             json.writeNumberField("cell", node.cell());
         });
     }

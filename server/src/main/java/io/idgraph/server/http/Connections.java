@@ -2,9 +2,11 @@ package io.idgraph.server.http;
 
 import io.netty.channel.Channel;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.SequencedSet;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,7 +27,7 @@ final class Connections {
     private int seated;
     private int sockets;
     private volatile boolean keepingAlive = true;
-    private @Nullable Channel pausedListener;
+    private final Set<Channel> pausedListeners = new HashSet<>();
 
     Connections(int limit) {
         this.limit = limit;
@@ -38,7 +40,7 @@ final class Connections {
     /** Called on the accepting thread, which must not run ahead of the threads that close sockets. */
     synchronized void accepted(Channel listener) {
         if (++sockets >= limit + OVERLAP) {
-            pausedListener = listener;
+            pausedListeners.add(listener);
             listener.config().setAutoRead(false);
         }
     }
@@ -68,9 +70,9 @@ final class Connections {
 
     private synchronized void closed(Seat seat) {
         leave(seat);
-        if (--sockets < limit + OVERLAP && pausedListener != null) {
-            pausedListener.config().setAutoRead(true);
-            pausedListener = null;
+        if (--sockets < limit + OVERLAP) {
+            pausedListeners.forEach(listener -> listener.config().setAutoRead(true));
+            pausedListeners.clear();
         }
     }
 

@@ -338,6 +338,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Respo
             open.request.body().unpack();
             return open.admission().endpoint().serve();
         });
+        if (open.admission().work() == Work.LOOKUP) {
+            bridge().countLookup(response.isDone());
+        }
         if (response.state() == Future.State.SUCCESS) {
             answer(response.resultNow());
         } else {

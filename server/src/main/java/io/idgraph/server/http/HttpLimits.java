@@ -27,8 +27,8 @@ public record HttpLimits(
     /** Longer than load balancers can be set to keep theirs. Idle connections give way when room is needed. */
     private static final long IDLE_MILLIS = 70 * 60_000;
 
-    public static HttpLimits forMemory(long memoryBytes) {
-        return forNode(memoryBytes, Descriptors.FOR_CLIENTS);
+    public static HttpLimits forOneOf(int loops, long nodeMemoryBytes) {
+        return forNode(nodeMemoryBytes / loops, Descriptors.FOR_CLIENTS / loops);
     }
 
     static HttpLimits forNode(long memoryBytes, long descriptors) {

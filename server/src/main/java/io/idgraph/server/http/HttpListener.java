@@ -5,6 +5,7 @@ import io.idgraph.platform.system.Transport;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
@@ -12,6 +13,9 @@ import io.netty.channel.ChannelOption;
 import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.jspecify.annotations.Nullable;
 
 /** Serves an {@link Application} over HTTP/1.1. */
@@ -20,7 +24,9 @@ public final class HttpListener implements AutoCloseable {
     private final MemoryBudget budget;
     private final HttpThreads threads;
     private final Connections connections;
-    private @Nullable Channel listening;
+    private final List<Channel> listening = new CopyOnWriteArrayList<>();
+    private @Nullable ChannelHandler serving;
+    private volatile @Nullable SslContext tls;
 
     public HttpListener(SystemLoop loop, HttpLimits limits) {
         this.limits = limits;
@@ -32,27 +38,44 @@ public final class HttpListener implements AutoCloseable {
     /** Starts listening, and returns the address with its real port. */
     public InetSocketAddress bind(InetSocketAddress address, @Nullable SslContext tls, Application application)
             throws IOException {
+        serve(tls, application);
+        return bind(address, List.of(this));
+    }
+
+    /** Must come before any connection. */
+    public void serve(@Nullable SslContext tls, Application application) {
+        useTls(tls);
+        serving = new ChannelInitializer<>() {
+            @Override
+            protected void initChannel(Channel channel) {
+                accept(channel, application);
+            }
+        };
+    }
+
+    /** For later connections. Any thread. */
+    public void useTls(@Nullable SslContext context) {
+        tls = context;
+    }
+
+    /** Listens on one address for all of these, which get its connections in turn. */
+    public static InetSocketAddress bind(InetSocketAddress address, List<HttpListener> takers) throws IOException {
+        HttpListener first = takers.getFirst();
         ChannelFuture bound = new ServerBootstrap()
-                .group(threads.acceptor(), threads.group())
+                .group(first.threads.acceptor())
                 .channel(Transport.BEST.serverChannel())
                 .option(ChannelOption.SO_REUSEADDR, true)
-                .childOption(ChannelOption.ALLOW_HALF_CLOSURE, true)
-                .childOption(ChannelOption.SO_KEEPALIVE, true)
-                // Between two bursts of one write, Netty would take a half-closed socket out of epoll for good.
-                .childOption(ChannelOption.WRITE_SPIN_COUNT, Integer.MAX_VALUE)
                 .handler(new ChannelInboundHandlerAdapter() {
+                    private int turn;
+
                     @Override
                     public void channelRead(ChannelHandlerContext context, Object accepted) {
-                        connections.accepted(context.channel());
-                        context.fireChannelRead(accepted);
+                        turn = (turn + 1) % takers.size();
+                        takers.get(turn).take(context.channel(), (Channel) accepted);
                     }
                 })
-                .childHandler(new ChannelInitializer<>() {
-                    @Override
-                    protected void initChannel(Channel channel) {
-                        accept(channel, tls, application);
-                    }
-                })
+                // Netty requires one, though no connection gets past the handler above.
+                .childHandler(new ChannelInboundHandlerAdapter())
                 .bind(address)
                 .awaitUninterruptibly();
         if (!bound.isSuccess()) {
@@ -61,15 +84,13 @@ public final class HttpListener implements AutoCloseable {
                             + bound.cause().getMessage(),
                     bound.cause());
         }
-        listening = bound.channel();
+        first.listening.add(bound.channel());
         return (InetSocketAddress) bound.channel().localAddress();
     }
 
     /** Refuses new connections, and closes each open one after its next answer, which says so. */
     public void stopAccepting() {
-        if (listening != null) {
-            listening.close().awaitUninterruptibly();
-        }
+        listening.forEach(port -> port.close().awaitUninterruptibly());
         connections.stopKeepingAlive();
     }
 
@@ -95,10 +116,21 @@ public final class HttpListener implements AutoCloseable {
         threads.close();
     }
 
-    private void accept(Channel channel, @Nullable SslContext tls, Application application) {
+    private void take(Channel port, Channel channel) {
+        connections.accepted(port);
+        channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
+        channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
+        // Between two bursts of one write, Netty would take a half-closed socket out of epoll for good.
+        channel.config().setWriteSpinCount(Integer.MAX_VALUE);
+        channel.pipeline().addLast(Objects.requireNonNull(serving));
+        threads.group().register(channel);
+    }
+
+    private void accept(Channel channel, Application application) {
+        SslContext context = tls;
         Connections.Seat seat = connections.seat(channel);
-        if (tls != null) {
-            channel.pipeline().addLast(tls.newHandler(channel.alloc()));
+        if (context != null) {
+            channel.pipeline().addLast(context.newHandler(channel.alloc()));
         }
         channel.pipeline().addLast(new HttpConnection(channel, application, threads, budget, seat, limits));
     }

@@ -19,7 +19,9 @@ import java.util.Set;
 final class HttpWorker {
     private static final int SWEEPS_PER_STALL = 10;
     private static final long NANOS_PER_REFUSAL = 300_000;
-    private static final long NANOS_PER_REFUSED_BYTE = 2;
+    /** Refused bodies still cross the network. At 25 MB a second for each core they leave most of it to the others. */
+    private static final long NANOS_PER_REFUSED_BYTE =
+            Math.max(2, 40 / Runtime.getRuntime().availableProcessors());
 
     /** One that was refused only after parsing has also left the collector much to do. */
     private static final long LARGE_BODY_BYTES = 1 << 20;

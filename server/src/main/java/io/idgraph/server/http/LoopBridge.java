@@ -1,5 +1,6 @@
 package io.idgraph.server.http;
 
+import io.idgraph.platform.system.SystemLoop;
 import io.idgraph.rpc.Futures;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,10 +17,10 @@ final class LoopBridge {
     private final Mailbox calls;
     private final Mailbox results;
 
-    private final Executor loop;
+    private final SystemLoop loop;
     private final boolean isOnLoop;
 
-    LoopBridge(Executor httpThread, Executor loop, boolean isOnLoop) {
+    LoopBridge(Executor httpThread, SystemLoop loop, boolean isOnLoop) {
         this.loop = loop;
         this.isOnLoop = isOnLoop;
         calls = new Mailbox(httpThread, loop);
@@ -28,6 +29,12 @@ final class LoopBridge {
 
     boolean isOnLoop() {
         return isOnLoop;
+    }
+
+    void countLookup(boolean wasAnsweredAtOnce) {
+        if (isOnLoop) {
+            loop.countLookup(wasAnsweredAtOnce);
+        }
     }
 
     <T> CompletableFuture<T> call(Supplier<CompletableFuture<T>> call) {

@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One request. It belongs to its connection's thread. */
 public final class Request {
+    /** Less than any change to the directory takes. */
+    private static final long PROMPT_BODY_NANOS = 1_000_000;
+
     private final RequestHead head;
     private final HttpConnection connection;
     private final Channel channel;
@@ -22,6 +25,7 @@ public final class Request {
     private @Nullable RequestBody body;
     private @Nullable IntConsumer answerListener;
     private String label = "unknown";
+    private boolean wasBodyLate;
 
     Request(RequestHead head, HttpConnection connection, Channel channel, long startNanos) {
         this.head = head;
@@ -61,6 +65,11 @@ public final class Request {
         return Objects.requireNonNull(body, "the request has not been admitted");
     }
 
+    /** If so, what was true when the request was admitted may no longer be. */
+    public boolean wasBodyLate() {
+        return wasBodyLate;
+    }
+
     /** Whether this request's thread is the node's loop, so that protocol code may be called directly. */
     public boolean isOnLoop() {
         return connection.bridge().isOnLoop();
@@ -93,6 +102,14 @@ public final class Request {
                         TimeUnit.NANOSECONDS);
         result.whenComplete((_, _) -> timer.cancel(false));
         return result;
+    }
+
+    /** Runs the task on this request's thread, if the work has not ended by then. */
+    public void unlessDone(CompletableFuture<?> work, long millis, Runnable task) {
+        if (!work.isDone()) {
+            Future<?> timer = channel.eventLoop().schedule(task, millis, TimeUnit.MILLISECONDS);
+            work.whenComplete((_, _) -> timer.cancel(false));
+        }
     }
 
     /** The request's age, as {@link #within} counts it. */
@@ -142,6 +159,7 @@ public final class Request {
 
     void bodyTook(long nanos) {
         waitingSinceNanos += nanos;
+        wasBodyLate = nanos > PROMPT_BODY_NANOS;
     }
 
     void dropBody() {

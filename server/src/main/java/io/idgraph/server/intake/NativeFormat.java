@@ -2,6 +2,7 @@ package io.idgraph.server.intake;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import io.idgraph.graph.event.Flags;
 import io.idgraph.graph.event.Op;
 import io.idgraph.graph.identifier.Flaw;
 import java.util.Arrays;
@@ -15,13 +16,21 @@ final class NativeFormat implements EventFormat {
     private static final byte[] IDENTIFIERS = "identifiers".getBytes(US_ASCII);
     private static final byte[] CONFIRMED = "confirmed".getBytes(US_ASCII);
     private static final byte[] TRUE = "true".getBytes(US_ASCII);
-    private static final Op[] OPS = Op.values();
+    private static final byte[] FALSE = "false".getBytes(US_ASCII);
+    private static final byte[] SUPPRESS = "suppress".getBytes(US_ASCII);
+    private static final byte[] SCOPE = "scope".getBytes(US_ASCII);
+    private static final byte[] PROFILE = "profile".getBytes(US_ASCII);
+    private static final byte[] IDENTIFIER = "identifier".getBytes(US_ASCII);
+    private static final Op[] OPS =
+            Arrays.stream(Op.values()).filter(op -> op != Op.EXPIRE).toArray(Op[]::new);
     private static final byte[][] OP_NAMES =
             Arrays.stream(OPS).map(op -> op.text().getBytes(US_ASCII)).toArray(byte[][]::new);
 
     private final boolean linksOnly;
     private @Nullable Op op;
     private long ts;
+    private @Nullable Boolean onlyNamed;
+    private @Nullable Boolean suppresses;
 
     NativeFormat(boolean linksOnly) {
         this.linksOnly = linksOnly;
@@ -31,6 +40,8 @@ final class NativeFormat implements EventFormat {
     public void scan(JsonScanner json, SubmissionBuilder events) {
         op = Op.LINK;
         ts = Timestamps.ABSENT;
+        onlyNamed = false;
+        suppresses = false;
         for (boolean more = json.enterObject(); more; more = json.nextField()) {
             if (json.textIs(IDENTIFIERS)) {
                 readIdentifiers(json, events);
@@ -43,6 +54,10 @@ final class NativeFormat implements EventFormat {
             } else if (json.textIs(CONFIRMED)) {
                 json.readRaw();
                 events.setConfirmed(json.textIs(TRUE));
+            } else if (json.textIs(SCOPE)) {
+                onlyNamed = readChoice(json, true, IDENTIFIER, PROFILE);
+            } else if (json.textIs(SUPPRESS)) {
+                suppresses = readChoice(json, false, TRUE, FALSE);
             } else {
                 json.skipValue();
             }
@@ -55,9 +70,28 @@ final class NativeFormat implements EventFormat {
             events.refuse(RefusalReason.UNKNOWN_OP);
         } else if (linksOnly && op != Op.LINK) {
             events.refuse(RefusalReason.FORBIDDEN_OP);
-        } else {
+        } else if (op != Op.ERASE) {
             events.accept(op, ts);
+        } else if (onlyNamed == null || suppresses == null) {
+            events.refuse(RefusalReason.INVALID_ERASURE);
+        } else {
+            events.acceptErasure(ts, (onlyNamed ? Flags.ONLY_NAMED : 0) | (suppresses ? Flags.SUPPRESS : 0));
         }
+    }
+
+    /** Null if the value is neither. An erasure cannot be undone, so its options are not guessed at. */
+    private static @Nullable Boolean readChoice(JsonScanner json, boolean isString, byte[] yes, byte[] no) {
+        int first = json.peek();
+        if (first == 'n' || isString != (first == '"')) {
+            json.skipValue();
+            return first == 'n' ? false : null;
+        }
+        if (isString) {
+            json.readString();
+        } else {
+            json.readRaw();
+        }
+        return (json.textIs(yes) || json.textIs(no)) ? json.textIs(yes) : null;
     }
 
     private static @Nullable Op readOp(JsonScanner json) {

@@ -7,7 +7,7 @@ public enum RefusalReason {
     MALFORMED_JSON("the line is not JSON"),
     NOT_AN_OBJECT("an event is a JSON object"),
     UNKNOWN_TENANT("the event's tenant is missing, does not exist, or is not this key's"),
-    UNKNOWN_OP("op is one of link, unlink, release, retry, block and unblock"),
+    UNKNOWN_OP("op is one of link, unlink, release, retry, block, unblock, erase and unsuppress"),
     FORBIDDEN_OP("a write key may only send links"),
     MISSING_ID("every op but link needs an id"),
     INVALID_ID("an id is valid Unicode text of at most 512 bytes"),
@@ -22,6 +22,7 @@ public enum RefusalReason {
     INVALID_IDENTIFIER("only a link may have an invalid identifier"),
     TOO_FEW_IDENTIFIERS("this op needs two different identifiers"),
     TOO_MANY_IDENTIFIERS("an event has at most 16 identifiers"),
+    INVALID_ERASURE("an erasure's scope is profile or identifier, and its suppress is true or false"),
     MALFORMED_REQUEST("an SDK's whole request could not be read"),
     REQUEST_TOO_LARGE("an SDK's whole request, or one tenant's part of a request, was too large");
 

@@ -177,15 +177,19 @@ final class SubmissionBuilder {
 
     /** Ends the event, which is saved unless it breaks a rule. */
     void accept(Op op, long ts) {
-        accept(op, ts, op == Op.LINK && Timestamps.looksLikeSeconds(ts));
+        accept(op, ts, Flags.NONE, op == Op.LINK && Timestamps.looksLikeSeconds(ts));
+    }
+
+    void acceptErasure(long ts, int options) {
+        accept(Op.ERASE, ts, options, false);
     }
 
     /** Any time taken from a clock here would be new at each delivery, and could undo a retraction. */
     void acceptUntimedLink() {
-        accept(Op.LINK, 0, true);
+        accept(Op.LINK, 0, Flags.NONE, true);
     }
 
-    private void accept(Op op, long ts, boolean losesToAnyUnlink) {
+    private void accept(Op op, long ts, int options, boolean losesToAnyUnlink) {
         if (op != Op.LINK) {
             restoreUnfitForLinks();
         }
@@ -198,7 +202,7 @@ final class SubmissionBuilder {
             int bytesBefore = batch.byteSize();
             boolean received = ts == Timestamps.ABSENT;
             int flags = received ? Flags.RECEIVED : confirmed && op == Op.LINK ? Flags.CONFIRMED : Flags.NONE;
-            batch.add(op, flags, id.array(), 0, id.size(), received ? nowMillis : ts, identifiers);
+            batch.add(op, flags | options, id.array(), 0, id.size(), received ? nowMillis : ts, identifiers);
             hasUnlinks |= op == Op.UNLINK;
             checkSize(batch.byteSize());
             weigh(batch.byteSize() - bytesBefore);
@@ -228,7 +232,7 @@ final class SubmissionBuilder {
         }
     }
 
-    /** An earlier release may have stored such a value, so it can be unlinked and blocked. */
+    /** An earlier release may have stored such a value, so it can be unlinked, blocked and erased. */
     private void restoreUnfitForLinks() {
         if (!isOverfull() && !hasInvalid) {
             unfitForLinks.forEach(identifier -> identifiers.add(identifier.packed(), 0));
@@ -266,7 +270,7 @@ final class SubmissionBuilder {
         if (ts > nowMillis + Event.AHEAD_MILLIS_MAX) {
             return RefusalReason.FUTURE_TS;
         }
-        if (op == Op.UNLINK && Timestamps.looksLikeSeconds(ts)) {
+        if ((op == Op.UNLINK || op == Op.ERASE) && Timestamps.looksLikeSeconds(ts)) {
             return RefusalReason.TS_IN_SECONDS;
         }
         if (isOverfull()) {

@@ -1,11 +1,16 @@
 package io.idgraph.server.api;
 
 import static io.idgraph.server.TestClient.json;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.idgraph.server.TestClient;
 import io.idgraph.server.TestCluster;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.net.URI;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -101,6 +106,30 @@ class AccessTest {
         assertThat(answer.at("/results/1").fieldNames()).toIterable().containsExactly("status", "position");
         assertThat(answer.at("/results/2/reason").textValue()).isEqualTo("forbidden_op");
         assertThat(cluster.admin().get(tenant).ok().get("held").intValue()).isOne();
+    }
+
+    @Test
+    void aKeyOfADeletedTenantCannotReachItsSuccessorByHoldingBackABody() throws IOException {
+        String reused = cluster.newTenant("{}");
+        String body = "{\"scope\":\"admin\"}";
+        TestClient admin = cluster.admin();
+        try (var slow = new Socket(
+                InetAddress.getLoopbackAddress(), URI.create(admin.url()).getPort())) {
+            String head = "POST " + reused + "/keys HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer "
+                    + cluster.newKey(reused, "admin")
+                    + "\r\nConnection: close\r\nExpect: 100-continue\r\nContent-Length: "
+                    + body.length() + "\r\n\r\n";
+            slow.getOutputStream().write(head.getBytes(UTF_8));
+            assertThat(new String(slow.getInputStream().readNBytes(12), UTF_8)).isEqualTo("HTTP/1.1 100");
+
+            admin.send("DELETE", reused + "?confirm=" + reused.substring(reused.lastIndexOf('/') + 1), "")
+                    .ok();
+            admin.send("PUT", reused, "{}").ok();
+            slow.getOutputStream().write(body.getBytes(UTF_8));
+
+            assertThat(new String(slow.getInputStream().readAllBytes(), UTF_8)).contains("HTTP/1.1 401");
+        }
+        assertThat(admin.get(reused + "/keys").ok().get("keys")).isEmpty();
     }
 
     @Test

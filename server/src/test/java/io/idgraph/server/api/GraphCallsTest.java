@@ -4,6 +4,7 @@ import static io.idgraph.server.TestClient.json;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -165,9 +166,10 @@ class GraphCallsTest {
 
         assertThat(log.findValuesAsText("op")).containsExactly("policy", "link");
         assertThat(log.at("/0/phone_region").textValue()).isEqualTo("US");
-        assertThat(log.get(1))
-                .isEqualTo(json("{position:%s, op:'link', id:'e', ts:1000, identifiers:['email:a@b.c','cookie:c']}"
-                        .formatted(get("").get("position"))));
+        assertThat(log.at("/1/received_at").longValue()).isCloseTo(System.currentTimeMillis(), within(600_000L));
+        assertThat(log.get(1)).isEqualTo(json("""
+        {position:%s, received_at:%s, key_id:'admin', op:'link', id:'e', ts:1000,
+         identifiers:['email:a@b.c','cookie:c'], linked:[['email:a@b.c','cookie:c']], held:[]}""".formatted(get("").get("position"), log.at("/1/received_at"))));
         assertThat(get("/log?after=" + log.at("/1/position")).get("events")).isEmpty();
     }
 

@@ -1,5 +1,6 @@
 package io.idgraph.server.api;
 
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -7,6 +8,10 @@ import io.idgraph.server.TestClient;
 import io.idgraph.server.TestCluster;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 
@@ -59,6 +64,30 @@ class MixedLookupsTest {
             assertThat(answer.at("/profiles/1/identifiers")).hasSize(2);
             assertThat(answer.get("as_of").get(nameOf(tenant)).asLong()).isEqualTo(2);
         }
+    }
+
+    @Test
+    void aTenantWhoseLongReadsArePutOffIsAskedAgain() {
+        String large = cluster.newTenant("{}");
+        IntFunction<String> cookie = i -> "cookie:" + i + "-some.long/value".repeat(14);
+        IntFunction<String> link =
+                i -> "{ts: 1, identifiers: ['" + cookie.apply(i) + "', '" + cookie.apply(i + 30) + "']}";
+        admin.post(
+                        large + "/events",
+                        IntStream.range(0, 30 * 249).mapToObj(link).collect(joining(",", "[", "]")))
+                .ok();
+        String[] lookups = IntStream.range(0, 30)
+                .mapToObj(i -> lookup(large, cookie.apply(i), null))
+                .toArray(String[]::new);
+
+        List<CompletableFuture<JsonNode>> answers = Stream.generate(() ->
+                        CompletableFuture.supplyAsync(() -> resolve(admin, true, lookups), Thread::startVirtualThread))
+                .limit(4)
+                .toList();
+
+        assertThat(answers)
+                .allSatisfy(answer ->
+                        assertThat(answer.join().at("/profiles/0/identifiers")).hasSize(250));
     }
 
     @Test

@@ -39,7 +39,7 @@ class OperatorCallsTest {
                 .forEachEntry((path, methods) -> methods.forEachEntry(
                         (method, _) -> described.add(method.toUpperCase(Locale.ROOT) + " " + path)));
 
-        Api api = new Api(new Api.Backend(null, null, new Healthy(), "key", false), new Metrics());
+        Api api = new Api(new Api.Backend(null, null, new Healthy(), AdminKeys.of("key"), false), Metrics.alone());
 
         assertThat(api.routes().stream().map(route -> route.method() + " " + route.path()))
                 .containsExactlyInAnyOrderElementsOf(described);
@@ -73,7 +73,20 @@ class OperatorCallsTest {
     }
 
     @Test
-    void metricsCountEventsAndNameNoTenant() {
+    void openMetricsNameNoTenant() {
+        String tenant = cluster.newTenant("{partitions: 3}");
+        admin.post(tenant + "/events", "{ts:1, identifiers:['login:a']}").ok();
+        TestClient open = cluster.adminOfEachNode().getLast();
+        open.get(tenant + "/resolve?identifier=login:a").ok();
+
+        TestCluster.await(() -> admin.get("/metrics").body().contains("tenant=\""));
+        assertThat(new TestClient(open.url(), null).get("/metrics").body())
+                .contains("idgraph_ready 1.0")
+                .doesNotContain("tenant=\"");
+    }
+
+    @Test
+    void metricsCountEventsByRouteAndNotByPath() {
         String tenant = cluster.newTenant("{}");
         admin.post(tenant + "/events", "[{ts:1, identifiers:['login:a']}, {op:'merge'}]")
                 .ok();
@@ -103,8 +116,8 @@ class OperatorCallsTest {
     void wrongPathsAndMethodsAreNamed() {
         admin.get("/v2/cluster").fails(404, "not_found");
         admin.get("/v1/tenants/Not-Valid").fails(400, "malformed");
-        TestClient.Reply reply = admin.send("DELETE", "/v1/tenants/t", "");
+        TestClient.Reply reply = admin.send("POST", "/v1/tenants/t", "");
         reply.fails(405, "method_not_allowed");
-        assertThat(reply.headers().firstValue("allow")).contains("GET, PUT");
+        assertThat(reply.headers().firstValue("allow")).contains("DELETE, GET, PUT");
     }
 }

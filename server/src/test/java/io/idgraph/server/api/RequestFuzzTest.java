@@ -12,6 +12,7 @@ import java.net.URLEncoder;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.util.List;
 import java.util.SplittableRandom;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 
@@ -24,16 +25,23 @@ class RequestFuzzTest {
             {"ts": 2, "identifiers": ["login:b", "device:k", "phone:(415) 555-2671", "crm_id:00ff"]}
             {"op": "block", "id": 7, "identifiers": ["cookie:1", "cookie:2"]}
             """;
+    private static final String ERASURES = """
+        {"ts": 3, "identifiers": ["login:gone", "email:gone@example.com", "device:k"]}
+        {"op": "erase", "id": "e", "ts": 4, "identifiers": ["login:gone"], "scope": "identifier", "suppress": true}
+        {"op": "unsuppress", "id": "s", "identifiers": ["login:gone"]}
+        """;
     private static final String SEGMENT = """
             {"writeKey": "k", "context": {"traits": {"email": "a@x.org"}}, "batch": [{"type": "identify", "userId": 4,
              "context": {"externalIds": [{"collection": "users", "type": "crm", "id": "1"}]}, "timestamp": 5}]}""";
 
     private final Mutator mutator = new Mutator(new SplittableRandom(1));
+    private final TestCluster cluster;
     private final TestClient admin;
     private final TestClient writer;
     private final String tenant;
 
     RequestFuzzTest(TestCluster cluster) {
+        this.cluster = cluster;
         admin = cluster.admin();
         tenant = cluster.newTenant("{phone_region: 'US', partitions: 2}");
         writer = cluster.client(cluster.newKey(tenant, "write"));
@@ -63,6 +71,18 @@ class RequestFuzzTest {
     }
 
     @Test
+    @Tag("long")
+    void bodiesThatForgetOrFollow() {
+        String forgetful = cluster.newTenant("{partitions: 2}");
+        String name = forgetful.substring(forgetful.lastIndexOf('/') + 1);
+        for (int i = 0; i < ROUNDS; i++) {
+            send(admin, "POST", forgetful + "/events", ERASURES.getBytes(UTF_8));
+            send(admin, "PUT", forgetful, json("{expire_after_days: {cookie: 180, x: null}, purge_after_hours: 168}"));
+            send(admin, "POST", "/v1/changes", json("{after: {" + name + ": 1, other: 0}, limit: 10, wait: null}"));
+        }
+    }
+
+    @Test
     void parameters() {
         String heldCursor =
                 admin.get(tenant + "/held?limit=1").ok().get("cursor").asText();
@@ -81,9 +101,13 @@ class RequestFuzzTest {
                     "/held?identifier=device:k&cursor=" + damaged(heldCursor),
                     "/blocked?cursor=" + damaged(blockedCursor),
                     "/log?after=" + damaged("9223372036854775807"),
+                    "/log?effective=" + damaged("true"),
+                    "/subject?identifier=" + damaged("device:k"),
                     "/changes?limit=" + damaged("1000"))) {
                 assertThat(admin.get(tenant + call).status()).as(call).isLessThan(500);
             }
+            String rejoin = "/rejoin?identifier=device:k&cursor=" + damaged("claimed:" + heldCursor);
+            assertThat(admin.post(tenant + rejoin, "").status()).as(rejoin).isLessThan(500);
         }
     }
 

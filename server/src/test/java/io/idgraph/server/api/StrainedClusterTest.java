@@ -33,6 +33,8 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -52,23 +54,24 @@ class StrainedClusterTest {
             "fixedSpelling",
             ""));
 
+    private final Healthy health = new Healthy();
     private final Semaphore writesBegun = new Semaphore(0);
 
     @AutoClose
     private final SystemLoop loop = new SystemLoop();
 
     @AutoClose
-    private final HttpListener listener = new HttpListener(loop, HttpLimits.forMemory(0));
+    private final HttpListener listener = new HttpListener(loop, HttpLimits.forOneOf(1, 0));
 
     private final String url;
     private final TestClient client;
 
     StrainedClusterTest() throws IOException {
         var backend = new Api.Backend(
-                standIn(IdentityService.class), standIn(Administration.class), new Healthy(), "key", false);
+                standIn(IdentityService.class), standIn(Administration.class), health, AdminKeys.of("key"), false);
         var loopback = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
         int port =
-                listener.bind(loopback, null, new Api(backend, new Metrics())).getPort();
+                listener.bind(loopback, null, new Api(backend, Metrics.alone())).getPort();
         url = "http://localhost:" + port;
         client = new TestClient(url, "key");
     }
@@ -99,6 +102,19 @@ class StrainedClusterTest {
     }
 
     @Test
+    void aReadThatIsPutOffIsAskedAgainInACallOfManyTenantsToo() {
+        returns.put("resolve", (Supplier<Object>) () -> {
+            returns.put("resolve", completedFuture(new Resolution(7, Collections.singletonList(null))));
+            return ServiceException.failed(Failure.OVERLOADED, "resting");
+        });
+
+        JsonNode answer = client.post("/v1/resolve", "{members: true, lookups: [{tenant:'t', identifier:'login:a'}]}")
+                .ok();
+
+        assertThat(answer.at("/as_of/t").asLong()).isEqualTo(7);
+    }
+
+    @Test
     void aLookupThatIsLateEndsWithItsTimeout() {
         returns.put("resolve", new CompletableFuture<Resolution>());
         returns.put("read", new CompletableFuture<ProfileAnswer>());
@@ -117,16 +133,16 @@ class StrainedClusterTest {
         returns.put("write", stuck);
         String nearlyLargest = "{ts:1, identifiers:['device:k'], unknown:'" + "x".repeat(6 << 20) + "'}";
         List<Thread> senders = new ArrayList<>();
-        for (int i = 0; i < 3; i++) {
+        for (int i = 0; i < 2; i++) {
             senders.add(Thread.ofVirtual().start(() -> client.post(EVENTS, nearlyLargest)));
             writesBegun.acquire();
         }
         returns.put("write", ServiceException.failed(Failure.UNAVAILABLE, "reached the cluster"));
 
-        for (int repeats : new int[] {1, 10_000}) {
-            client.send("POST", EVENTS, BodyPublishers.ofString("not JSON ".repeat(repeats)))
-                    .fails(429, "overloaded");
-        }
+        IntStream.of(1, 10_000)
+                .parallel()
+                .forEach(repeats -> client.send("POST", EVENTS, BodyPublishers.ofString("not JSON ".repeat(repeats)))
+                        .fails(429, "overloaded"));
         assertThat(client.post(EVENTS, Collections.nCopies(500, BLOCK).toString())
                         .body())
                 .contains("reached the cluster");
@@ -136,6 +152,53 @@ class StrainedClusterTest {
             sender.join();
         }
         client.send("POST", EVENTS, BodyPublishers.ofString("not JSON")).fails(400, "malformed");
+    }
+
+    @Test
+    void aTenantThatItsHomeRefusesIsRefusedAtTheGatewayInMixedCallsToo() {
+        returns.put("write", ServiceException.failed(Failure.OVERLOADED, "why"));
+        String events = IntStream.range(0, 500)
+                .mapToObj(i -> "{tenant:'t', ts:1, identifiers:['login:user-" + i + "']}")
+                .toList()
+                .toString();
+
+        int calls = 0;
+        while (calls < 100 && writesBegun.availablePermits() == calls) {
+            assertThat(client.post("/v1/events", events).ok().findValuesAsText("reason"))
+                    .hasSize(500)
+                    .containsOnly("overloaded");
+            calls++;
+        }
+
+        assertThat(writesBegun.availablePermits()).isLessThan(calls);
+    }
+
+    @Test
+    void aMixedCallThatIsStuckMakesRoomForItsKeysOthers() throws InterruptedException {
+        var stuck = new CompletableFuture<Outcomes>();
+        returns.put("write", stuck);
+        String large = "{tenant:'t', ts:1, identifiers:['device:k'], unknown:'" + "x".repeat(5 << 20) + "'}";
+        List<Thread> senders = new ArrayList<>();
+        for (int i = 0; i < 2; i++) {
+            senders.add(Thread.ofVirtual().start(() -> client.post("/v1/events", large)));
+            writesBegun.acquire();
+        }
+
+        client.post("/v1/events", "[]").ok();
+
+        stuck.completeExceptionally(new ServiceException(Failure.UNAVAILABLE, "over"));
+        for (Thread sender : senders) {
+            sender.join();
+        }
+    }
+
+    @Test
+    void aStartingNodeSendsWritesElsewhereAtOnce() {
+        health.isStarting = true;
+
+        client.post(EVENTS, BLOCK).fails(503, "unavailable");
+
+        assertThat(writesBegun.availablePermits()).isZero();
     }
 
     @Test
@@ -180,6 +243,6 @@ class StrainedClusterTest {
         if (method.equals("write")) {
             writesBegun.release();
         }
-        return result;
+        return result instanceof Supplier<?> next ? next.get() : result;
     }
 }

@@ -20,7 +20,7 @@ import org.junit.jupiter.api.Test;
 
 /** Feeds a connection by hand, for orders of events that a client brings about only by chance. */
 class HttpConnectionTest implements Application {
-    private static final HttpLimits LIMITS = HttpLimits.forMemory(1L << 30);
+    private static final HttpLimits LIMITS = HttpLimits.forOneOf(1, 1L << 30);
 
     @Test
     void aHangUpWhileChangingThreadsFreesTheUnreadBody() throws IOException {

@@ -51,6 +51,34 @@ class EventParserTest {
                 .containsExactly(true, false, false, false);
     }
 
+    @Test
+    void anErasuresOptionsAreReadStrictlyAndNobodySendsAnExpiry() {
+        Submission parsed = parse("""
+                {"op":"erase","id":"e","ts":1,"scope":"identifier","suppress":true,"identifiers":["login:a"]}
+                {"op":"erase","id":"e","ts":1,"scope":"profile","suppress":false,"identifiers":["login:a"]}
+                {"op":"erase","id":"e","scope":null,"suppress":null,"identifiers":["login:a"]}
+                {"ts":1,"scope":{"a":1},"suppress":[true],"identifiers":["login:a"]}
+                {"op":"erase","id":"e","scope":"identifiers","identifiers":["login:a"]}
+                {"op":"erase","id":"e","scope":1,"identifiers":["login:a"]}
+                {"op":"erase","id":"e","suppress":"true","identifiers":["login:a"]}
+                {"op":"erase","id":"e","suppress":1,"identifiers":["login:a"]}
+                {"op":"erase","id":"e","ts":1700000000,"identifiers":["login:a"]}
+                {"op":"expire","id":"cookie","type":"cookie","ts":1,"identifiers":["cookie:c"]}
+                """);
+        assertThat(parsed.batch().events())
+                .extracting(Event::flags)
+                .containsExactly(Flags.ONLY_NAMED | Flags.SUPPRESS, Flags.NONE, Flags.RECEIVED, Flags.NONE);
+        assertThat(parsed.remarks())
+                .extracting(remark -> remark.refusal().code())
+                .containsExactly(
+                        "invalid_erasure",
+                        "invalid_erasure",
+                        "invalid_erasure",
+                        "invalid_erasure",
+                        "ts_in_seconds",
+                        "unknown_op");
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"@\n@", "\ufeff@\r\n\r\n@\r\n", "\n \n@\n\t\n@\n\n", "\ufeff [@ ,\n@]\n", "@@"})
     void takesEveryFraming(String framing) {

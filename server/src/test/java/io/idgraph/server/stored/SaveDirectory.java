@@ -30,6 +30,7 @@ class SaveDirectory {
     static final Path ARCHIVES = Path.of("src/test/saved-directories");
     static final String FACTS = "facts.json";
     static final String TWINS = "twins_tenants";
+    static final String FORGETTING = "forgetting_tenants";
     static final String WHOLE = "/v1/tenants/whole";
     static final String SPREAD = "/v1/tenants/spread";
     static final List<String> TENANTS = List.of(WHOLE, SPREAD);
@@ -92,6 +93,10 @@ class SaveDirectory {
             facts.withObject("answers").setAll(Answers.of(cluster.admin(), TENANTS, Story.ERAS));
             facts.withObject("answers").setAll(Answers.of(cluster.admin(), twinsTenants, List.of()));
             twinsTenants.forEach(facts.withArray(TWINS)::add);
+            for (var told : facts.withObject(FORGETTING).properties()) {
+                BackupFile.of(directory, told.getKey()).take(cluster.admin(), told.getKey());
+            }
+            BackupFile.of(directory, SPREAD).take(cluster.admin(), SPREAD);
         } finally {
             cluster.stop();
         }
@@ -109,7 +114,8 @@ class SaveDirectory {
                 usual.localQuestionBytes(),
                 /* busyEpochBytes= */ 0,
                 usual.lowGiantLine(),
-                usual.copiedProfileSizeMax());
+                usual.copiedProfileSizeMax(),
+                Integer.MAX_VALUE);
         return new TestCluster(
                 directory, new NodeSettings(replication, ControlSettings.defaults(), shards, Beat.Settings.DEFAULT));
     }
@@ -118,6 +124,10 @@ class SaveDirectory {
         TestClient admin = cluster.admin();
         TENANTS.forEach(tenant -> new Story(admin, tenant, era).tell());
         twinsTenants.addAll(TwinsStory.tellInNewTenants(admin, era));
+        for (int partitions : List.of(1, 4)) {
+            String tenant = "/v1/tenants/" + era + "-forgetting-" + partitions;
+            facts.withObject(FORGETTING).set(tenant, new ForgettingStory(admin, tenant).tell(partitions));
+        }
         for (String scope : List.of("read", "write", "admin")) {
             facts.withObject("keys").put(cluster.newKey(WHOLE, scope), scope);
         }
@@ -134,7 +144,10 @@ class SaveDirectory {
                 .mapToObj(i -> directory.resolve("node-" + i))
                 .toList();
         try (Stream<Path> all = Files.walk(directory)) {
-            return all.filter(file -> nodes.contains(file.getParent()) || file.endsWith(FACTS))
+            return all.filter(Files::isRegularFile)
+                    .filter(file -> nodes.stream().anyMatch(file::startsWith)
+                            || file.endsWith(FACTS)
+                            || file.toString().endsWith(".backup"))
                     .sorted()
                     .toList();
         }

@@ -11,6 +11,7 @@ import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -48,9 +49,24 @@ class SavedDirectoryTest {
             assertThat(admin.get(SaveDirectory.WHOLE).ok().get("shards")).hasSize(1);
             assertThat(admin.get(SaveDirectory.SPREAD).ok().get("shards")).hasSize(4);
             checkKeys(cluster, facts);
+            answers.forEachEntry((path, saved) -> saved.findValues("redirected_from").stream()
+                    .filter(JsonNode::isTextual)
+                    .forEach(id -> awaitFormerId(admin, path.replaceFirst("/profiles/.*", ""), id)));
             facts.path(SaveDirectory.TWINS).forEach(tenant -> new TwinsStory(admin, tenant.asText()).checkSequel());
 
-            for (String tenant : SaveDirectory.TENANTS) {
+            for (var told : facts.path(SaveDirectory.FORGETTING).properties()) {
+                String restored = told.getKey() + "-restored";
+                BackupFile.of(directory, told.getKey()).restore(admin, restored);
+                new ForgettingStory(admin, restored).checkSequel(told.getValue());
+                new ForgettingStory(admin, told.getKey()).checkSequel(told.getValue());
+                new ForgettingStory(admin, told.getKey()).checkDeletion(told.getValue());
+            }
+            List<String> tenants = new ArrayList<>(SaveDirectory.TENANTS);
+            if (facts.has(SaveDirectory.FORGETTING)) {
+                tenants.add(SaveDirectory.SPREAD + "-restored");
+                BackupFile.of(directory, SaveDirectory.SPREAD).restore(admin, tenants.getLast());
+            }
+            for (String tenant : tenants) {
                 for (String era : Story.ERAS) {
                     new Story(admin, tenant, era).checkProfiles();
                     new Story(admin, tenant, era).checkSequel();
@@ -59,7 +75,8 @@ class SavedDirectoryTest {
                         .ok()
                         .get("profile_id")
                         .toString();
-                assertThat(answers.get(tenant + "/changes?limit=10000").toString())
+                assertThat(answers.get(tenant.replace("-restored", "") + "/changes?limit=10000")
+                                .toString())
                         .doesNotContain(newId);
             }
         }
@@ -84,6 +101,11 @@ class SavedDirectoryTest {
                     .ok();
             cluster.adminOfEachNode().get(2).get("/readyz").fails(503, "unavailable");
         }
+    }
+
+    /** A sweep after the upgrade finds them. */
+    private static void awaitFormerId(TestClient admin, String tenant, JsonNode id) {
+        TestCluster.await(() -> admin.get(tenant + "/export").body().contains(id.toString()));
     }
 
     private static void checkKeys(TestCluster cluster, JsonNode facts) {

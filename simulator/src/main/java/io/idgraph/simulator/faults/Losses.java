@@ -60,7 +60,12 @@ final class Losses {
     void rollBack(SimulatedNode node, boolean sameIdentities, long delayMillis) {
         Drive.Image image = node.machine().drive().copy();
         observer.trace(() -> node.name() + " has its disk copied");
-        later(delayMillis, () -> restartWith(node, "the old copy", drive -> drive.restore(image, sameIdentities)));
+        later(delayMillis, () -> restartWith(node, "the old copy", _ -> putBack(node, image, sameIdentities)));
+    }
+
+    private void putBack(SimulatedNode node, Drive.Image image, boolean sameIdentities) {
+        node.machine().drive().restore(image, sameIdentities);
+        cluster.noteLeftovers(node);
     }
 
     /** A snapshot taken now comes back just after some group's members next change, if they do soon. */
@@ -70,7 +75,7 @@ final class Losses {
         later(MOVE_WAIT_MILLIS, () -> {});
         ambushes.onReplication(MOVE_WAIT_MILLIS, (_, envelope) -> changesMembers(envelope.message()), () -> {
             observer.count("a disk went back during a move", 1);
-            later(shortWhile(), () -> restartWith(node, "the old copy", drive -> drive.restore(image, true)));
+            later(shortWhile(), () -> restartWith(node, "the old copy", _ -> putBack(node, image, true)));
         });
     }
 

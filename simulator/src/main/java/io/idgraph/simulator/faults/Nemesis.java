@@ -35,6 +35,7 @@ public final class Nemesis {
     }
 
     public void start(List<Fault> faults, int meanGapMillis) {
+        isHealing = false;
         world.schedule((long) (world.random().nextExponential() * meanGapMillis), () -> {
             if (!isHealing) {
                 inject(world.pick(faults));

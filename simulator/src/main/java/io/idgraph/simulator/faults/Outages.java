@@ -97,7 +97,7 @@ record Outages(World world, Observer observer, Cluster cluster, NetworkCondition
     }
 
     void jumpClock(SimulatedNode node) {
-        node.machine().jumpWallClock(random().nextInt(-DAY_MILLIS, DAY_MILLIS));
+        cluster.jumpClock(node, random().nextInt(-DAY_MILLIS, DAY_MILLIS));
     }
 
     void slowCpu(SimulatedNode node) {
@@ -125,6 +125,7 @@ record Outages(World world, Observer observer, Cluster cluster, NetworkCondition
 
     /** Ends every outage, and leaves the network at its best. */
     void endAll() {
+        cluster.setClocksButOne();
         mendLinks();
         world.network().setConditions(NetworkConditions.HEALTHY);
         for (SimulatedNode node : cluster.nodes()) {

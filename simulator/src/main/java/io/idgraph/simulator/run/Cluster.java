@@ -6,6 +6,7 @@ import io.idgraph.replication.replica.ReplicaHost;
 import io.idgraph.simulated.Machine;
 import io.idgraph.simulated.World;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
@@ -31,6 +32,10 @@ public final class Cluster {
     private final SortedSet<String> leaving = new TreeSet<>();
     private final SortedSet<String> destroyed = new TreeSet<>();
     private final SortedSet<Integer> groupsSeen = new TreeSet<>();
+    private final Map<Integer, List<String>> lastVoters = new TreeMap<>();
+    private final Map<String, Long> leftoversAt = new TreeMap<>();
+    private final Map<String, Long> clockErrors = new TreeMap<>();
+    private final Map<String, Long> millisBelowPeak = new TreeMap<>();
 
     /** Formats the founders' disks and starts every node. */
     public Cluster(World world, Observer observer, NodeSettings settings, int size) {
@@ -56,7 +61,15 @@ public final class Cluster {
         nodes().forEach(node -> node.groups().stream()
                 .filter(group -> group.leader() != null)
                 .forEach(group -> groupsSeen.add(group.id())));
+        nodes().forEach(node -> node.groups().stream().filter(Group::isLeader).forEach(this::noteWhoLeft));
         world.schedule(WATCH_MILLIS, this::watchForGroups);
+    }
+
+    private void noteWhoLeft(Group led) {
+        List<String> before = lastVoters.put(led.id(), led.voters());
+        if (before != null) {
+            before.stream().filter(name -> !led.voters().contains(name)).forEach(name -> noteLeftovers(node(name)));
+        }
     }
 
     /** A new machine, not yet started. */
@@ -88,6 +101,47 @@ public final class Cluster {
 
     public int nodesEverAdded() {
         return nodes.size();
+    }
+
+    public void jumpClock(SimulatedNode node, long millis) {
+        node.machine().jumpWallClock(millis);
+        clockErrors.merge(node.name(), millis, Long::sum);
+        millisBelowPeak.put(node.name(), Math.max(0, millisBelowPeak.getOrDefault(node.name(), 0L) - millis));
+    }
+
+    /** A node tells the time by most of its peers, so one clock may stay wrong. A lost machine's last reading counts. */
+    public void setClocksButOne() {
+        clockErrors.keySet().stream()
+                .filter(name -> clockErrors.getOrDefault(name, 0L) != 0)
+                .sorted(Comparator.comparing(name -> !destroyed.contains(name)))
+                .skip(1)
+                .toList()
+                .forEach(name -> jumpClock(node(name), -clockErrors.getOrDefault(name, 0L)));
+    }
+
+    /** Notes that the node has files that belong to no current replica. */
+    public void noteLeftovers(SimulatedNode node) {
+        leftoversAt.put(node.name(), world.millis());
+    }
+
+    public boolean gotLeftoversSince(SimulatedNode node, long millis) {
+        return leftoversAt.getOrDefault(node.name(), Long.MIN_VALUE) >= millis;
+    }
+
+    public long earliestClock() {
+        return nodes().stream()
+                .mapToLong(node -> node.machine().wallMillis())
+                .min()
+                .orElseThrow();
+    }
+
+    /** No two machines have ever shown a time later than this. */
+    public long latestClockOfTwo() {
+        long[] peaks = nodes.values().stream()
+                .mapToLong(node -> node.machine().wallMillis() + millisBelowPeak.getOrDefault(node.name(), 0L))
+                .sorted()
+                .toArray();
+        return peaks[peaks.length - 2];
     }
 
     public void markLeaving(SimulatedNode node) {

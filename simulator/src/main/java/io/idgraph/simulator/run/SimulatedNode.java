@@ -3,6 +3,7 @@ package io.idgraph.simulator.run;
 import io.idgraph.cluster.Node;
 import io.idgraph.cluster.NodeSettings;
 import io.idgraph.control.api.NodeInfo;
+import io.idgraph.control.api.ShardLoad;
 import io.idgraph.platform.Loop;
 import io.idgraph.platform.Platform;
 import io.idgraph.replication.Group;
@@ -20,6 +21,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A machine that runs the real {@link Node}, and the clients' way to it. */
@@ -73,6 +75,15 @@ public final class SimulatedNode {
     /** The replicas here that may answer. */
     public Collection<Group> groups() {
         return running == null ? List.of() : running.node().replicas().groups();
+    }
+
+    /** The IDs of the tenants of which its replicas hold anything. */
+    public Stream<Integer> tenantsHeld() {
+        return running == null
+                ? Stream.empty()
+                : running.node().loads().stream()
+                        .flatMap(shard -> shard.tenants().stream())
+                        .map(ShardLoad.TenantLoad::tenant);
     }
 
     /** Restarts the node if this is a change. */

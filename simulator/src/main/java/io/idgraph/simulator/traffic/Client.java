@@ -6,9 +6,15 @@ import io.idgraph.simulator.run.Cluster;
 import io.idgraph.simulator.run.SimulatedNode;
 import io.idgraph.testkit.history.Read;
 import io.idgraph.testkit.model.Event;
+import io.idgraph.testkit.model.Op;
+import io.idgraph.testkit.model.Policy;
 import io.idgraph.testkit.traffic.TinyWorld;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
@@ -18,6 +24,7 @@ public final class Client {
     private static final int PATIENCE_MILLIS = 400;
     private static final int PARTITIONS_MAX = 5;
     private static final int BALLAST_PER_LINK = 3;
+    private static final String BALLAST_TYPE = "account";
 
     private final World world;
     private final RandomGenerator random;
@@ -34,7 +41,10 @@ public final class Client {
         this.random = world.random();
         this.cluster = cluster;
         this.tenant = tenant;
-        this.events = new TinyWorld(random.nextLong(), number, tenant.plan().width());
+        int width = tenant.plan().width();
+        this.events = tenant.plan().forgets()
+                ? TinyWorld.forgetful(random.nextLong(), number, width, cluster.earliestClock())
+                : new TinyWorld(random.nextLong(), number, width);
         this.pauseMillisMax = pauseMillisMax;
         this.unanswered = number == 0 ? ballastLinks(tenant.plan().ballast()) : List.of();
     }
@@ -77,7 +87,7 @@ public final class Client {
         turnOver.thenRun(this::start);
         world.schedule(PATIENCE_MILLIS, () -> turnOver.complete(null));
         callsOpen++;
-        events.catchUpTo(tenant.position());
+        events.catchUpTo(tenant.eventsSent());
         call(world.pick(cluster.members())).thenRun(() -> {
             callsOpen--;
             turnOver.complete(null);
@@ -87,11 +97,17 @@ public final class Client {
     private CompletableFuture<Boolean> call(SimulatedNode via) {
         TenantInfo info = tenant.lastInfo();
         if (info == null) {
-            return tenant.put(via, 0, tenant.plan().partitions());
+            return tenant.create(via);
+        }
+        if (tenant.plan().forgets() && world.chance(0.04)) {
+            return tenant.put(
+                    via, anyPolicy().expiringAfter(anyExpiry()), info.policy().partitions());
         }
         int dice = random.nextInt(100);
         if (dice < 45) {
             return write(via);
+        } else if (dice < 49) {
+            return dice == 48 ? tenant.held(via) : tenant.subject(via, identifier(), leastPosition());
         } else if (dice < 75) {
             return resolve(via, world.chance(0.5) ? 1 : 2 + random.nextInt(10), leastPosition());
         } else if (dice < 85 && !tenant.profileIds().isEmpty()) {
@@ -108,7 +124,19 @@ public final class Client {
             return tenant.export(via);
         }
         int partitions = info.policy().partitions() + (tenant.plan().spreads() ? 1 : 0);
-        return tenant.put(via, random.nextInt(4), Math.min(partitions, PARTITIONS_MAX));
+        return tenant.put(via, anyPolicy(), Math.min(partitions, PARTITIONS_MAX));
+    }
+
+    private Policy anyPolicy() {
+        return tenant.plan().policy(random.nextInt(4));
+    }
+
+    private Map<String, Integer> anyExpiry() {
+        var days = new TreeMap<>(events.expireAfterDays());
+        if (tenant.plan().ballast() > 0 && world.chance(0.15)) {
+            days.put(BALLAST_TYPE, TinyWorld.FORGETFUL_DAYS);
+        }
+        return days;
     }
 
     private long leastPosition() {
@@ -117,40 +145,39 @@ public final class Client {
     }
 
     private List<Event> newEvents(int count) {
-        return events.next(count).stream()
-                .map(event -> touchesBallast() ? withBallast(event) : event)
-                .toList();
+        return events.next(count).stream().map(this::perhapsWithMore).toList();
     }
 
-    private Event withBallast(Event event) {
+    /** It goes by the ID, so that a redelivery is the same event. */
+    private Event perhapsWithMore(Event event) {
+        var choice = new SplittableRandom(Objects.hashCode(event.id()));
         List<String> identifiers = new ArrayList<>(event.identifiers());
-        identifiers.add(anyBallast());
-        return new Event(event.op(), event.id(), event.ts(), identifiers);
+        if (tenant.plan().ballast() > 0 && choice.nextInt(10) == 0) {
+            identifiers.add(ballast(choice.nextInt(tenant.plan().ballast())));
+        }
+        if (tenant.plan().forgets() && choice.nextInt(20) == 0) {
+            identifiers.add(tenant.plan().secret());
+        }
+        return event.naming(identifiers);
     }
 
     private String identifier() {
-        return touchesBallast() ? anyBallast() : events.identifier();
-    }
-
-    private boolean touchesBallast() {
-        return tenant.plan().ballast() > 0 && world.chance(0.1);
-    }
-
-    private String anyBallast() {
-        return ballast(random.nextInt(tenant.plan().ballast()));
+        int ballast = tenant.plan().ballast();
+        return ballast > 0 && world.chance(0.1) ? ballast(random.nextInt(ballast)) : events.identifier();
     }
 
     /** A chain of small cliques, which a block of the right identifier cuts in two. */
     private static List<Event> ballastLinks(int size) {
         List<Event> links = new ArrayList<>();
         for (int i = 0; i + BALLAST_PER_LINK < size; i += BALLAST_PER_LINK) {
-            links.add(Event.link(0, ballast(i), ballast(i + 1), ballast(i + 2), ballast(i + 3)));
+            links.add(new Event(
+                    Op.LINK, "ballast-" + i, 0, List.of(ballast(i), ballast(i + 1), ballast(i + 2), ballast(i + 3))));
         }
         return links;
     }
 
     private static String ballast(int number) {
-        return "account:" + number;
+        return BALLAST_TYPE + ":" + number;
     }
 
     /** After a leap, most numbers below the tenant's position are no position that it ever had. */

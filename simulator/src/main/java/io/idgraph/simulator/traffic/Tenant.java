@@ -4,8 +4,13 @@ import io.idgraph.cluster.api.IdentityService;
 import io.idgraph.cluster.api.Query;
 import io.idgraph.cluster.api.TenantInfo;
 import io.idgraph.control.api.TenantEntry;
+import io.idgraph.graph.answer.HeldPage;
 import io.idgraph.graph.answer.ProfileLinks;
 import io.idgraph.graph.answer.Resolution;
+import io.idgraph.graph.answer.Subject;
+import io.idgraph.graph.policy.PolicyChange;
+import io.idgraph.graph.query.ReadPlanner;
+import io.idgraph.graph.result.Hold;
 import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.ServiceException;
 import io.idgraph.simulated.World;
@@ -19,7 +24,9 @@ import io.idgraph.testkit.history.Read;
 import io.idgraph.testkit.history.Span;
 import io.idgraph.testkit.history.Write;
 import io.idgraph.testkit.model.Event;
+import io.idgraph.testkit.model.Policy;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.EnumSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -47,6 +54,8 @@ public final class Tenant {
     private @Nullable TenantInfo lastInfo;
     private long position;
     private int calls;
+    private int id = -1;
+    private long eventsSent;
 
     public Tenant(World world, Observer observer, TenantPlan plan) {
         this.world = world;
@@ -67,6 +76,14 @@ public final class Tenant {
         return position;
     }
 
+    public boolean hasId(int wanted) {
+        return id == wanted;
+    }
+
+    public long eventsSent() {
+        return eventsSent;
+    }
+
     /** Null until the tenant's creation has been acknowledged. */
     public @Nullable TenantInfo lastInfo() {
         return lastInfo;
@@ -77,8 +94,19 @@ public final class Tenant {
         return List.copyOf(profileIds);
     }
 
-    public CompletableFuture<Boolean> put(SimulatedNode via, int extraRoom, int partitions) {
-        var change = Translation.change(plan.policy(extraRoom), partitions);
+    public CompletableFuture<Boolean> create(SimulatedNode via) {
+        return put(via, plan.policy(0), plan.partitions());
+    }
+
+    public CompletableFuture<Boolean> put(SimulatedNode via, Policy policy, int partitions) {
+        return put(via, Translation.change(policy, partitions));
+    }
+
+    public CompletableFuture<Boolean> purgeAtOnce(SimulatedNode via) {
+        return put(via, new PolicyChange(null, null, null, null, null, null).withForgetting(null, 0));
+    }
+
+    private CompletableFuture<Boolean> put(SimulatedNode via, PolicyChange change) {
         return call(via, "put", service -> service.putTenant(plan.name(), change), this::recordInfo, (_, _) -> {});
     }
 
@@ -87,11 +115,13 @@ public final class Tenant {
     }
 
     public CompletableFuture<Boolean> write(SimulatedNode via, List<Event> events) {
+        eventsSent += events.size();
         var batch = Translation.batch(events, via.machine().wallMillis());
+        boolean mayLinger = events.size() % 3 != 0;
         return call(
                 via,
                 "write of " + events.size(),
-                withEntry((service, entry) -> service.write(entry, "", batch)),
+                withEntry((service, entry) -> service.write(entry, "", batch, mayLinger)),
                 (span, outcomes) -> {
                     history.add(Write.answered(span, events, Translation.results(outcomes)));
                     reached(span, outcomes.position(outcomes.count() - 1));
@@ -113,7 +143,7 @@ public final class Tenant {
     public CompletableFuture<Boolean> profile(SimulatedNode via, String id, long atLeast) {
         return read(via, "profile", Query.profile(id, true), atLeast, (span, found) -> {
             var profile = found.profile() == null ? null : seen(found.profile());
-            record(span, atLeast, found.asOf(), new Read.ById(id, profile, found.redirectedFrom()));
+            record(span, atLeast, found.asOf(), new Read.ById(id, profile, found.redirectedFrom(), found.gone()));
         });
     }
 
@@ -132,6 +162,55 @@ public final class Tenant {
                 });
     }
 
+    /** Held pairs have no {@code as_of}, so they are recorded only if the log has not grown by the next call. */
+    public CompletableFuture<Boolean> subject(SimulatedNode via, String identifier, long atLeast) {
+        var answer = new CompletableFuture<Subject>();
+        return read(via, "subject", Query.subject(Translation.identifier(identifier)), atLeast, (span, found) -> {
+                    var profile = found.linked().profile();
+                    var profiles = Collections.singletonList(profile == null ? null : seen(profile));
+                    record(span, atLeast, found.linked().asOf(), new Read.Resolved(List.of(identifier), profiles));
+                    answer.complete(found);
+                })
+                .thenCompose(answered -> !answered || answer.join().linked().truncated()
+                        ? CompletableFuture.completedFuture(answered)
+                        : recordIfStillAt(
+                                via,
+                                answer.join().linked().asOf(),
+                                identifier,
+                                answer.join().held()));
+    }
+
+    /** All held pairs, if they fit one page. */
+    public CompletableFuture<Boolean> held(SimulatedNode via) {
+        long before = position;
+        var answer = new CompletableFuture<HeldPage>();
+        return read(
+                        via,
+                        "held",
+                        Query.held(null, null, ReadPlanner.PAGE_MAX),
+                        before,
+                        (_, page) -> answer.complete(page))
+                .thenCompose(answered -> !answered || answer.join().cursor() != null
+                        ? CompletableFuture.completedFuture(answered)
+                        : recordIfStillAt(via, before, null, answer.join().held()));
+    }
+
+    private CompletableFuture<Boolean> recordIfStillAt(
+            SimulatedNode via, long asOf, @Nullable String identifier, List<Hold> holds) {
+        return ask(via, "describe", IdentityService::describe, (span, info) -> {
+            if (info.position() == asOf) {
+                observer.count("held pairs checked", holds.size());
+                record(
+                        span,
+                        Read.LATEST,
+                        asOf,
+                        new Read.Held(
+                                identifier,
+                                Translation.held(holds.stream().map(Hold::pair).toList())));
+            }
+        });
+    }
+
     /** Not recorded, since the model's answers have no marks. */
     public CompletableFuture<Boolean> links(SimulatedNode via, String identifier, Consumer<ProfileLinks> onAnswer) {
         return read(
@@ -143,9 +222,14 @@ public final class Tenant {
     }
 
     public CompletableFuture<Boolean> changes(SimulatedNode via, long after, int limit) {
-        return ask(via, "changes", (service, entry) -> service.changes(entry, after, limit), (_, changes) -> {
+        long known = position;
+        return ask(via, "changes", (service, entry) -> service.changes(entry, after, limit), (span, page) -> {
             history.add(new ChangePage(
-                    after, changes.stream().map(Translation::change).toList()));
+                    after, page.changes().stream().map(Translation::change).toList(), page.asOf()));
+            reached(span, page.asOf());
+            if (page.changes().isEmpty() && page.asOf() < known) {
+                observer.fail("a promise was broken: an empty page of changes ends before " + known, null);
+            }
         });
     }
 
@@ -184,7 +268,7 @@ public final class Tenant {
                                 record(whole, Read.LATEST, export.asOf(), new Read.Export(profiles));
                                 ended.complete(null);
                             } else {
-                                page.forEach(profile -> profiles.add(Translation.profile(profile)));
+                                page.forEach(profile -> profiles.add(Translation.exported(profile)));
                             }
                         }))
                 .thenCompose(answered -> answered && !ended.isDone()
@@ -246,6 +330,7 @@ public final class Tenant {
         return service -> {
             CompletableFuture<TenantEntry> lookup = service.tenant(plan.name());
             boolean cached = lookup.isDone();
+            lookup.thenAccept(entry -> id = entry.id());
             return lookup.thenCompose(entry -> cached
                     ? request.apply(service, entry)
                     : ServiceException.failed(Failure.UNAVAILABLE, "the name was new to this node"));

@@ -11,8 +11,10 @@ import java.util.List;
  * @param spreads whether clients raise {@code partitions} as they go
  * @param width how many identifiers the clients fight over
  * @param ballast the size of one further profile, since large ones and giants are stored in other ways
+ * @param forgets whether clients erase, suppress and set expiry
  */
-public record TenantPlan(String name, int partitions, boolean spreads, int width, int ballast, boolean autoRepair) {
+public record TenantPlan(
+        String name, int partitions, boolean spreads, int width, int ballast, boolean autoRepair, boolean forgets) {
     private static final int LARGE = 90;
     private static final int GIANT = 1_100;
 
@@ -23,10 +25,16 @@ public record TenantPlan(String name, int partitions, boolean spreads, int width
                 world.chance(0.5),
                 world.pick(List.of(8, 16, 24, 48)),
                 world.chance(0.02) ? GIANT : world.chance(0.1) ? LARGE : 0,
+                world.chance(0.5),
                 world.chance(0.5));
     }
 
-    Policy policy(int extraRoom) {
+    /** An identifier that joins in events of every kind, and is stored as plain text so that it can be searched for. */
+    public String secret() {
+        return (autoRepair ? "login" : "cookie") + ":Secret~of~" + name;
+    }
+
+    public Policy policy(int extraRoom) {
         Policy tiny = TinyWorld.POLICY;
         return new Policy(tiny.maxProfileSize() + ballast + extraRoom, tiny.limits(), tiny.weakTypes(), autoRepair);
     }

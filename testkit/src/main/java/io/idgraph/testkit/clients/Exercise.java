@@ -55,8 +55,7 @@ public final class Exercise {
         if (api.insist(Request.tenant(subject.tenant())).status() == Response.OK) {
             throw new IOException("the check needs a new tenant, and " + subject.tenant() + " exists");
         }
-        api.require(
-                Request.putTenant(subject.tenant(), subject.script().policies().getFirst(), subject.partitions()));
+        api.require(Request.putTenant(subject.tenant(), subject.script().firstPolicy(), subject.partitions()));
         var exercise = new Exercise(api, subject);
         exercise.startClients(crowd);
         return exercise;

@@ -36,9 +36,10 @@ final class Feeds {
 
         Response feed = caller.call(Request.changes(tenant, changesEnd, PAGE));
         List<Change<String>> changes = isPage(feed) ? Answers.changes(feed) : List.of();
-        if (!changes.isEmpty()) {
-            history.add(new ChangePage(changesEnd, changes));
-            changesEnd = changes.getLast().position();
+        if (feed.isOk()) {
+            long asOf = feed.json().required("as_of").asLong();
+            history.add(new ChangePage(changesEnd, changes, asOf));
+            changesEnd = asOf;
         }
         return Math.max(entries.size(), changes.size());
     }

@@ -16,7 +16,7 @@ import java.util.stream.Stream;
 final class RandomClient {
     private static final int IDS_REMEMBERED = 64;
     private static final int LOOKUP_IDENTIFIERS_MAX = 24;
-    private static final int WRITES_PER_POLICY_CHANGE = 200;
+
     private static final int READS_PER_EXPORT = 500;
 
     private final RecordingClient client;
@@ -35,13 +35,13 @@ final class RandomClient {
 
     /** Sends one request, and returns how many events were acknowledged. */
     int write(URI node) throws IOException {
-        List<Policy> policies = subject.script().policies();
-        if (policies.size() > 1 && random.nextInt(WRITES_PER_POLICY_CHANGE) == 0) {
-            client.changePolicy(node, policies.get(random.nextInt(policies.size())), subject.partitions());
+        Optional<Policy> change = part.policyChange();
+        if (change.isPresent()) {
+            client.changePolicy(node, change.get(), subject.partitions());
         }
         // Some requests are given up, so that a 429 which saved something cannot hide behind the retry.
         boolean retry = !unanswered.isEmpty() && random.nextInt(4) > 0;
-        List<Event> events = retry ? unanswered : part.events(client.newestPosition());
+        List<Event> events = retry ? unanswered : part.events();
         boolean answered = client.write(node, events).isPresent();
         unanswered = answered ? List.of() : events;
         return answered ? events.size() : 0;

@@ -23,8 +23,8 @@ public final class ShopperScript implements Script, Script.Part {
     }
 
     @Override
-    public List<Policy> policies() {
-        return List.of(Policy.DEFAULT);
+    public Policy firstPolicy() {
+        return Policy.DEFAULT;
     }
 
     @Override
@@ -33,10 +33,10 @@ public final class ShopperScript implements Script, Script.Part {
     }
 
     @Override
-    public List<Event> events(long position) {
+    public List<Event> events() {
         long number = nextBatch.getAndIncrement();
         var batch = number < backfill.size() ? backfill.batch(number) : live.batch(number - backfill.size());
-        return batch.eventCount() == 0 ? events(position) : Answers.events(batch.events());
+        return batch.eventCount() == 0 ? events() : Answers.events(batch.events());
     }
 
     @Override

@@ -7,13 +7,16 @@ import java.util.List;
 public record Subject(String tenant, int partitions, Script script, long events) {
     private static final int SPREAD_PARTITIONS = 4;
 
-    /** Shoppers and a tiny world, each on one shard and spread over four. */
+    /** Shoppers, a tiny world, and one that erases and expires, each on one shard and spread over four. */
     public static List<Subject> usual(String prefix, long seed, Shoppers shoppers, long tinyEvents) {
         var subjects = new ArrayList<Subject>();
         for (int partitions : List.of(1, SPREAD_PARTITIONS)) {
             var script = new ShopperScript(seed, shoppers.people(), shoppers.batchSize());
             subjects.add(new Subject(prefix + "shoppers-" + partitions, partitions, script, shoppers.events()));
-            subjects.add(new Subject(prefix + "tiny-" + partitions, partitions, new TinyScript(seed), tinyEvents));
+            subjects.add(
+                    new Subject(prefix + "tiny-" + partitions, partitions, new TinyScript(seed, false), tinyEvents));
+            subjects.add(new Subject(
+                    prefix + "forgetful-" + partitions, partitions, new TinyScript(seed, true), tinyEvents));
         }
         return subjects;
     }

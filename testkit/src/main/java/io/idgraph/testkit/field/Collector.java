@@ -20,6 +20,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.ObjLongConsumer;
 import java.util.stream.Collectors;
 
@@ -83,22 +84,28 @@ final class Collector {
         while (events.size() < count) {
             events.add(run.traffic().nextEvent());
         }
-        if (shape == Shape.TENANT) {
-            events.stream()
-                    .collect(Collectors.groupingBy(Event::tenant))
-                    .values()
-                    .forEach(part -> send(part, due, 0));
-        } else {
-            send(events, due, 0);
+        switch (shape) {
+            case TENANT -> sendSplit(events, Event::tenant, due);
+            case CELL -> sendSplit(events, event -> run.router().cellOf(event.tenant()), due);
+            case MIXED, EVENT -> send(events, due, 0);
         }
+    }
+
+    private void sendSplit(List<Event> events, Function<Event, ?> by, long due) {
+        events.stream().collect(Collectors.groupingBy(by)).values().forEach(part -> send(part, due, 0));
     }
 
     private void send(List<Event> events, long due, int attempt) {
         var body = ByteBuffer.allocate(bytesOf(events));
         events.forEach(event -> body.put(event.line()));
         String tenant = events.getFirst().tenant();
-        boolean mixed = shape == Shape.MIXED;
-        URI node = mixed || attempt > 0 ? run.router().anyNode() : run.router().forWrites(tenant);
+        boolean mixed = shape == Shape.MIXED || shape == Shape.CELL;
+        URI node = switch (shape) {
+            case MIXED -> run.router().anyNode();
+            case CELL -> run.router().inCellOf(tenant);
+            case TENANT, EVENT ->
+                attempt > 0 ? run.router().anyNode() : run.router().forWrites(tenant);
+        };
         Request request = mixed ? Request.eventsOfManyTenants(body.array()) : Request.events(tenant, body.array());
         Duration timeout = run.load().writes().timeout();
         long sent = System.nanoTime();
@@ -106,6 +113,7 @@ final class Collector {
                 node,
                 timeout == null ? request : request.within(timeout),
                 response -> timetable.guarded(() -> {
+                    run.router().heard(node, response);
                     int saved = answered(events, due, attempt, response);
                     run.waits().add("write", sent, saved, events.size() - saved, node);
                 }));

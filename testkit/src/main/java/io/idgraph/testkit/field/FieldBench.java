@@ -7,8 +7,8 @@ import io.idgraph.testkit.field.Tally.Count;
 import io.idgraph.testkit.history.Violations;
 import io.idgraph.testkit.http.Api;
 import io.idgraph.testkit.http.AsyncApi;
-import io.idgraph.testkit.http.ClusterView;
 import io.idgraph.testkit.http.Request;
+import io.idgraph.testkit.load.BatchOrder;
 import io.idgraph.testkit.load.Driver;
 import io.idgraph.testkit.load.Load;
 import io.idgraph.testkit.load.Measurement;
@@ -35,8 +35,8 @@ public final class FieldBench {
     private static final int LOOKUP_CONNECTIONS_PER_NODE = 128;
     private static final Duration PROGRESS_PERIOD = Duration.ofSeconds(10);
 
-    /** A spread tenant has this many slices for each node's worth of its traffic, and at least this many. */
-    private static final int SLICES_PER_NODE = 2;
+    /** A spread tenant has this many slices for each loop's worth of its traffic, and at least this many. */
+    private static final int SLICES_PER_LOOP = 2;
 
     private final Api api;
     private final Population population;
@@ -50,18 +50,40 @@ public final class FieldBench {
 
     /** Makes the tenants, with the {@code spread} largest on several shards, and sends their people. */
     public void backfill(int spread) throws IOException {
+        backfill(spread, new Share(0, 0, 1), CALLS_AT_ONCE);
+    }
+
+    /** What number {@code driver} of {@code drivers} sends, where the {@code skipped} largest tenants are left out. */
+    public record Share(int skipped, int driver, int drivers) {}
+
+    /** The same, but it sends only a share of the people. */
+    public void backfill(int spread, Share share, int connections) throws IOException {
         List<Tenant> tenants = population.tenants();
-        double peoplePerNode = tenants.stream().mapToDouble(Tenant::people).sum()
-                / ClusterView.of(api.require(Request.cluster())).nodes().size();
+        int loops = api.require(Request.cluster())
+                .json()
+                .path("nodes")
+                .valueStream()
+                .mapToInt(node -> Math.max(1, node.path("loops").size()))
+                .sum();
+        double peoplePerLoop = tenants.stream().mapToDouble(Tenant::people).sum() / loops;
         progress.accept("making %,d tenants".formatted(tenants.size()));
         Workers.forEach(IntStream.range(0, tenants.size()).boxed().toList(), CALLS_AT_ONCE, rank -> {
             Tenant tenant = tenants.get(rank);
-            int slices = (int) Math.ceil(SLICES_PER_NODE * tenant.people() / peoplePerNode);
-            api.require(Request.partitions(tenant.name(), rank < spread ? Math.max(SLICES_PER_NODE, slices) : 1));
+            int slices = (int) Math.ceil(SLICES_PER_LOOP * tenant.people() / peoplePerLoop);
+            api.require(Request.partitions(tenant.name(), rank < spread ? Math.max(SLICES_PER_LOOP, slices) : 1));
         });
-        var people = new KnownVisitors(population);
+        var people = new KnownVisitors(
+                population, tenants.stream().skip(share.skipped()).toList());
         var sent = new Measurement();
-        new Driver(api, new Driver.Settings(CALLS_AT_ONCE, true, false), Observer.NONE).run(Load.all(people), sent);
+        new Driver(api, new Driver.Settings(connections, true, false), Observer.NONE)
+                .run(
+                        new Load(
+                                people,
+                                BatchOrder.counting(share.driver(), people.size(), share.drivers()),
+                                0,
+                                0,
+                                Load.NO_LIMIT),
+                        sent);
         progress.accept("backfilled %,d events in %.0f s".formatted(sent.events.sum(), sent.seconds()));
     }
 

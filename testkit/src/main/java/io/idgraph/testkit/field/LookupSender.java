@@ -112,7 +112,10 @@ final class LookupSender {
         api.send(
                 node,
                 Request.resolve(lookup.tenant(), cookie, false, lookup.atLeast() ? lookup.floor() : Read.LATEST),
-                response -> timetable.guarded(() -> answered(lookup, response)));
+                response -> timetable.guarded(() -> {
+                    run.router().heard(node, response);
+                    answered(lookup, response);
+                }));
     }
 
     private void answered(Lookup lookup, Response response) {

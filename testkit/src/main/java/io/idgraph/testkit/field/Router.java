@@ -14,10 +14,14 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Collectors;
 
 /** Chooses the node for each request, from routes that another thread renews. */
 final class Router {
     private static final Duration RENEWAL_TIME = Duration.ofSeconds(2);
+
+    private static final Duration AVOIDANCE = Duration.ofSeconds(5);
+    private static final int NO_CELL = -1;
 
     private final Api api;
     private final ClusterView view;
@@ -25,7 +29,11 @@ final class Router {
     /** For a release that publishes no routes: the home's leader, if the tenant has one shard. */
     private final Map<String, URI> leaders = new ConcurrentHashMap<>();
 
+    /** When each was last silent. */
+    private final Map<URI, Long> silences = new ConcurrentHashMap<>();
+
     private volatile Routes routes = Routes.NONE;
+    private volatile Map<Integer, List<URI>> cells = Map.of();
 
     Router(Api api) throws IOException {
         this.api = api;
@@ -46,12 +54,27 @@ final class Router {
         take(api.send(anyNode(), Request.routes(), RENEWAL_TIME));
     }
 
+    /** A node that gave no answer is passed over for a while, as the Java client does. */
+    void heard(URI node, Response response) {
+        if (response.isSilence()) {
+            silences.put(node, System.nanoTime());
+        }
+    }
+
     List<URI> nodes() {
         return nodes;
     }
 
     URI anyNode() {
-        return nodes.get(ThreadLocalRandom.current().nextInt(nodes.size()));
+        return anyOf(nodes);
+    }
+
+    int cellOf(String tenant) {
+        return routes.cellOf(tenant).orElse(NO_CELL);
+    }
+
+    URI inCellOf(String tenant) {
+        return anyOf(cells.getOrDefault(cellOf(tenant), nodes));
     }
 
     /** A spread tenant's go to any node, since its home is what limits it and should not parse as well. */
@@ -64,12 +87,34 @@ final class Router {
     }
 
     private URI firstOf(List<URI> routed, String tenant) {
-        return routed.isEmpty() ? Objects.requireNonNullElseGet(leaders.get(tenant), this::anyNode) : routed.getFirst();
+        return routed.isEmpty()
+                ? Objects.requireNonNullElseGet(leaders.get(tenant), this::anyNode)
+                : firstUsable(routed, 0);
     }
 
     private void take(Response answer) {
         if (answer.isOk()) {
             routes = Routes.parse(answer.body());
+            cells = routes.endpoints().stream()
+                    .map(Routes.Endpoint::cell)
+                    .distinct()
+                    .filter(cell -> !routes.forCell(cell).isEmpty())
+                    .collect(Collectors.toMap(cell -> cell, routes::forCell));
         }
+    }
+
+    private URI anyOf(List<URI> choices) {
+        return firstUsable(choices, ThreadLocalRandom.current().nextInt(choices.size()));
+    }
+
+    private URI firstUsable(List<URI> choices, int from) {
+        for (int i = 0; i < choices.size(); i++) {
+            URI node = choices.get((from + i) % choices.size());
+            Long silent = silences.get(node);
+            if (silent == null || System.nanoTime() - silent > AVOIDANCE.toNanos()) {
+                return node;
+            }
+        }
+        return choices.get(from);
     }
 }

@@ -6,16 +6,26 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
-import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
-/** Compares pages of the change feed with the model's changes, position by position. */
+/** Compares pages of the change feed with the model's changes, position by position, and a mirror of them with each export. */
 final class ChangeFeedCheck {
+    private record Open(Queue<Change<String>> changes, long asOf) {
+        Open(ChangePage page) {
+            this(new ArrayDeque<>(page.changes()), page.asOf());
+        }
+    }
+
     private final Queue<ChangePage> waiting = new ArrayDeque<>();
-    private final List<Queue<Change<String>>> open = new ArrayList<>();
+    private final List<Open> open = new ArrayList<>();
     private final IdNames names;
     private final Violations violations;
+
+    /** Null from a change that no page has until the next export. */
+    private @Nullable Mirror mirror = Mirror.empty();
 
     ChangeFeedCheck(List<ChangePage> pages, IdNames names, Violations violations) {
         pages.stream().sorted(Comparator.comparingLong(ChangePage::after)).forEach(waiting::add);
@@ -26,14 +36,17 @@ final class ChangeFeedCheck {
     /** Call after each log entry is applied to the model. */
     void verify(long position, Model model) {
         while (!waiting.isEmpty() && waiting.element().after() < position) {
-            open.add(new ArrayDeque<>(waiting.remove().changes()));
+            open.add(new Open(waiting.remove()));
         }
-        open.removeIf(Queue::isEmpty);
+        open.removeIf(page -> page.changes.isEmpty() && page.asOf < position);
         if (open.isEmpty()) {
+            mirror = mirror == null || model.lastChanges().isEmpty() ? mirror : null;
             return;
         }
         List<Change<Long>> expected = model.lastChanges();
-        for (Queue<Change<String>> page : open) {
+        boolean mirrored = false;
+        for (Open each : open) {
+            Queue<Change<String>> page = each.changes;
             var seen = new ArrayList<Change<String>>();
             while (!page.isEmpty() && page.element().position() <= position) {
                 seen.add(page.remove());
@@ -42,19 +55,34 @@ final class ChangeFeedCheck {
                 violations.add(
                         Promise.PREFIX, "at " + position + " the feed has " + seen + " but should have " + expected);
             }
+            if (mirror != null && !mirrored) {
+                seen.forEach(mirror::apply);
+                mirrored = true;
+            }
         }
     }
 
+    /** Call when the model is at the export's position. */
+    void verify(Read.Export export, long position) {
+        Mirror exported = Mirror.of(export);
+        if (mirror != null && !mirror.equals(exported)) {
+            violations.add(
+                    Promise.STABLE, "at " + position + " the feed gives " + mirror + " but the export " + exported);
+        }
+        mirror = exported;
+    }
+
     void finish() {
-        waiting.forEach(page -> open.add(new ArrayDeque<>(page.changes())));
+        waiting.forEach(page -> open.add(new Open(page)));
         open.stream()
-                .flatMap(Queue::stream)
+                .flatMap(page -> page.changes.stream())
                 .forEach(change -> violations.add(Promise.SAVED, change + " lies beyond the log's end"));
     }
 
     private boolean isAmong(Change<Long> expected, List<Change<String>> seen) {
         for (Change<String> change : seen) {
-            if (!change.moved().keySet().equals(expected.moved().keySet())) {
+            if (!change.moved().keySet().equals(expected.moved().keySet())
+                    || !change.removed().equals(expected.removed())) {
                 continue;
             }
             expected.moved()
@@ -62,16 +90,19 @@ final class ChangeFeedCheck {
                             number, Objects.requireNonNull(change.moved().get(identifier)), expected.position()));
             return change.position() == expected.position()
                     && change.kind() == expected.kind()
-                    && change.removed().equals(expected.removed())
-                    && agree(expected.from(), change.from())
-                    && agree(expected.to(), change.to());
+                    && names.agree(expected.from(), change.from())
+                    && names.agree(expected.to(), change.to())
+                    && names.agree(expected.gone(), change.gone())
+                    && agree(expected.redirects(), change.redirects());
         }
         return false;
     }
 
-    /** A feed that is joined late may mention IDs that nothing has named yet. */
-    private boolean agree(Set<Long> numbers, Set<String> ids) {
-        return numbers.size() == ids.size()
-                && numbers.stream().map(names::nameOf).filter(Objects::nonNull).allMatch(ids::contains);
+    private boolean agree(Map<Long, Long> expected, Map<String, String> redirects) {
+        return names.agree(expected.keySet(), redirects.keySet())
+                && expected.entrySet().stream().allMatch(redirect -> {
+                    String old = names.nameOf(redirect.getKey());
+                    return old == null || Objects.equals(redirects.get(old), names.nameOf(redirect.getValue()));
+                });
     }
 }

@@ -1,5 +1,6 @@
 package io.idgraph.testkit.history;
 
+import io.idgraph.testkit.model.Expiry;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -15,10 +16,12 @@ import java.util.function.Consumer;
 public final class Checker {
     private final Violations violations = new Violations();
     private final IdNames names = new IdNames(violations);
+    private final StandIns standIns;
     private final List<LogEntry> log;
 
     private Checker(History history) {
-        this.log = history.log();
+        this.standIns = new StandIns(history);
+        this.log = standIns.restoredLog();
     }
 
     /** A history with fewer acknowledged events or answered reads than given here proves too little, and fails. */
@@ -40,6 +43,7 @@ public final class Checker {
                 reads,
                 entry -> {
                     replay.apply(entry, audit.account(entry));
+                    standIns.verify(entry, replay.model(), violations);
                     feed.verify(entry.position(), replay.model());
                 },
                 read -> {
@@ -47,6 +51,9 @@ public final class Checker {
                         unnamedYet.add(read);
                     } else {
                         replay.verify(read.answer());
+                    }
+                    if (read.answer() instanceof Read.Export export) {
+                        feed.verify(export, read.asOf());
                     }
                 });
         audit.finish();
@@ -63,7 +70,12 @@ public final class Checker {
         long unanswered = history.writes().stream()
                 .filter(write -> write.reply() != Write.Reply.ANSWERED)
                 .count();
-        return new Verdict(violations, audit.acknowledgedEvents(), reads.size(), changes, unanswered);
+        long swept = log.stream()
+                .mapToLong(logged -> logged.entry() instanceof Expiry expiry
+                        ? expiry.identifiers().size()
+                        : 0)
+                .sum();
+        return new Verdict(violations, audit.acknowledgedEvents(), reads.size(), changes, swept, unanswered);
     }
 
     /** A lagging replica may be asked for an ID that its client learned at a later position. */

@@ -1,8 +1,10 @@
 package io.idgraph.testkit.history;
 
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The one-to-one renaming between the model's profile numbers and the system's opaque IDs, learned on first sight. */
@@ -32,6 +34,12 @@ final class IdNames {
     @Nullable
     Long numberOf(String name) {
         return numbers.get(name);
+    }
+
+    /** Whether these may be the same IDs. A feed that is joined late may mention some that nothing has named yet. */
+    boolean agree(Collection<Long> modelIds, Collection<String> ids) {
+        return modelIds.size() == ids.size()
+                && modelIds.stream().map(this::nameOf).filter(Objects::nonNull).allMatch(ids::contains);
     }
 
     List<String> all() {

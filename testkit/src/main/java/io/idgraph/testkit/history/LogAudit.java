@@ -118,8 +118,10 @@ final class LogAudit {
         return sent.contains(comparable(logged)) || sent.contains(logged.withoutTs());
     }
 
-    /** Only links, unlinks and releases have a time that means anything. */
+    /** The time of a block, and of whatever else has no bearing on marks or floors, means nothing. */
     private static Event comparable(Event event) {
-        return event.op() == Op.LINK || event.op() == Op.UNLINK || event.op() == Op.RELEASE ? event : event.withoutTs();
+        return event.op() == Op.BLOCK || event.op() == Op.UNBLOCK || event.op() == Op.UNSUPPRESS
+                ? event.withoutTs()
+                : event;
     }
 }

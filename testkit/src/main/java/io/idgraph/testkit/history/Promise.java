@@ -1,6 +1,6 @@
 package io.idgraph.testkit.history;
 
-/** What a violation breaks: one of the product's six promises, or the run's own worth as evidence. */
+/** What a violation breaks: one of the product's six promises, an erasure, or the run's own worth as evidence. */
 public enum Promise {
     SAVED,
     ONCE,
@@ -8,5 +8,6 @@ public enum Promise {
     FRESH,
     STABLE,
     EXPLICIT,
+    FORGOTTEN,
     ENOUGH_TRAFFIC
 }

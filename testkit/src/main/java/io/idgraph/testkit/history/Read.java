@@ -1,6 +1,9 @@
 package io.idgraph.testkit.history;
 
+import io.idgraph.testkit.model.HoldReason;
+import io.idgraph.testkit.model.Pair;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,10 +24,18 @@ public record Read(Span span, long atLeast, long asOf, Answer answer) {
     public record ById(
             String id,
             @Nullable ProfileView profile,
-            @Nullable String redirectedFrom) implements Answer {}
+            @Nullable String redirectedFrom,
+            boolean gone) implements Answer {
+        public ById(String id, @Nullable ProfileView profile, @Nullable String redirectedFrom) {
+            this(id, profile, redirectedFrom, false);
+        }
+    }
 
     /** The tenant's totals. */
     public record Counts(long identifiers, long profiles, long held) implements Answer {}
+
+    /** The held pairs that touch one identifier's profile, or all of them. */
+    public record Held(@Nullable String identifier, Map<Pair, HoldReason> pairs) implements Answer {}
 
     /** Every profile. */
     public record Export(List<ProfileView> profiles) implements Answer {}

@@ -1,5 +1,6 @@
 package io.idgraph.testkit.history;
 
+import io.idgraph.testkit.model.Expiry;
 import io.idgraph.testkit.model.Model;
 import io.idgraph.testkit.model.Outcome;
 import io.idgraph.testkit.model.Pair;
@@ -41,7 +42,14 @@ public final class Replay {
             violations.add(Promise.PREFIX, next + " comes after position " + position);
         }
         position = next.position();
+        if (next.entry() instanceof Expiry expiry
+                && !model.policy().expireAfterDays().containsKey(expiry.type())) {
+            violations.add(Promise.SAVED, next + " expires a type that the policy keeps");
+        }
         Outcome expected = model.apply(position, next.entry());
+        if (next.newPairs() != null && !model.areLastNewPairs(next.newPairs())) {
+            violations.add(Promise.EXPLICIT, next + " names the wrong pairs as newly linked or held");
+        }
         if (reported == null || reported.equals(expected)) {
             return;
         }
@@ -57,13 +65,14 @@ public final class Replay {
             case Read.Resolved resolved -> verifyResolved(resolved);
             case Read.ById byId -> verifyById(byId);
             case Read.Counts counts -> verifyCounts(counts);
+            case Read.Held held -> verifyHeld(held);
             case Read.Export export -> verifyExport(export);
             case Read.Explained explained -> verifyPath(explained);
         }
     }
 
     private static boolean isRepeat(Outcome outcome) {
-        return outcome.status() == Status.DUPLICATE || outcome.status() == Status.STALE;
+        return outcome.status() != Status.APPLIED && outcome.status() != Status.HELD;
     }
 
     private void verifyResolved(Read.Resolved resolved) {
@@ -85,6 +94,9 @@ public final class Replay {
         Long number = names.numberOf(byId.id());
         Profile expected = number == null ? null : model.profile(number);
         compare(Promise.STABLE, "ID " + byId.id(), expected, byId.profile());
+        if (byId.gone() != (number != null && model.isGone(number))) {
+            fail(Promise.STABLE, byId + (byId.gone() ? " was never ended" : " should be gone"));
+        }
         if (number == null || expected == null) {
             return;
         }
@@ -96,8 +108,22 @@ public final class Replay {
 
     private void verifyCounts(Read.Counts counts) {
         var expected = new Read.Counts(model.identifierCount(), model.profiles().size(), model.heldCount());
-        if (!counts.equals(expected)) {
+        // Pairs that have fallen below a horizon are counted until a sweep comes by.
+        long surplus = Math.clamp(counts.held() - expected.held(), 0, model.lapsedHoldCount());
+        if (!new Read.Counts(counts.identifiers(), counts.profiles(), counts.held() - surplus).equals(expected)) {
             fail(Promise.PREFIX, counts + " should be " + expected);
+        }
+    }
+
+    private void verifyHeld(Read.Held held) {
+        var expected = model.heldPairs();
+        if (held.identifier() != null) {
+            Profile profile = model.resolve(held.identifier());
+            List<String> members = profile == null ? List.of() : profile.members();
+            expected.keySet().removeIf(pair -> !members.contains(pair.stronger()) && !members.contains(pair.weaker()));
+        }
+        if (!expected.equals(held.pairs())) {
+            fail(Promise.PREFIX, held + " should be " + expected);
         }
     }
 
@@ -149,6 +175,9 @@ public final class Replay {
         }
         if (expected != null && seen != null && matches(expected, seen)) {
             names.bind(expected.id(), seen.id(), position);
+            if (seen.formerIds() != null && !names.agree(model.formerIds(expected), seen.formerIds())) {
+                fail(Promise.STABLE, seen + " should have the former IDs " + model.formerIds(expected));
+            }
             return;
         }
         String right = expected == null ? "unknown" : "version " + expected.version() + " of " + expected.members();

@@ -1,7 +1,8 @@
 package io.idgraph.testkit.history;
 
 /** What the checker found, and how much it had to look at. */
-public record Verdict(Violations violations, long acknowledgedEvents, long reads, long changes, long unansweredWrites) {
+public record Verdict(
+        Violations violations, long acknowledgedEvents, long reads, long changes, long swept, long unansweredWrites) {
     public boolean passed() {
         return violations.isEmpty();
     }
@@ -15,7 +16,7 @@ public record Verdict(Violations violations, long acknowledgedEvents, long reads
 
     @Override
     public String toString() {
-        return "%,d events, %,d reads, %,d changes, %,d unanswered writes: %s"
-                .formatted(acknowledgedEvents, reads, changes, unansweredWrites, violations);
+        return "%,d events, %,d reads, %,d changes, %,d identifiers swept, %,d unanswered writes: %s"
+                .formatted(acknowledgedEvents, reads, changes, swept, unansweredWrites, violations);
     }
 }

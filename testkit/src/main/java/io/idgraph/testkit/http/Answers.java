@@ -6,15 +6,21 @@ import io.idgraph.testkit.history.ProfileView;
 import io.idgraph.testkit.history.Read;
 import io.idgraph.testkit.history.Result;
 import io.idgraph.testkit.model.Change;
+import io.idgraph.testkit.model.Entry;
 import io.idgraph.testkit.model.Event;
+import io.idgraph.testkit.model.Expiry;
+import io.idgraph.testkit.model.Flag;
 import io.idgraph.testkit.model.HoldReason;
+import io.idgraph.testkit.model.NewPairs;
 import io.idgraph.testkit.model.Op;
 import io.idgraph.testkit.model.Outcome;
 import io.idgraph.testkit.model.Pair;
 import io.idgraph.testkit.model.Policy;
 import io.idgraph.testkit.model.Status;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -40,20 +46,11 @@ public final class Answers {
     public static List<LogEntry> log(Response response) {
         return list(
                 response.json().required("events"),
-                entry -> new LogEntry(
-                        number(entry, "position"), text(entry, "op").equals("policy") ? policy(entry) : event(entry)));
+                entry -> new LogEntry(number(entry, "position"), entry(entry), newPairs(entry)));
     }
 
     public static List<Change<String>> changes(Response response) {
-        return list(
-                response.json().required("changes"),
-                change -> new Change<>(
-                        number(change, "position"),
-                        constant(Change.Kind.class, text(change, "kind")),
-                        Set.copyOf(strings(change, "from")),
-                        Set.copyOf(strings(change, "to")),
-                        map(change.required("moved"), JsonNode::asText),
-                        Set.copyOf(list(change.path("removed"), JsonNode::asText))));
+        return list(response.json().required("changes"), Answers::change);
     }
 
     public static At<Read.Resolved> resolvedOne(String identifier, Response response) {
@@ -73,7 +70,10 @@ public final class Answers {
     public static At<Read.ById> byId(String id, Response response) {
         JsonNode json = response.json();
         ProfileView profile = response.isOk() ? profile(json) : null;
-        return at(json, new Read.ById(id, profile, json.path("redirected_from").textValue()));
+        return at(
+                json,
+                new Read.ById(
+                        id, profile, json.path("redirected_from").textValue(), response.status() == Response.GONE));
     }
 
     public static At<Read.Explained> explained(String from, String to, Response response) {
@@ -101,13 +101,55 @@ public final class Answers {
         return list(json.required(field), JsonNode::asText);
     }
 
+    private static Change<String> change(JsonNode json) {
+        var redirects = new HashMap<String, String>();
+        var gone = new HashSet<String>();
+        json.path("redirects").forEachEntry((old, id) -> {
+            if (id.isNull()) {
+                gone.add(old);
+            } else {
+                redirects.put(old, id.asText());
+            }
+        });
+        return new Change<>(
+                number(json, "position"),
+                constant(Change.Kind.class, text(json, "kind")),
+                Set.copyOf(strings(json, "from")),
+                Set.copyOf(strings(json, "to")),
+                map(json.required("moved"), JsonNode::asText),
+                Set.copyOf(list(json.path("removed"), JsonNode::asText)),
+                redirects,
+                gone);
+    }
+
+    private static @Nullable NewPairs newPairs(JsonNode json) {
+        Function<JsonNode, Pair> pair =
+                ends -> Pair.of(ends.get(0).asText(), ends.get(1).asText());
+        return json.has("linked")
+                ? new NewPairs(
+                        Set.copyOf(list(json.get("linked"), pair)), Set.copyOf(list(json.required("held"), pair)))
+                : null;
+    }
+
+    private static Entry entry(JsonNode json) {
+        return switch (text(json, "op")) {
+            case "policy" -> policy(json);
+            case "expire" -> new Expiry(text(json, "type"), number(json, "ts"), strings(json, "identifiers"));
+            default -> event(json);
+        };
+    }
+
     private static Event event(JsonNode json) {
+        Set<Flag> flags = EnumSet.allOf(Flag.class);
+        flags.removeIf(flag -> flag == Flag.NAMED_ONLY
+                ? !json.path("scope").asText().equals("identifier")
+                : !json.path(flag.name().toLowerCase(Locale.ROOT)).asBoolean());
         return new Event(
                 constant(Op.class, json.path("op").asText("link")),
                 json.path("id").textValue(),
                 json.path("ts").asLong(Event.NO_TS),
                 strings(json, "identifiers"),
-                json.path("confirmed").asBoolean());
+                flags);
     }
 
     private static Policy policy(JsonNode json) {
@@ -118,7 +160,8 @@ public final class Answers {
                 json.required("auto_repair").asBoolean(),
                 json.path("confirm_emails").asBoolean(),
                 json.path("hashed_emails").asBoolean(),
-                !json.has("confirm_emails"));
+                !json.has("confirm_emails"),
+                map(json.path("expire_after_days"), JsonNode::asInt));
     }
 
     private static Result result(JsonNode json) {
@@ -131,7 +174,10 @@ public final class Answers {
         return new Result(
                 status == Status.REFUSED ? 0 : number(json, "position"),
                 new Outcome(
-                        status, Map.copyOf(held), json.path("still_connected").asBoolean()));
+                        status,
+                        Map.copyOf(held),
+                        json.path("still_connected").asBoolean(),
+                        json.path("ignored").size()));
     }
 
     private static ProfileView profile(JsonNode json) {
@@ -139,7 +185,8 @@ public final class Answers {
                 text(json, "profile_id"),
                 number(json, "version"),
                 (int) number(json, "size"),
-                json.has("identifiers") ? strings(json, "identifiers") : null);
+                json.has("identifiers") ? strings(json, "identifiers") : null,
+                json.has("former_ids") ? strings(json, "former_ids") : null);
     }
 
     private static <A extends Read.Answer> At<A> at(JsonNode json, A answer) {

@@ -210,7 +210,10 @@ public final class AsyncApi implements AutoCloseable {
             Exchange failed = current;
             current = null;
             pool.idle.remove(this);
-            var _ = channel.close();
+            // There is no channel to close if no socket could be had.
+            if (channel.isRegistered()) {
+                var _ = channel.close();
+            }
             if (failed != null) {
                 failed.answer().accept(Response.none(cause));
             }

@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.idgraph.testkit.history.Read;
 import io.idgraph.testkit.model.Event;
+import io.idgraph.testkit.model.Flag;
 import io.idgraph.testkit.model.Policy;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -85,6 +86,12 @@ public final class Json {
             if (event.confirmed()) {
                 line.put("confirmed", true);
             }
+            if (event.is(Flag.NAMED_ONLY)) {
+                line.put("scope", "identifier");
+            }
+            if (event.is(Flag.SUPPRESS)) {
+                line.put("suppress", true);
+            }
             out.writeBytes(bytes(line.putPOJO("identifiers", event.identifiers())));
             out.write('\n');
         }
@@ -100,6 +107,9 @@ public final class Json {
         if (!policy.equals(Policy.DEFAULT)) { // So that earlier releases can be measured under the default.
             body.put("confirm_emails", policy.confirmEmails());
         }
+        policy.expireAfterDays()
+                .forEach((type, days) ->
+                        body.withObjectProperty("expire_after_days").put(type, days == Policy.NEVER ? null : days));
         // A limit that goes unmentioned would stay.
         ObjectNode limits = body.putObject("limits");
         Policy.DEFAULT.limits().keySet().forEach(limits::putNull);

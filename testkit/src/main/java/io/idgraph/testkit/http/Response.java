@@ -9,6 +9,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 public record Response(int status, byte[] body) {
     public static final int OK = 200;
     public static final int NOT_FOUND = 404;
+    public static final int GONE = 410;
     public static final int OVERLOADED = 429;
 
     public static final int UNAVAILABLE = 503;
@@ -23,9 +24,13 @@ public record Response(int status, byte[] body) {
         return status == OK;
     }
 
-    /** An unknown identifier or ID is as much an answer as a known one; an unknown tenant is not. */
+    /** An identifier or ID that is unknown or gone is as much an answer as a known one; an unknown tenant is not. */
     public boolean isAnswer() {
-        return isOk() || (status == NOT_FOUND && count("\"as_of\"") > 0);
+        return isOk() || ((status == NOT_FOUND || status == GONE) && count("\"as_of\"") > 0);
+    }
+
+    public boolean isSilence() {
+        return status == NO_ANSWER;
     }
 
     public boolean asksForRetry() {

@@ -1,4 +1,4 @@
 package io.idgraph.testkit.model;
 
 /** Something that can stand at a position in a tenant's log. */
-public sealed interface Entry permits Event, Policy {}
+public sealed interface Entry permits Event, Expiry, Policy {}

@@ -44,6 +44,11 @@ public final class Identifiers {
         };
     }
 
+    /** Whether it is a login or an email, which stand for a person. */
+    static boolean isPersonal(String identifier) {
+        return rank(identifier, false) < PHONE;
+    }
+
     /** Phones, devices and cookies own a profile only when it has nothing else, whatever the policy. */
     static boolean ownsOnlyAsLastResort(String identifier, boolean firstRules) {
         int rank = rank(identifier, firstRules);

@@ -12,7 +12,7 @@ import java.util.TreeSet;
 import java.util.function.ToLongFunction;
 
 /**
- * Notes where identifiers were before one event, to sum the event up as changes. An event merges or splits, never both.
+ * Notes where identifiers were before one event, to sum the event up as changes. An event merges or cuts, never both.
  */
 final class NetEffect {
     private static final long NO_ID = 0;
@@ -20,7 +20,7 @@ final class NetEffect {
     private final Map<String, Long> formerIds = new LinkedHashMap<>();
     private final Map<String, String> replacedHashes = new HashMap<>();
     private long firstNewId = Long.MAX_VALUE;
-    private boolean split;
+    private final List<Change<Long>> cuts = new ArrayList<>();
 
     void created(String identifier, long id) {
         formerIds.put(identifier, NO_ID);
@@ -36,21 +36,17 @@ final class NetEffect {
         members.forEach(member -> formerIds.putIfAbsent(member, formerId));
     }
 
-    void splitOff(Set<String> members, long formerId) {
-        members.forEach(member -> formerIds.put(member, formerId));
-        split = true;
+    void cut(Change<Long> change) {
+        cuts.add(change);
     }
 
     List<Change<Long>> changes(long position, ToLongFunction<String> currentId) {
-        // The ID that lasts through a change is the old one in a split and the resulting one otherwise.
         var movedByLastingId = new TreeMap<Long, Map<String, Long>>();
-        formerIds.forEach((identifier, formerId) -> {
+        for (String identifier : formerIds.keySet()) {
             long id = currentId.applyAsLong(identifier);
-            movedByLastingId
-                    .computeIfAbsent(split ? formerId : id, _ -> new HashMap<>())
-                    .put(identifier, id);
-        });
-        var changes = new ArrayList<Change<Long>>();
+            movedByLastingId.computeIfAbsent(id, _ -> new HashMap<>()).put(identifier, id);
+        }
+        var changes = new ArrayList<>(cuts);
         movedByLastingId.forEach((id, moved) -> changes.add(change(position, id, moved)));
         return changes;
     }
@@ -62,21 +58,17 @@ final class NetEffect {
         if (lastingId < firstNewId) {
             from.add(lastingId);
         }
-        var to = new TreeSet<>(moved.values());
-        to.add(lastingId);
+
         var removed = new TreeSet<String>();
         replacedHashes.forEach((address, hash) -> {
             if (moved.containsKey(address)) {
                 removed.add(hash);
             }
         });
-        return new Change<>(position, kind(from.size()), from, to, moved, removed);
+        return new Change<>(position, kind(from.size()), from, Set.of(lastingId), moved, removed);
     }
 
-    private Kind kind(int profilesBefore) {
-        if (split) {
-            return Kind.SPLIT;
-        }
+    private static Kind kind(int profilesBefore) {
         return switch (profilesBefore) {
             case 0 -> Kind.CREATED;
             case 1 -> Kind.GROWN;

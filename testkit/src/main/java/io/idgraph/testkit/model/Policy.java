@@ -15,14 +15,18 @@ public record Policy(
         boolean autoRepair,
         boolean confirmEmails,
         boolean hashedEmails,
-        boolean firstRules)
+        boolean firstRules,
+        Map<String, Integer> expireAfterDays)
         implements Entry {
+    /** As a number of days in a change of policy, this ends a type's expiry. */
+    public static final int NEVER = 0;
+
     public static final Policy DEFAULT =
             new Policy(1000, Map.of("login", 1, "email", 5, "phone", 5), Set.of("phone", "device", "cookie"), true);
 
     /** With a new tenant's rules for emails. */
     public Policy(int maxProfileSize, Map<String, Integer> limits, Set<String> weakTypes, boolean autoRepair) {
-        this(maxProfileSize, limits, weakTypes, autoRepair, true, true, false);
+        this(maxProfileSize, limits, weakTypes, autoRepair, true, true, false, Map.of());
     }
 
     /** Plain connected components under a cap: no type limits, no weak types, no repair. */
@@ -31,10 +35,14 @@ public record Policy(
     }
 
     public Policy withEmails(boolean confirm, boolean hashed) {
-        return new Policy(maxProfileSize, limits, weakTypes, autoRepair, confirm, hashed, firstRules);
+        return new Policy(maxProfileSize, limits, weakTypes, autoRepair, confirm, hashed, firstRules, expireAfterDays);
+    }
+
+    public Policy expiringAfter(Map<String, Integer> days) {
+        return new Policy(maxProfileSize, limits, weakTypes, autoRepair, confirmEmails, hashedEmails, firstRules, days);
     }
 
     public Policy underFirstRules() {
-        return new Policy(maxProfileSize, limits, weakTypes, autoRepair, false, false, true);
+        return new Policy(maxProfileSize, limits, weakTypes, autoRepair, false, false, true, Map.of());
     }
 }

@@ -2,6 +2,8 @@ package io.idgraph.testkit.model;
 
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /** Under {@code hashed_emails}, which texts name one email, and which of them is shown. */
 final class Spellings {
@@ -24,6 +26,10 @@ final class Spellings {
         return Pair.of(key(pair.stronger()), key(pair.weaker()));
     }
 
+    Set<Pair> keys(Set<Pair> pairs) {
+        return pairs.stream().map(this::key).collect(Collectors.toSet());
+    }
+
     /** An email's address if that has been learnt, and else its hash. */
     String shown(String identifier) {
         String key = key(identifier);
@@ -32,6 +38,10 @@ final class Spellings {
 
     Pair shown(Pair pair) {
         return Pair.of(shown(pair.stronger()), shown(pair.weaker()));
+    }
+
+    void forget(String identifier) {
+        addresses.remove(key(identifier));
     }
 
     /** Returns whether this is an address that was not known. */

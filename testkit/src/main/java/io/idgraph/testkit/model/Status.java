@@ -6,5 +6,7 @@ public enum Status {
     HELD,
     STALE,
     DUPLICATE,
+    EXPIRED,
+    ERASED,
     REFUSED
 }

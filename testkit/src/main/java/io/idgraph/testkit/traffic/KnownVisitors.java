@@ -17,8 +17,13 @@ public final class KnownVisitors implements Traffic {
     private final List<Slice> slices = new ArrayList<>();
 
     public KnownVisitors(Population population) {
+        this(population, population.tenants());
+    }
+
+    /** Only the people of these of its tenants. */
+    public KnownVisitors(Population population, List<Tenant> tenants) {
         this.population = population;
-        for (Tenant tenant : population.tenants()) {
+        for (Tenant tenant : tenants) {
             for (int first = 0; first < tenant.people(); first += PEOPLE_PER_BATCH) {
                 slices.add(new Slice(tenant, first, Math.min(tenant.people(), first + PEOPLE_PER_BATCH)));
             }

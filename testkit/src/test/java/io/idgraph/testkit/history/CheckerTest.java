@@ -7,7 +7,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.idgraph.testkit.model.Change;
 import io.idgraph.testkit.model.Change.Kind;
 import io.idgraph.testkit.model.Event;
+import io.idgraph.testkit.model.Expiry;
 import io.idgraph.testkit.model.HoldReason;
+import io.idgraph.testkit.model.NewPairs;
 import io.idgraph.testkit.model.Op;
 import io.idgraph.testkit.model.Outcome;
 import io.idgraph.testkit.model.Pair;
@@ -30,6 +32,8 @@ class CheckerTest {
     private static final ProfileView MERGED = new ProfileView("pa", 4, 2, List.of(A, C));
     private static final Change<String> MERGE =
             new Change<>(4, Kind.MERGED, Set.of("pa", "pc"), Set.of("pa"), Map.of(C, "pa"));
+    private static final Change<String> A_CREATED =
+            new Change<>(2, Kind.CREATED, Set.of(), Set.of("pa"), Map.of(A, "pa"));
     private static final Change<String> C_CREATED =
             new Change<>(3, Kind.CREATED, Set.of(), Set.of("pc"), Map.of(C, "pc"));
 
@@ -287,6 +291,87 @@ class CheckerTest {
     void anEventWithoutAResult() {
         history.add(Write.answered(next(), List.of(link(3, B)), List.of()));
         assertBreaks(Promise.EXPLICIT);
+    }
+
+    @Test
+    void aSoundErasurePasses() {
+        erase();
+        acknowledge(6, link(2, A, C), Outcome.of(Status.ERASED));
+        log(6, link(2, "#erased:login:0a", "#erased:cookie:0c"));
+        read(new Read.ById("pc", null, null, true));
+        history.add(new ChangePage(0, List.of(A_CREATED, C_CREATED, MERGE, ended(Set.of("pa", "pc")))));
+        read(new Read.Export(List.of()));
+        assertBreaks();
+    }
+
+    @Test
+    void aRedeliveredLinkThatUndoesAnErasure() {
+        erase();
+        acknowledge(6, link(1, C), Outcome.of(Status.APPLIED));
+        log(6, link(1, "#erased:cookie:0c"));
+        assertBreaks(Promise.ONCE);
+    }
+
+    @Test
+    void anErasedValueInALaterEntry() {
+        erase();
+        save(6, link(1, C), Status.ERASED);
+        assertBreaks(Promise.FORGOTTEN);
+    }
+
+    @Test
+    void anErasedIdThatIsCalledUnknown() {
+        erase();
+        read(new Read.ById("pc", null, null));
+        assertBreaks(Promise.STABLE);
+    }
+
+    @Test
+    void aFeedThatKeepsQuietAboutAnIdThatIsGone() {
+        erase();
+        history.add(new ChangePage(4, List.of(ended(Set.of("pa")))));
+        assertBreaks(Promise.PREFIX);
+    }
+
+    @Test
+    void anExportWithoutAFormerId() {
+        read(new Read.Export(List.of(new ProfileView("pa", 4, 2, List.of(A, C), List.of()))));
+        assertBreaks(Promise.STABLE);
+    }
+
+    @Test
+    void aSweepThatThePolicyDoesNotAskFor() {
+        history.addLog(List.of(new LogEntry(5, new Expiry("cookie", 9, List.of(C)))));
+        assertBreaks(Promise.SAVED);
+    }
+
+    @Test
+    void aHeldPairThatIsNotListed() {
+        acknowledge(5, link(3, B, C), new Outcome(Status.HELD, Map.of(Pair.of(B, C), HoldReason.TYPE_LIMIT), false));
+        log(5, link(3, B, C));
+        read(new Read.Held(A, Map.of()));
+        assertBreaks(Promise.PREFIX);
+    }
+
+    @Test
+    void anEmptyPageThatPassesOverAChange() {
+        history.add(new ChangePage(3, List.of(), 4));
+        assertBreaks(Promise.PREFIX);
+    }
+
+    @Test
+    void aRepeatThatIsLoggedAsNew() {
+        acknowledge(5, link(3, A, C), Outcome.of(Status.APPLIED));
+        history.addLog(List.of(new LogEntry(5, link(3, A, C), new NewPairs(Set.of(Pair.of(A, C)), Set.of()))));
+        assertBreaks(Promise.EXPLICIT);
+    }
+
+    private void erase() {
+        save(5, Event.erase("e", 3, A), Status.APPLIED);
+    }
+
+    private static Change<String> ended(Set<String> gone) {
+        return new Change<>(5, Kind.ENDED, Set.of("pa"), Set.of(), Map.of(), Set.of(A, C), Map.of(), gone);
     }
 
     @Test

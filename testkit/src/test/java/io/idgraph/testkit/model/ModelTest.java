@@ -54,7 +54,8 @@ class ModelTest {
         assertThat(p4).isNotIn(p1, p2);
         assertProfile(p1, 6, C1);
         assertThat(model.lastChanges())
-                .containsExactly(new Change<>(6, Kind.SPLIT, Set.of(p2), Set.of(p2, p4), Map.of(C1, p4)));
+                .containsExactly(new Change<>(
+                        6, Kind.SPLIT, Set.of(p2), Set.of(p2, p4), Map.of(C1, p4), Set.of(), Map.of(p1, p4), Set.of()));
 
         assertThat(apply(link(13, K, C1)).status()).isEqualTo(Status.STALE);
         assertThat(apply(link(20, K, C1)).status()).isEqualTo(Status.APPLIED);
