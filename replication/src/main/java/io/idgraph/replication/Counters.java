@@ -1,11 +1,30 @@
 package io.idgraph.replication;
 
+import java.util.random.RandomGenerator;
+
 /** Moves counters past every value that lost entries may have used. */
 public final class Counters {
     private static final long START_OF_2025_SECONDS = 1_735_689_600;
     private static final int SECONDS_MAX = 1 << 30;
 
+    /** About 18 hours. */
+    private static final int SECONDS_SPREAD = 1 << 16;
+
     private Counters() {}
+
+    /** The time of a loss. A clock that was never set would give the same every time, so chance stands in for it. */
+    public static int secondsOfLoss(long wallMillis, RandomGenerator random) {
+        int seconds = secondsSince2025(wallMillis);
+        return seconds > SECONDS_SPREAD ? seconds : 1 + random.nextInt(SECONDS_SPREAD);
+    }
+
+    /**
+     * The seconds for a leap that must pass an earlier one, which a fast clock may have made. They follow the clock even
+     * then, so that two restores of one backup do not leap to the same place.
+     */
+    public static long secondsPast(long earlier, long seconds) {
+        return seconds > earlier ? seconds : earlier + 1 + seconds % SECONDS_SPREAD;
+    }
 
     /** The time that leaps go by. It is at most 2^30. */
     public static int secondsSince2025(long wallMillis) {

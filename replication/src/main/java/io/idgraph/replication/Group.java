@@ -17,6 +17,12 @@ public interface Group {
     @Nullable
     String leader();
 
+    /**
+     * Orders two histories of one group: the one that was reopened later has the higher number. It never falls from one
+     * leader to the next, and also rises by one with every 16 million entries.
+     */
+    long generation();
+
     /** The nodes of the voting members. */
     List<String> voters();
 

@@ -10,6 +10,9 @@ public interface Replicas {
     @Nullable
     Member self();
 
+    /** Call before the disk has been read. */
+    void consult(Guide guide);
+
     /** The replica here, if it has its state and may answer. */
     @Nullable
     Group group(int id);
@@ -34,10 +37,10 @@ public interface Replicas {
     void vouch();
 
     /**
-     * Reopens each of the {@link #stalls} that waits only for nodes that are gone for good, if any, and has a majority
-     * without them. Writes that only the absent and the forgetful held are lost.
+     * Reopens each of these groups that is among the {@link #stalls}, waits only for nodes that are gone for good, if
+     * any, and has a majority without them. Writes that only the absent and the forgetful held are lost.
      */
-    void acceptLoss(Collection<String> gone);
+    void acceptLoss(Collection<Integer> groups, Collection<String> gone);
 
     /**
      * True from the start until each state machine has what this disk knew to be committed. When peers are starting

@@ -32,6 +32,16 @@ public interface StateMachine {
      */
     default void resumeAfterLoss(int seconds) {}
 
+    /**
+     * Most of the group's disks came back without proof, as after a power loss. Nothing need be lost, but snapshots
+     * would look the same, so the machine should never again give out what later entries may have. This is an entry of
+     * the log: every replica gets it at the same point, and before any proposal that follows the doubt.
+     *
+     * @param seconds since the start of 2025 by the leader's clock, which may be behind an earlier leap
+     * @param random drawn by the leader
+     */
+    default void resumeAfterDoubt(int seconds, long random) {}
+
     /** Takes the next chunk of a snapshot. Called only on a new machine, before {@link #start}. */
     void restore(byte[] chunk);
 

@@ -18,6 +18,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Simulated nodes a, b, c and so on. Every group is founded on the first three, or on all if there are fewer. */
@@ -204,7 +205,8 @@ final class TestCluster {
     }
 
     void acceptLoss(List<String> gone) {
-        running().forEach(node -> host(node).acceptLoss(gone));
+        List<Integer> all = IntStream.range(0, histories.size()).boxed().toList();
+        running().forEach(node -> host(node).acceptLoss(all, gone));
     }
 
     /** Restarts the node on a copy of its disk that is a few writes old. */

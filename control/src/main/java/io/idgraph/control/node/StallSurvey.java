@@ -25,7 +25,7 @@ public final class StallSurvey {
     public static ByteWriter answer(Ask ask, ByteReader in, Replicas replicas, ByteWriter out) {
         List<String> named = in.list(ByteReader::string);
         if (ask == Ask.ACCEPT_LOSS) {
-            replicas.acceptLoss(named);
+            replicas.acceptLoss(replicas.stalls().stream().map(Stall::group).toList(), named);
         } else if (ask == Ask.VOUCH && named.contains(selfOf(replicas))) {
             replicas.vouch();
         }

@@ -8,6 +8,13 @@ import io.idgraph.wire.MalformedException;
 public record EntryId(int term, long index) implements Comparable<EntryId> {
     public static final EntryId NONE = new EntryId(0, 0);
 
+    /** A reopening moves the index on by whole generations. */
+    public static final long INDEXES_PER_GENERATION = 1L << 24;
+
+    public long generation() {
+        return index / INDEXES_PER_GENERATION;
+    }
+
     /** Raft's test of which log is more up to date. */
     public boolean isBefore(EntryId other) {
         return compareTo(other) < 0;

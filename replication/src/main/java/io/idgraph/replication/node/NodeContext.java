@@ -3,6 +3,8 @@ package io.idgraph.replication.node;
 import io.idgraph.platform.Loop;
 import io.idgraph.platform.Network;
 import io.idgraph.platform.Platform;
+import io.idgraph.replication.Counters;
+import io.idgraph.replication.Guide;
 import io.idgraph.replication.Replicas.StateMachineFactory;
 import io.idgraph.replication.ReplicationSettings;
 import io.idgraph.replication.log.NodeStore;
@@ -17,7 +19,8 @@ public record NodeContext(
         NodeStore store,
         StateMachineFactory machines,
         RateLimiter fetchRate,
-        Availability availability) {
+        Availability availability,
+        Surroundings surroundings) {
     public NodeContext(Platform platform, ReplicationSettings settings, StateMachineFactory machines) {
         this(
                 platform,
@@ -25,7 +28,16 @@ public record NodeContext(
                 new NodeStore(platform, settings),
                 machines,
                 new RateLimiter(settings.catchUpBytesPerSecond()),
-                new Availability());
+                new Availability(),
+                new Surroundings());
+    }
+
+    public Guide guide() {
+        return surroundings.guide();
+    }
+
+    public int secondsOfLoss() {
+        return Counters.secondsOfLoss(guide().agreedMillis().orElse(loop().wallMillis()), loop().random());
     }
 
     public Fitness fitness() {

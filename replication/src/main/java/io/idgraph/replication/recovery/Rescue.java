@@ -49,7 +49,10 @@ public final class Rescue {
 
     public void heartbeat() {
         if (reopening == null) {
-            if (store.trust() == Trust.OLD && survivors().areAllCopies() && stallOf(survivors()) != null) {
+            if (store.trust() == Trust.OLD
+                    && context.guide().mayReopen(store.id())
+                    && survivors().areAllCopies()
+                    && stallOf(survivors()) != null) {
                 reopen(survivors());
             }
         } else if (reopening.isDone()) {

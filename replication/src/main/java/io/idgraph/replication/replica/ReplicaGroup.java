@@ -38,6 +38,11 @@ final class ReplicaGroup implements Group {
     }
 
     @Override
+    public long generation() {
+        return store.committed().entry().generation();
+    }
+
+    @Override
     public List<String> voters() {
         return store.members().voters();
     }

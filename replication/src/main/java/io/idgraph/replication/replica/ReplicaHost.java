@@ -4,6 +4,7 @@ import io.idgraph.platform.Disk;
 import io.idgraph.platform.Network;
 import io.idgraph.platform.Platform;
 import io.idgraph.replication.Group;
+import io.idgraph.replication.Guide;
 import io.idgraph.replication.Member;
 import io.idgraph.replication.Replicas;
 import io.idgraph.replication.Replicas.StateMachineFactory;
@@ -68,6 +69,11 @@ public final class ReplicaHost implements Replicas {
     }
 
     @Override
+    public void consult(Guide guide) {
+        context.surroundings().consult(guide);
+    }
+
+    @Override
     public @Nullable Group group(int id) {
         Replica replica = replicas.get(id);
         return replica != null && replica.mayAnswer() ? replica.group() : null;
@@ -105,8 +111,11 @@ public final class ReplicaHost implements Replicas {
     }
 
     @Override
-    public void acceptLoss(Collection<String> gone) {
-        all().forEach(replica -> replica.rescue().acceptLoss(gone));
+    public void acceptLoss(Collection<Integer> groups, Collection<String> gone) {
+        groups.stream()
+                .map(replicas::get)
+                .filter(Objects::nonNull)
+                .forEach(replica -> replica.rescue().acceptLoss(gone));
     }
 
     @Override
