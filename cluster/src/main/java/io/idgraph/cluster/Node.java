@@ -107,7 +107,7 @@ public final class Node {
     }
 
     public IdentityService service() {
-        return gateway;
+        return gateway.service();
     }
 
     public Administration administration() {

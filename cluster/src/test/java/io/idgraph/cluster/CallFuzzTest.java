@@ -245,7 +245,7 @@ class CallFuzzTest {
                 await(() -> service.read(tenant, query, LATEST));
                 await(() -> service.read(tenant, query, 0));
             }
-            await(() -> service.resolve(tenant, List.of(cookie), false, 0, Long.MAX_VALUE));
+            await(() -> service.resolve(tenant, List.of(cookie), false, 0));
             await(() -> service.log(tenant, 0, 10));
             await(() -> service.changes(tenant, 0, 10));
             await(() -> service.awaitChange(tenant, 0, 10));

@@ -60,7 +60,7 @@ class FailingEntryTest {
             for (String node : List.of("n0", "n1", "n2")) {
                 var query = Query.resolve(identifiers("cookie:a"), true);
                 var batch = EventBatch.of(List.of(link(2, "cookie:c")));
-                assertThat(cluster.failureOf(node, service -> service.read(tenant, query, 0, CALL_MILLIS)))
+                assertThat(cluster.failureOf(node, service -> service.read(tenant, query, 0)))
                         .isEqualTo(Failure.SET_ASIDE);
                 assertThat(cluster.failureOf(node, service -> service.write(tenant, "", batch)))
                         .isEqualTo(Failure.SET_ASIDE);

@@ -155,6 +155,6 @@ class LookupTest {
     }
 
     private CompletableFuture<Resolution> lookUp(String node, TenantEntry tenant, String identifier, long atLeast) {
-        return cluster.service(node).resolve(tenant, identifiers(identifier), false, atLeast, Long.MAX_VALUE);
+        return cluster.service(node).resolve(tenant, identifiers(identifier), false, atLeast);
     }
 }

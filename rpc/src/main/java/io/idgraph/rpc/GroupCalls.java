@@ -163,7 +163,7 @@ public final class GroupCalls {
             return result.complete(body);
         }
 
-        private void giveUp() {
+        void giveUp() {
             result.completeExceptionally(
                     new ServiceException(Failure.UNAVAILABLE, "shard " + group + " did not answer in time"));
         }
@@ -199,6 +199,11 @@ public final class GroupCalls {
         }
 
         void attempt() {
+            // Its sender may have gone on to other things, which this must not undo.
+            if (millisLeft() < 0) {
+                giveUp();
+                return;
+            }
             String believed = localBelief(group);
             String node = believed != null ? believed : leaders.get(group);
             String target = node != null ? node : nextNode(null);

@@ -10,6 +10,7 @@ import io.idgraph.graph.policy.PolicyChange;
 import io.idgraph.graph.profile.ProfileView;
 import io.idgraph.graph.result.Change;
 import io.idgraph.graph.result.Outcomes;
+import io.idgraph.rpc.TimeLimit;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 public interface IdentityService {
     /** In place of a least position: reflect every event acknowledged, and read answered, before the call. */
     long LATEST = -1;
+
+    /** The same service for the steps of one request, which send nothing once its time is over. Any thread. */
+    IdentityService within(TimeLimit limit);
 
     CompletableFuture<TenantEntry> tenant(String name);
 
@@ -36,19 +40,20 @@ public interface IdentityService {
     @Nullable
     String fixedSpelling(TenantEntry tenant);
 
+    /**
+     * For a caller that has the spelling: when the tenant left the first edition of the rules. It is 0 if it never had
+     * that edition, and {@link Long#MAX_VALUE} if it still has. Any thread.
+     */
+    long firstEditionUntil(TenantEntry tenant);
+
     /** Saves a batch of at least one event, which was normalised with the given spelling. */
     CompletableFuture<Outcomes> write(TenantEntry tenant, String spelling, EventBatch batch);
 
-    default <R> CompletableFuture<R> read(TenantEntry tenant, Query<R> query, long atLeast) {
-        return read(tenant, query, atLeast, Long.MAX_VALUE);
-    }
-
-    /** Work stops soon after the timeout, but the future may complete later. */
-    <R> CompletableFuture<R> read(TenantEntry tenant, Query<R> query, long atLeast, long timeoutMillis);
+    <R> CompletableFuture<R> read(TenantEntry tenant, Query<R> query, long atLeast);
 
     /** {@link Query#resolve} by the shortest way. It is done on return if this node could answer by itself. */
     CompletableFuture<Resolution> resolve(
-            TenantEntry tenant, List<Identifier> identifiers, boolean members, long atLeast, long timeoutMillis);
+            TenantEntry tenant, List<Identifier> identifiers, boolean members, long atLeast);
 
     /** Which shards have a spread tenant's lookup entries, as this node last heard, or null. Never fails. */
     CompletableFuture<@Nullable Placement> lookupPlacement(TenantEntry tenant);

@@ -6,6 +6,7 @@ import io.idgraph.control.api.TenantEntry;
 import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.result.Outcomes;
 import io.idgraph.platform.Beat;
+import io.idgraph.platform.Loop;
 import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.Futures;
 import io.idgraph.rpc.GroupCalls;
@@ -28,8 +29,10 @@ final class EventSender {
     private static final int PART_BYTES_MAX = 16 << 10;
 
     private static final int MIXED_BYTES_WANTED = 256 << 10;
+    private static final int TIME_SHARED_ONE_IN = 8;
     private static final MixedBatch.Fate[] FATES = MixedBatch.Fate.values();
 
+    private final Loop loop;
     private final Beat beat;
     private final HomeRouter router;
     private final GroupCalls groups;
@@ -38,7 +41,9 @@ final class EventSender {
     private final Int2ObjectMap<Gathering> byTenant = new Int2ObjectLinkedOpenHashMap<>();
     private boolean isSendDue;
 
-    EventSender(Beat beat, HomeRouter router, GroupCalls groups, RequestIds idsByTenant, RequestIds idsByShard) {
+    EventSender(
+            Loop loop, Beat beat, HomeRouter router, GroupCalls groups, RequestIds idsByTenant, RequestIds idsByShard) {
+        this.loop = loop;
         this.beat = beat;
         this.router = router;
         this.groups = groups;
@@ -64,7 +69,7 @@ final class EventSender {
             beat.at(Beat.Step.GATHER, this::sendGathered);
         }
         Gathering earlier = byTenant.computeIfAbsent(write.tenant.id(), _ -> new Gathering());
-        boolean fits = earlier.bytes + write.batch.byteSize() <= PART_BYTES_MAX;
+        boolean fits = earlier.bytes + write.batch.byteSize() <= PART_BYTES_MAX && isDueAlike(earlier, write);
         if (!earlier.writes.isEmpty()
                 && !(fits && earlier.writes.getFirst().spelling.equals(write.spelling))) {
             sendAlone(joined(earlier.take()));
@@ -85,12 +90,27 @@ final class EventSender {
             }
             int shard = router.lastKnown(write.tenant).shard();
             Gathering forShard = byShard.computeIfAbsent(shard, _ -> new Gathering());
-            if (forShard.bytes >= MIXED_BYTES_WANTED) {
+            if (forShard.bytes >= MIXED_BYTES_WANTED || !isDueAlike(forShard, write)) {
                 sendMixed(shard, forShard.take());
             }
             forShard.add(write);
         }
         byShard.int2ObjectEntrySet().forEach(each -> sendMixed(each.getIntKey(), each.getValue().writes));
+    }
+
+    /** Writes that travel together end at the earliest of their deadlines, so none may lose much of its time. */
+    private boolean isDueAlike(Gathering others, Outgoing write) {
+        return others.writes.isEmpty()
+                || Math.abs(others.writes.getFirst().deadline - write.deadline)
+                        <= (write.deadline - loop.millis()) / TIME_SHARED_ONE_IN;
+    }
+
+    private static long earliestDeadline(List<Outgoing> writes) {
+        long earliest = Long.MAX_VALUE;
+        for (Outgoing write : writes) {
+            earliest = Math.min(earliest, write.deadline);
+        }
+        return earliest;
     }
 
     /** One tenant's writes as one, whose end is theirs. */
@@ -113,7 +133,7 @@ final class EventSender {
         });
         EventBatch batch =
                 EventBatch.concat(writes.stream().map(Outgoing::batch).toList());
-        return new Outgoing(first.tenant, first.spelling, batch, first.deadline, all);
+        return new Outgoing(first.tenant, first.spelling, batch, earliestDeadline(writes), all);
     }
 
     private void sendMixed(int shard, List<Outgoing> writes) {
@@ -123,7 +143,7 @@ final class EventSender {
                 .open(shard, id -> {
                     ByteWriter request = new MixedBatch(id, parts).writeTo(new ByteWriter().varint(shard));
                     request.list(writes, (write, out) -> out.string(write.spelling));
-                    return groups.toLeader(shard, Method.WRITE_MIXED, request, writes.getFirst().deadline);
+                    return groups.toLeader(shard, Method.WRITE_MIXED, request, earliestDeadline(writes));
                 })
                 .thenAccept(results -> writes.forEach(write -> settle(write, results)))
                 .exceptionally(thrown -> {

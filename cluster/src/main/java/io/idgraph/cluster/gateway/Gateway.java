@@ -22,20 +22,19 @@ import io.idgraph.graph.result.Outcomes;
 import io.idgraph.platform.Beat;
 import io.idgraph.platform.Loop;
 import io.idgraph.rpc.Calls;
-import io.idgraph.rpc.Futures;
 import io.idgraph.rpc.GroupCalls;
 import io.idgraph.rpc.Method;
-import java.util.HashMap;
+import io.idgraph.rpc.TimeLimit;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** Serves clients from any node by calling the shards that hold their tenant. */
-public final class Gateway implements IdentityService {
+public final class Gateway {
     /** Clients are promised an answer within 8 seconds. */
     static final long CALL_MILLIS_MAX = 6_500;
+
+    private static final long ROUNDING_MILLIS = 2;
 
     private final Loop loop;
     private final Calls calls;
@@ -43,8 +42,7 @@ public final class Gateway implements IdentityService {
     private final HomeRouter router;
     private final EventSender events;
 
-    /** At most one question is under way for each tenant, however many requests wait. */
-    private final Map<Integer, CompletableFuture<String>> spellingsAsked = new HashMap<>();
+    private final Descriptions descriptions;
 
     private final PolicyWriter policies;
     private final HistoryReader history;
@@ -52,7 +50,7 @@ public final class Gateway implements IdentityService {
     private final Refusals refusals;
     private final Recovery recovery;
     private final Readers readers;
-    private final Map<Integer, String> fixedSpellings = new ConcurrentHashMap<>();
+
     private long lookupsWaited;
 
     public Gateway(
@@ -68,94 +66,18 @@ public final class Gateway implements IdentityService {
         this.directory = directory;
         router = new HomeRouter(loop, groups, directory);
         var requestIds = new RequestIds(loop, calls.localNode());
-        events = new EventSender(beat, router, groups, requestIds, new RequestIds(loop, calls.localNode()));
-        policies = new PolicyWriter(
-                loop, directory, router, requestIds, (tenant, deadline) -> describe(tenant, LATEST, deadline));
+        events = new EventSender(loop, beat, router, groups, requestIds, new RequestIds(loop, calls.localNode()));
+        descriptions = new Descriptions(loop, router);
+        policies = new PolicyWriter(loop, directory, router, requestIds, descriptions);
         readers = new Readers(loop, calls, directory, router, questions, shards);
-        history = new HistoryReader(loop, router, groups);
+        history = new HistoryReader(router, groups);
         changeWatch = new ChangeWatch(loop, router);
-        recovery = new Recovery(
-                loop, directory, router, groups, history, (tenant, deadline) -> describe(tenant, LATEST, deadline));
+        recovery = new Recovery(loop, directory, router, groups, history, descriptions);
         refusals = new Refusals(loop, calls, directory);
     }
 
-    @Override
-    public CompletableFuture<TenantEntry> tenant(String name) {
-        return directory.tenant(name, deadline());
-    }
-
-    @Override
-    public CompletableFuture<TenantInfo> putTenant(String name, PolicyChange change) {
-        return policies.put(name, change, deadline());
-    }
-
-    @Override
-    public CompletableFuture<TenantInfo> describe(TenantEntry tenant) {
-        return describe(tenant, LATEST, deadline());
-    }
-
-    /** A replica that has identifiers has the final spelling, so the leader is needed only for an empty tenant. */
-    @Override
-    public CompletableFuture<String> spelling(TenantEntry tenant) {
-        long deadline = deadline();
-        CompletableFuture<String> earlier = spellingsAsked.get(tenant.id());
-        // Unless it is final, the answer to a question that began before this call may be out of date.
-        return earlier == null || fixedSpelling(tenant) != null
-                ? sharedSpelling(tenant, deadline)
-                : earlier.thenCompose(_ -> sharedSpelling(tenant, deadline));
-    }
-
-    private CompletableFuture<String> sharedSpelling(TenantEntry tenant, long deadline) {
-        String fixed = fixedSpelling(tenant);
-        if (fixed != null) {
-            return CompletableFuture.completedFuture(fixed);
-        }
-        CompletableFuture<String> asked = spellingsAsked.get(tenant.id());
-        if (asked == null) {
-            asked = askSpelling(tenant, deadline).whenComplete((_, _) -> spellingsAsked.remove(tenant.id()));
-            if (!asked.isDone()) {
-                spellingsAsked.put(tenant.id(), asked);
-            }
-        }
-        return asked.copy();
-    }
-
-    private CompletableFuture<String> askSpelling(TenantEntry tenant, long deadline) {
-        CompletableFuture<TenantInfo> certain = describe(tenant, LATEST, deadline);
-        Futures.onSuccess(describe(tenant, 0, deadline), info -> {
-            if (info.counts().identifiers() > 0) {
-                certain.complete(info);
-            }
-        });
-        return certain.thenApply(Gateway::spellingOf);
-    }
-
-    @Override
-    public @Nullable String fixedSpelling(TenantEntry tenant) {
-        return fixedSpellings.get(tenant.id());
-    }
-
-    @Override
-    public CompletableFuture<Outcomes> write(TenantEntry tenant, String spelling, EventBatch batch) {
-        return events.send(tenant, spelling, batch, deadline());
-    }
-
-    @Override
-    public <R> CompletableFuture<R> read(TenantEntry tenant, Query<R> query, long atLeast, long timeoutMillis) {
-        directory.countLookup(tenant.id());
-        return readers.of(tenant).read(query, atLeast, deadlineWithin(timeoutMillis));
-    }
-
-    @Override
-    public CompletableFuture<Resolution> resolve(
-            TenantEntry tenant, List<Identifier> identifiers, boolean members, long atLeast, long timeoutMillis) {
-        if (members) {
-            return read(tenant, Query.resolve(identifiers, true), atLeast, timeoutMillis);
-        }
-        directory.countLookup(tenant.id());
-        var found = readers.of(tenant).lookUp(identifiers, atLeast, deadlineWithin(timeoutMillis));
-        lookupsWaited += atLeast != LATEST && !found.isDone() ? 1 : 0;
-        return found;
+    public IdentityService service() {
+        return new Service(TimeLimit.NONE);
     }
 
     /** How many lookups with a least position, and without members, this node could not answer by itself at once. */
@@ -163,71 +85,123 @@ public final class Gateway implements IdentityService {
         return lookupsWaited;
     }
 
-    @Override
-    public CompletableFuture<@Nullable Placement> lookupPlacement(TenantEntry tenant) {
-        return readers.of(tenant).lookupPlacement();
-    }
-
-    @Override
-    public CompletableFuture<HistoryPage<LogEntry>> log(TenantEntry tenant, long after, int limit) {
-        return history.log(tenant, after, limit);
-    }
-
-    @Override
-    public CompletableFuture<HistoryPage<Change>> changes(TenantEntry tenant, long after, int limit) {
-        return history.changes(tenant, readers.of(tenant).keys(), after, limit);
-    }
-
-    @Override
-    public CompletableFuture<Long> awaitChange(TenantEntry tenant, long seen, long waitMillis) {
-        return changeWatch.await(tenant, seen, waitMillis);
-    }
-
     public void endWaits() {
         changeWatch.close();
     }
 
-    @Override
-    public CompletableFuture<Export> export(TenantEntry tenant) {
-        return router.toLeader(tenant, Method.OPEN_EXPORT, (_, _) -> {}, deadline())
-                .thenApply(opened -> new ExportStream(calls, opened));
-    }
+    private final class Service implements IdentityService {
+        private final TimeLimit limit;
 
-    @Override
-    public CompletableFuture<RecoveryProgress> recover(TenantEntry tenant, boolean discard) {
-        return recovery.advance(tenant, discard, deadline());
-    }
+        Service(TimeLimit limit) {
+            this.limit = limit;
+        }
 
-    @Override
-    public void noteRefusal(TenantEntry tenant, Refusal refusal) {
-        refusals.note(tenant, refusal);
-    }
+        @Override
+        public IdentityService within(TimeLimit ofRequest) {
+            return new Service(ofRequest);
+        }
 
-    @Override
-    public CompletableFuture<List<Refusal>> refusals(TenantEntry tenant) {
-        return refusals.recent(tenant);
-    }
+        @Override
+        public CompletableFuture<TenantEntry> tenant(String name) {
+            return directory.tenant(name, readDeadline());
+        }
 
-    private CompletableFuture<TenantInfo> describe(TenantEntry tenant, long atLeast, long deadline) {
-        return router.call(tenant, Method.DESCRIBE_TENANT, (out, _) -> out.zigzag(atLeast), atLeast, deadline)
-                .thenApply(reply -> {
-                    var info = TenantInfo.read(reply);
-                    if (info.counts().identifiers() > 0) {
-                        fixedSpellings.put(tenant.id(), spellingOf(info));
-                    }
-                    return info;
-                });
-    }
+        @Override
+        public CompletableFuture<TenantInfo> putTenant(String name, PolicyChange change) {
+            return policies.put(name, change, deadline());
+        }
 
-    private static String spellingOf(TenantInfo info) {
-        return info.policy().spelling().code();
-    }
+        @Override
+        public CompletableFuture<TenantInfo> describe(TenantEntry tenant) {
+            return descriptions.latest(tenant, readDeadline());
+        }
 
-    private long deadlineWithin(long timeoutMillis) {
-        return loop.millis() + Math.min(timeoutMillis, CALL_MILLIS_MAX);
-    }
+        @Override
+        public CompletableFuture<String> spelling(TenantEntry tenant) {
+            return descriptions.spelling(tenant);
+        }
 
-    private long deadline() {
-        return loop.millis() + CALL_MILLIS_MAX;
+        @Override
+        public @Nullable String fixedSpelling(TenantEntry tenant) {
+            return descriptions.fixedSpelling(tenant);
+        }
+
+        @Override
+        public long firstEditionUntil(TenantEntry tenant) {
+            return descriptions.firstEditionUntil(tenant);
+        }
+
+        @Override
+        public CompletableFuture<Outcomes> write(TenantEntry tenant, String spelling, EventBatch batch) {
+            return events.send(tenant, spelling, batch, deadline());
+        }
+
+        @Override
+        public <R> CompletableFuture<R> read(TenantEntry tenant, Query<R> query, long atLeast) {
+            directory.countLookup(tenant.id());
+            return readers.of(tenant).read(query, atLeast, readDeadline());
+        }
+
+        @Override
+        public CompletableFuture<Resolution> resolve(
+                TenantEntry tenant, List<Identifier> identifiers, boolean members, long atLeast) {
+            if (members) {
+                return read(tenant, Query.resolve(identifiers, true), atLeast);
+            }
+            directory.countLookup(tenant.id());
+            var found = readers.of(tenant).lookUp(identifiers, atLeast, readDeadline());
+            lookupsWaited += atLeast != LATEST && !found.isDone() ? 1 : 0;
+            return found;
+        }
+
+        @Override
+        public CompletableFuture<@Nullable Placement> lookupPlacement(TenantEntry tenant) {
+            return readers.of(tenant).lookupPlacement();
+        }
+
+        @Override
+        public CompletableFuture<HistoryPage<LogEntry>> log(TenantEntry tenant, long after, int entries) {
+            return history.log(tenant, after, entries, readDeadline());
+        }
+
+        @Override
+        public CompletableFuture<HistoryPage<Change>> changes(TenantEntry tenant, long after, int changes) {
+            return history.changes(tenant, readers.of(tenant).keys(), after, changes, readDeadline());
+        }
+
+        @Override
+        public CompletableFuture<Long> awaitChange(TenantEntry tenant, long seen, long waitMillis) {
+            return changeWatch.await(tenant, seen, waitMillis);
+        }
+
+        @Override
+        public CompletableFuture<Export> export(TenantEntry tenant) {
+            return router.toLeader(tenant, Method.OPEN_EXPORT, (_, _) -> {}, readDeadline())
+                    .thenApply(opened -> new ExportStream(calls, opened));
+        }
+
+        @Override
+        public CompletableFuture<RecoveryProgress> recover(TenantEntry tenant, boolean discard) {
+            return recovery.advance(tenant, discard, deadline());
+        }
+
+        @Override
+        public void noteRefusal(TenantEntry tenant, Refusal refusal) {
+            refusals.note(tenant, refusal);
+        }
+
+        @Override
+        public CompletableFuture<List<Refusal>> refusals(TenantEntry tenant) {
+            return refusals.recent(tenant);
+        }
+
+        private long deadline() {
+            return limit.deadline(loop, CALL_MILLIS_MAX);
+        }
+
+        /** A late read does no harm, and a short limit must not be lost to rounding. */
+        private long readDeadline() {
+            return deadline() + ROUNDING_MILLIS;
+        }
     }
 }

@@ -11,7 +11,6 @@ import io.idgraph.control.api.TenantEntry;
 import io.idgraph.graph.result.Change;
 import io.idgraph.graph.result.Changes;
 import io.idgraph.graph.table.Keys;
-import io.idgraph.platform.Loop;
 import io.idgraph.rpc.GroupCalls;
 import io.idgraph.rpc.Method;
 import io.idgraph.wire.ByteReader;
@@ -21,9 +20,9 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** Reads a tenant's log and changes. They travel packed, and stay so until they are looked at. */
-record HistoryReader(Loop loop, HomeRouter router, GroupCalls groups) {
-    CompletableFuture<HistoryPage<LogEntry>> log(TenantEntry tenant, long after, int limit) {
-        return page(tenant, new HistoryRequest(false, after, limit), loop.millis() + Gateway.CALL_MILLIS_MAX)
+record HistoryReader(HomeRouter router, GroupCalls groups) {
+    CompletableFuture<HistoryPage<LogEntry>> log(TenantEntry tenant, long after, int limit, long deadline) {
+        return page(tenant, new HistoryRequest(false, after, limit), deadline)
                 .thenApply(records -> new HistoryPage<>(
                         bytesOf(records),
                         () -> records.stream()
@@ -33,9 +32,10 @@ record HistoryReader(Loop loop, HomeRouter router, GroupCalls groups) {
                                 .toList()));
     }
 
-    CompletableFuture<HistoryPage<Change>> changes(TenantEntry tenant, Keys keys, long after, int limit) {
+    CompletableFuture<HistoryPage<Change>> changes(
+            TenantEntry tenant, Keys keys, long after, int limit, long deadline) {
         var request = new HistoryRequest(true, after, (long) limit * Histories.BYTES_PER_CHANGE);
-        return changes(tenant, keys, request, limit, loop.millis() + Gateway.CALL_MILLIS_MAX);
+        return changes(tenant, keys, request, limit, deadline);
     }
 
     private CompletableFuture<HistoryPage<Change>> changes(

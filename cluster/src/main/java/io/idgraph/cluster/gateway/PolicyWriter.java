@@ -19,7 +19,7 @@ import java.util.concurrent.CompletableFuture;
  * Creates tenants and changes their policies. A change names the position that the gateway last saw, and the home
  * refuses it if another has come since. Only a gateway that is still waiting then sends it again.
  */
-record PolicyWriter(Loop loop, Directory directory, HomeRouter router, RequestIds requestIds, Describer describer) {
+record PolicyWriter(Loop loop, Directory directory, HomeRouter router, RequestIds requestIds, Descriptions describer) {
     private static final long SPREAD_WAIT_MILLIS = 3_000;
     private static final long SPREAD_POLL_MILLIS = 25;
 
@@ -33,8 +33,18 @@ record PolicyWriter(Loop loop, Directory directory, HomeRouter router, RequestId
                 })
                 .thenCompose(_ -> directory.ensureTenant(name, 1, deadline))
                 .thenCompose(tenant -> requestIds.open(tenant.id(), id -> save(tenant, id, change, deadline)))
-                .thenCompose(_ -> directory.ensureTenant(name, partitions, deadline))
-                .thenCompose(tenant -> describeOnceSpread(tenant, partitions, spreadBy, deadline));
+                .thenCompose(_ -> directory
+                        .ensureTenant(name, partitions, deadline)
+                        .thenCompose(tenant -> describeOnceSpread(tenant, partitions, spreadBy, deadline))
+                        .exceptionallyCompose(PolicyWriter::failAfterSaving));
+    }
+
+    /** Any other failure would say that nothing has changed. */
+    private static <T> CompletableFuture<T> failAfterSaving(Throwable thrown) {
+        return ServiceException.failed(
+                Failure.UNAVAILABLE,
+                "the policy is saved, but a later step failed: "
+                        + ServiceException.of(thrown).getMessage());
     }
 
     /** The home would refuse it too, but only once the tenant has been created. */
@@ -95,9 +105,5 @@ record PolicyWriter(Loop loop, Directory directory, HomeRouter router, RequestId
                         ? CompletableFuture.completedFuture(info)
                         : Futures.sleep(loop, SPREAD_POLL_MILLIS)
                                 .thenCompose(_ -> describeOnceSpread(tenant, partitions, spreadBy, deadline)));
-    }
-
-    interface Describer {
-        CompletableFuture<TenantInfo> latest(TenantEntry tenant, long deadline);
     }
 }

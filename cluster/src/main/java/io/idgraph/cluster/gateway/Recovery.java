@@ -35,7 +35,7 @@ record Recovery(
         HomeRouter router,
         GroupCalls groups,
         HistoryReader history,
-        PolicyWriter.Describer describer) {
+        Descriptions describer) {
     private static final long REPLAY_MILLIS_PER_CALL = 2_000;
     private static final int EVENTS_PER_PAGE = 5_000;
 

@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One replica of one shard: hands each committed command to its tenant, and checkpoints them all together. */
 public final class Shard implements StateMachine {
-    private static final int FORMAT_VERSION = 3;
+    private static final int FORMAT_VERSION = 4;
     private static final Section[] SECTIONS = Section.values();
 
     /** As in live traffic. A backfill's log takes about three times as long to replay, and a split's far longer. */

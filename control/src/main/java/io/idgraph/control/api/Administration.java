@@ -1,5 +1,6 @@
 package io.idgraph.control.api;
 
+import io.idgraph.rpc.TimeLimit;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -9,6 +10,9 @@ import org.jspecify.annotations.Nullable;
  * others only on the loop. Their futures complete within 8 seconds, and fail only with a {@code ServiceException}.
  */
 public interface Administration {
+    /** The same for the steps of one request, which send nothing once its time is over. Any thread. */
+    Administration within(TimeLimit limit);
+
     /** Null means only that {@link #key} must be asked. */
     @Nullable
     KeyEntry cachedKey(KeyHash hash);

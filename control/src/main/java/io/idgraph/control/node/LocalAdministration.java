@@ -18,6 +18,7 @@ import io.idgraph.platform.Problem;
 import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.Futures;
 import io.idgraph.rpc.ServiceException;
+import io.idgraph.rpc.TimeLimit;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -42,17 +43,34 @@ public final class LocalAdministration implements Administration {
     private final LocalDirectory directory;
     private final Heartbeats heartbeats;
     private final CompletableFuture<Void> firstContact;
+    private final TimeLimit limit;
     private @Nullable CompletableFuture<ClusterView> view;
 
     /** Keys wait for the first heartbeat, since the saved copy may hold some revoked while this node was stopped. */
     public LocalAdministration(
             Loop loop, CatalogCopy copy, ControlLink link, LocalDirectory directory, Heartbeats heartbeats) {
+        this(loop, copy, link, directory, heartbeats, TimeLimit.NONE);
+    }
+
+    private LocalAdministration(
+            Loop loop,
+            CatalogCopy copy,
+            ControlLink link,
+            LocalDirectory directory,
+            Heartbeats heartbeats,
+            TimeLimit limit) {
+        this.limit = limit;
         this.loop = loop;
         this.copy = copy;
         this.link = link;
         this.directory = directory;
         this.heartbeats = heartbeats;
         this.firstContact = heartbeats.firstContact();
+    }
+
+    @Override
+    public Administration within(TimeLimit ofRequest) {
+        return new LocalAdministration(loop, copy, link, directory, heartbeats, ofRequest);
     }
 
     @Override
@@ -220,7 +238,7 @@ public final class LocalAdministration implements Administration {
     }
 
     private long deadline() {
-        return loop.millis() + CALL_MILLIS;
+        return limit.deadline(loop, CALL_MILLIS);
     }
 
     private static ServiceException tooFewNodes(String node) {

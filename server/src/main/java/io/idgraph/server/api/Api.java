@@ -56,7 +56,7 @@ public final class Api implements Application {
                         new FeedCalls(tenants, readShares).routes(),
                         new RouteCalls(backend.service(), backend.administration()).routes(),
                         new TenantCalls(tenants).routes(),
-                        new KeyCalls(backend.administration(), authenticator).routes(),
+                        new KeyCalls(backend.administration(), authenticator, health).routes(),
                         new OperatorCalls(backend, metrics).routes(),
                         StaticFiles.routes())
                 .flatMap(List::stream)
@@ -154,7 +154,11 @@ public final class Api implements Application {
         return switch (route.kind()) {
             case LOOKUP -> readShares.lookup(call, () -> handler.serve(call));
             case READ -> readShares.read(call, () -> handler.serve(call));
-            case PROBE, EVENTS, OTHER -> handler.serve(call);
+            case PROBE, EVENTS -> handler.serve(call);
+            case OTHER -> {
+                call.countFromSending(health.nowMillis());
+                yield handler.serve(call);
+            }
         };
     }
 

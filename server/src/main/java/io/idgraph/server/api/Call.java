@@ -1,11 +1,13 @@
 package io.idgraph.server.api;
 
 import io.idgraph.cluster.api.IdentityService;
+import io.idgraph.rpc.TimeLimit;
 import io.idgraph.server.http.HttpError;
 import io.idgraph.server.http.Request;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -44,6 +46,33 @@ record Call(
 
     <T> CompletableFuture<T> onLoop(Supplier<CompletableFuture<T>> work) {
         return request.onLoop(work);
+    }
+
+    /** The one limit of all the call's steps, counted from its arrival. */
+    TimeLimit limit() {
+        return request.limit(timeoutMillis());
+    }
+
+    /** Runs the work on the loop unless the call's time is over by then, and fails once it is. */
+    <T> CompletableFuture<T> inTime(Function<TimeLimit, CompletableFuture<T>> work) {
+        return inTime(0, work);
+    }
+
+    /** For work that the client has asked to wait this long. */
+    <T> CompletableFuture<T> inTime(long waitMillis, Function<TimeLimit, CompletableFuture<T>> work) {
+        long millis = waitMillis + timeoutMillis();
+        TimeLimit limit = request.limit(millis);
+        return request.within(millis, onLoop(() -> {
+            if (limit.millisLeft() < 0) {
+                throw HttpError.unavailable("the request has waited too long to begin; send it again");
+            }
+            return work.apply(limit);
+        }));
+    }
+
+    /** Counts the call's time from {@code sent_at}, so that an attempt which its client has given up does nothing. */
+    void countFromSending(long nowMillis) {
+        request.ageTo(Math.min(nowMillis - number("sent_at", 0, nowMillis), 2 * TIMEOUT_MILLIS_MAX));
     }
 
     CompletableFuture<?> tellLoop(Runnable task) {

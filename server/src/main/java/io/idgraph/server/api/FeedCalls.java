@@ -42,7 +42,7 @@ record FeedCalls(Tenants tenants, ReadShares shares) {
     private CompletableFuture<Response> log(Call call) {
         long after = call.number("after", 0, 0);
         int limit = call.limit(DEFAULT_PAGE, PAGE_MAX);
-        return tenants.onLoop(call, tenant -> tenants.service().log(tenant, after, limit))
+        return tenants.onLoop(call, (service, tenant) -> service.log(tenant, after, limit))
                 .thenApply(page ->
                         answer(page, json -> JsonParts.objects(json, "events", page, entry -> write(json, entry))));
     }
@@ -61,15 +61,18 @@ record FeedCalls(Tenants tenants, ReadShares shares) {
 
     /** A poll holds no turn while it waits, and takes a new one when it is woken. */
     private CompletableFuture<HistoryPage<Change>> poll(Call call, long after, int limit, long seen, long waitMillis) {
-        IdentityService service = tenants.service();
+
         return shares.step(
-                        call, () -> tenants.onLoop(call, waitMillis, tenant -> service.changes(tenant, after, limit)))
+                        call,
+                        () -> tenants.onLoop(
+                                call, waitMillis, (service, tenant) -> service.changes(tenant, after, limit)))
                 .thenCompose(page -> {
                     long left = waitMillis - call.request().ageMillis();
                     if (!page.isEmpty() || left <= 0) {
                         return completedFuture(page);
                     }
-                    return tenants.onLoop(call, waitMillis, tenant -> service.awaitChange(tenant, seen, left))
+                    return tenants.onLoop(
+                                    call, waitMillis, (service, tenant) -> service.awaitChange(tenant, seen, left))
                             .thenCompose(end ->
                                     end > seen ? poll(call, after, limit, end, waitMillis) : completedFuture(page));
                 });
@@ -84,7 +87,7 @@ record FeedCalls(Tenants tenants, ReadShares shares) {
     }
 
     private CompletableFuture<Response> export(Call call) {
-        return tenants.onLoop(call, tenants.service()::export).thenApply(export -> {
+        return tenants.onLoop(call, IdentityService::export).thenApply(export -> {
             ByteWriter firstLine = new ByteWriter();
             JsonFields asOf = json -> json.writeNumberField("as_of", export.asOf());
             asOf.appendTo(firstLine);

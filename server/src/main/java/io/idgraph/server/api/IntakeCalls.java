@@ -169,7 +169,8 @@ final class IntakeCalls {
         if (submission.batch().count() == 0) {
             return completedFuture(null);
         }
-        return call.onLoop(() -> service.write(tenant.entry(), tenant.spellingCode(), submission.batch()));
+        IdentityService limited = tenants.serviceFor(call);
+        return call.onLoop(() -> limited.write(tenant.entry(), tenant.spellingCode(), submission.batch()));
     }
 
     private interface Answer {

@@ -6,6 +6,7 @@ import io.idgraph.control.api.Administration;
 import io.idgraph.control.api.KeyEntry;
 import io.idgraph.control.api.KeyHash;
 import io.idgraph.control.api.KeyScope;
+import io.idgraph.control.api.NodeHealth;
 import io.idgraph.server.http.HttpError;
 import io.idgraph.server.http.Response;
 import io.netty.handler.codec.http.HttpMethod;
@@ -17,13 +18,13 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 
 /** Makes, lists and revokes keys: a tenant's own under its path, and those for every tenant under {@code /v1}. */
-record KeyCalls(Administration administration, Authenticator authenticator) {
+record KeyCalls(Administration administration, Authenticator authenticator, NodeHealth health) {
     private static final int NAME_CHARACTERS_MAX = 100;
 
     List<Route> routes() {
         List<Route> routes = new ArrayList<>(routesAt(Route.TENANT + "/keys", Access.TENANT_ADMIN));
         routes.addAll(routesAt("/v1/keys", Access.CLUSTER_ADMIN));
-        routes.add(Route.get("/v1/key", Access.ANY_KEY, KeyCalls::own));
+        routes.add(Route.get("/v1/key", Access.ANY_KEY, this::own));
         return routes;
     }
 
@@ -49,7 +50,7 @@ record KeyCalls(Administration administration, Authenticator authenticator) {
                 (!body.hasNonNull("name") || body.get("name").isTextual()) && name.length() <= NAME_CHARACTERS_MAX,
                 "name must be text of at most " + NAME_CHARACTERS_MAX + " characters");
         String key = authenticator.newKey();
-        return call.onLoop(() -> administration.createKey(ownerIn(call), KeyHash.of(key), scope, name))
+        return call.inTime(limit -> administration.within(limit).createKey(ownerIn(call), KeyHash.of(key), scope, name))
                 .thenApply(entry -> Response.json(json -> {
                             json.writeStringField("key", key);
                             write(json, entry);
@@ -58,23 +59,24 @@ record KeyCalls(Administration administration, Authenticator authenticator) {
     }
 
     private CompletableFuture<Response> list(Call call) {
-        return call.onLoop(() -> administration.keys(ownerIn(call)))
+        return call.inTime(limit -> administration.within(limit).keys(ownerIn(call)))
                 .thenApply(keys ->
                         Response.json(json -> JsonParts.objects(json, "keys", keys, key -> write(json, key))));
     }
 
     private CompletableFuture<Response> revoke(Call call) {
         String id = call.parameters().getLast();
-        return call.onLoop(() -> administration.revokeKey(ownerIn(call), id))
+        return call.inTime(limit -> administration.within(limit).revokeKey(ownerIn(call), id))
                 .thenApply(_ -> Response.json(json -> json.writeStringField("revoked", id)));
     }
 
-    private static CompletableFuture<Response> own(Call call) {
+    private CompletableFuture<Response> own(Call call) {
         Caller caller = Objects.requireNonNull(call.caller());
         return CompletableFuture.completedFuture(Response.json(json -> {
             json.writeStringField("tenant", caller.tenant());
             json.writeStringField("scope", Caller.textOf(caller.scope()));
             json.writeBooleanField("cluster_admin", caller.isClusterAdmin());
+            json.writeNumberField("now", health.nowMillis());
         }));
     }
 

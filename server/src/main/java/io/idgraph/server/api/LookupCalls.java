@@ -60,8 +60,7 @@ record LookupCalls(Tenants tenants) {
     private CompletableFuture<Resolution> resolve(
             Call call, Tenant tenant, List<Identifier> identifiers, boolean wantsMembers, long atLeast) {
         boolean members = call.members(wantsMembers);
-        long timeoutMillis = call.timeoutMillis();
-        return call.onLoop(
-                () -> tenants.service().resolve(tenant.entry(), identifiers, members, atLeast, timeoutMillis));
+        IdentityService service = tenants.serviceFor(call);
+        return call.onLoop(() -> service.resolve(tenant.entry(), identifiers, members, atLeast));
     }
 }

@@ -112,9 +112,10 @@ final class MixedEventCalls {
 
         /** One trip to the loop and back, however many tenants there are. */
         private CompletableFuture<?> send(List<TenantWrite> writes) {
+            IdentityService service = tenants.serviceFor(call);
             return call.onLoop(() -> {
                 List<CompletableFuture<Outcomes>> outcomes = new ArrayList<>(writes.size());
-                writes.forEach(write -> outcomes.add(write.start(tenants.service())));
+                writes.forEach(write -> outcomes.add(write.start(service)));
                 return Futures.allEnded(outcomes);
             });
         }

@@ -32,6 +32,7 @@ final class MixedLookups {
     private static final String LATE = "no answer in time; send the lookup again";
 
     private final Tenants tenants;
+    private final IdentityService service;
     private final Call call;
     private final RequestBody body;
     private final List<Lookup> lookups;
@@ -48,6 +49,7 @@ final class MixedLookups {
     MixedLookups(Tenants tenants, Call call, MixedLookupRequest request) {
         this.tenants = tenants;
         this.call = call;
+        service = tenants.serviceFor(call);
         body = call.request().body();
         lookups = request.lookups();
         members = call.members(request.members());
@@ -105,8 +107,7 @@ final class MixedLookups {
     }
 
     private CompletableFuture<Resolution> resolve(Tenant tenant, List<Identifier> identifiers, long atLeast) {
-        return call.onLoop(
-                () -> tenants.service().resolve(tenant.entry(), identifiers, members, atLeast, timeoutMillis));
+        return call.onLoop(() -> service.resolve(tenant.entry(), identifiers, members, atLeast));
     }
 
     /** A default read is at the end of the log, so it shows which of the least positions lie beyond that. */

@@ -66,12 +66,12 @@ record OperatorCalls(Api.Backend backend, Metrics metrics) {
 
     private CompletableFuture<Response> acceptLoss(Call call) {
         List<String> gone = nodeIds(call, "gone", "that will never return; it may be empty");
-        return call.onLoop(() -> backend.administration().acceptLoss(gone)).thenApply(OperatorCalls::stallsResponse);
+        return call.inTime(_ -> backend.administration().acceptLoss(gone)).thenApply(OperatorCalls::stallsResponse);
     }
 
     private CompletableFuture<Response> vouch(Call call) {
         List<String> nodes = nodeIds(call, "nodes", "whose disks have not gone back");
-        return call.onLoop(() -> backend.administration().vouch(nodes)).thenApply(OperatorCalls::stallsResponse);
+        return call.inTime(_ -> backend.administration().vouch(nodes)).thenApply(OperatorCalls::stallsResponse);
     }
 
     /** The field is required, so that no bare POST can lose data. */
@@ -100,14 +100,14 @@ record OperatorCalls(Api.Backend backend, Metrics metrics) {
     }
 
     private CompletableFuture<Response> tenants(Call call) {
-        return call.onLoop(backend.administration()::tenants)
+        return call.inTime(limit -> backend.administration().within(limit).tenants())
                 .thenApply(tenants -> Response.json(json -> JsonParts.texts(
                         json, "tenants", tenants.stream().map(TenantEntry::name).toList())));
     }
 
     private CompletableFuture<Response> decommission(Call call) {
         String node = call.parameters().getFirst();
-        return call.onLoop(() -> backend.administration().decommission(node))
+        return call.inTime(limit -> backend.administration().within(limit).decommission(node))
                 .thenApply(_ -> Response.json(json -> {
                     json.writeStringField("id", node);
                     json.writeStringField("state", "draining");

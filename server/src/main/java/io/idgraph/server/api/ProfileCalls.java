@@ -101,8 +101,7 @@ record ProfileCalls(Tenants tenants) {
 
     private <R> CompletableFuture<R> read(Call call, Query<R> query) {
         long atLeast = call.atLeast();
-        long timeoutMillis = call.timeoutMillis();
-        return tenants.onLoop(call, tenant -> tenants.service().read(tenant, query, atLeast, timeoutMillis));
+        return tenants.onLoop(call, (service, tenant) -> service.read(tenant, query, atLeast));
     }
 
     private static Response unknown(String code, String message, long asOf) {

@@ -1,6 +1,7 @@
 package io.idgraph.server.api;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.idgraph.cluster.api.IdentityService;
 import io.idgraph.cluster.api.TenantInfo;
 import io.idgraph.graph.policy.PolicyChange;
 import io.idgraph.server.http.Response;
@@ -8,7 +9,6 @@ import io.netty.handler.codec.http.HttpMethod;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 
 /** A tenant's policy and recent refusals. */
 record TenantCalls(Tenants tenants) {
@@ -23,20 +23,21 @@ record TenantCalls(Tenants tenants) {
     private CompletableFuture<Response> put(Call call) {
         PolicyChange change = PolicyJson.read(JsonBody.read(call, PolicyJson.FIELDS));
         boolean mayCreate = Objects.requireNonNull(call.caller()).isClusterAdmin();
-        Supplier<CompletableFuture<TenantInfo>> put = () -> tenants.service().putTenant(call.tenant(), change);
-        return (mayCreate ? call.onLoop(put) : tenants.onLoop(call, _ -> put.get()))
+        return (mayCreate
+                        ? call.inTime(limit -> tenants.service().within(limit).putTenant(call.tenant(), change))
+                        : tenants.onLoop(call, (service, _) -> service.putTenant(call.tenant(), change)))
                 .thenApply(info -> tenant(call, info));
     }
 
     private CompletableFuture<Response> describe(Call call) {
-        return tenants.onLoop(call, tenants.service()::describe).thenApply(info -> tenant(call, info));
+        return tenants.onLoop(call, IdentityService::describe).thenApply(info -> tenant(call, info));
     }
 
     /** The field is required, so that the caller says what may become of the tenant's data. */
     private CompletableFuture<Response> recover(Call call) {
         JsonNode discard = JsonBody.read(call, List.of("discard")).path("discard");
         JsonBody.require(discard.isBoolean(), "discard must be true or false");
-        return tenants.onLoop(call, tenant -> tenants.service().recover(tenant, discard.booleanValue()))
+        return tenants.onLoop(call, (service, tenant) -> service.recover(tenant, discard.booleanValue()))
                 .thenApply(progress -> Response.json(json -> {
                     json.writeBooleanField("done", progress.done());
                     json.writeNumberField("position", progress.position());
@@ -45,7 +46,7 @@ record TenantCalls(Tenants tenants) {
     }
 
     private CompletableFuture<Response> refusals(Call call) {
-        return tenants.onLoop(call, tenants.service()::refusals)
+        return tenants.onLoop(call, IdentityService::refusals)
                 .thenApply(refusals -> Response.json(json -> JsonParts.objects(json, "refusals", refusals, refusal -> {
                     json.writeNumberField("received_at", refusal.receivedMillis());
                     json.writeStringField("source", refusal.source());

@@ -40,16 +40,23 @@ record Tenants(IdentityService service, Administration administration) {
         }
     }
 
+    /** The service, within the call's time. */
+    IdentityService serviceFor(Call call) {
+        return service.within(call.limit());
+    }
+
     /** Runs the work on the loop, and completes on the request's thread. */
-    <T> CompletableFuture<T> onLoop(Call call, Function<TenantEntry, CompletableFuture<T>> work) {
+    <T> CompletableFuture<T> onLoop(Call call, BiFunction<IdentityService, TenantEntry, CompletableFuture<T>> work) {
         return onLoop(call, 0, work);
     }
 
     /** For work that the client has asked to wait this long. */
-    <T> CompletableFuture<T> onLoop(Call call, long waitMillis, Function<TenantEntry, CompletableFuture<T>> work) {
-        CompletableFuture<T> steps =
-                call.onLoop(() -> service.tenant(call.tenant()).thenCompose(work));
-        return call.request().within(waitMillis + call.timeoutMillis(), steps);
+    <T> CompletableFuture<T> onLoop(
+            Call call, long waitMillis, BiFunction<IdentityService, TenantEntry, CompletableFuture<T>> work) {
+        return call.inTime(waitMillis, limit -> {
+            IdentityService limited = service.within(limit);
+            return limited.tenant(call.tenant()).thenCompose(tenant -> work.apply(limited, tenant));
+        });
     }
 
     /** For calls that take identifiers. The work runs on the request's thread. */

@@ -1,5 +1,6 @@
 package io.idgraph.server.http;
 
+import io.idgraph.rpc.TimeLimit;
 import io.netty.channel.Channel;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.util.Attribute;
@@ -93,6 +94,17 @@ public final class Request {
                         TimeUnit.NANOSECONDS);
         result.whenComplete((_, _) -> timer.cancel(false));
         return result;
+    }
+
+    /** Ends when {@link #within} would. */
+    public TimeLimit limit(long millis) {
+        long endNanos = waitingSinceNanos + TimeUnit.MILLISECONDS.toNanos(millis);
+        return () -> Math.floorDiv(endNanos - System.nanoTime(), 1_000_000);
+    }
+
+    /** For a request that is known to have been on its way for longer than this node has seen. */
+    public void ageTo(long millis) {
+        waitingSinceNanos -= TimeUnit.MILLISECONDS.toNanos(Math.max(0, millis - ageMillis()));
     }
 
     /** The request's age, as {@link #within} counts it. */

@@ -172,7 +172,9 @@ class StrainedClusterTest {
 
     private <T> T standIn(Class<T> type) {
         return type.cast(Proxy.newProxyInstance(
-                type.getClassLoader(), new Class<?>[] {type}, (_, method, _) -> call(method.getName())));
+                type.getClassLoader(),
+                new Class<?>[] {type},
+                (self, method, _) -> method.getName().equals("within") ? self : call(method.getName())));
     }
 
     private Object call(String method) {

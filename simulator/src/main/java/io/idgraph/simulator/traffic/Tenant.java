@@ -101,8 +101,8 @@ public final class Tenant {
     }
 
     public CompletableFuture<Boolean> resolve(SimulatedNode via, List<String> texts, boolean members, long atLeast) {
-        Request<Resolution> request = (service, entry) ->
-                service.resolve(entry, Translation.identifiers(texts), members, least(atLeast), Long.MAX_VALUE);
+        Request<Resolution> request =
+                (service, entry) -> service.resolve(entry, Translation.identifiers(texts), members, least(atLeast));
         return ask(via, described("resolve", atLeast), request, (span, found) -> {
             List<@Nullable ProfileView> profiles = new ArrayList<>();
             found.profiles().forEach(profile -> profiles.add(profile == null ? null : seen(profile)));

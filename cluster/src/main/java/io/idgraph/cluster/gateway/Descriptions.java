@@ -1,0 +1,98 @@
+package io.idgraph.cluster.gateway;
+
+import io.idgraph.cluster.api.IdentityService;
+import io.idgraph.cluster.api.TenantInfo;
+import io.idgraph.control.api.TenantEntry;
+import io.idgraph.graph.policy.Edition;
+import io.idgraph.platform.Loop;
+import io.idgraph.rpc.Futures;
+import io.idgraph.rpc.Method;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** Asks tenants' homes to describe them, and keeps the spellings that can no longer change. */
+final class Descriptions {
+    private final Loop loop;
+    private final HomeRouter router;
+    private final Map<Integer, String> fixedSpellings = new ConcurrentHashMap<>();
+    private final Map<Integer, Long> upgradeTimes = new ConcurrentHashMap<>();
+
+    /** At most one question is under way for each tenant, however many requests wait. */
+    private final Map<Integer, CompletableFuture<String>> spellingsAsked = new HashMap<>();
+
+    Descriptions(Loop loop, HomeRouter router) {
+        this.loop = loop;
+        this.router = router;
+    }
+
+    CompletableFuture<TenantInfo> latest(TenantEntry tenant, long deadline) {
+        return describe(tenant, IdentityService.LATEST, deadline);
+    }
+
+    /** Any thread. */
+    @Nullable
+    String fixedSpelling(TenantEntry tenant) {
+        return fixedSpellings.get(tenant.id());
+    }
+
+    /** Any thread. */
+    long firstEditionUntil(TenantEntry tenant) {
+        return upgradeTimes.getOrDefault(tenant.id(), Long.MAX_VALUE);
+    }
+
+    /** A replica that has identifiers has the final spelling, so the leader is needed only for an empty tenant. */
+    CompletableFuture<String> spelling(TenantEntry tenant) {
+        long deadline = loop.millis() + Gateway.CALL_MILLIS_MAX;
+        CompletableFuture<String> earlier = spellingsAsked.get(tenant.id());
+        // Whatever comes of a question that began before this call may be out of date, a failure too.
+        return earlier == null || fixedSpelling(tenant) != null
+                ? sharedSpelling(tenant, deadline)
+                : earlier.handle((_, _) -> true).thenCompose(_ -> sharedSpelling(tenant, deadline));
+    }
+
+    private CompletableFuture<String> sharedSpelling(TenantEntry tenant, long deadline) {
+        String fixed = fixedSpelling(tenant);
+        if (fixed != null) {
+            return CompletableFuture.completedFuture(fixed);
+        }
+        CompletableFuture<String> asked = spellingsAsked.get(tenant.id());
+        if (asked == null) {
+            asked = askSpelling(tenant, deadline).whenComplete((_, _) -> spellingsAsked.remove(tenant.id()));
+            if (!asked.isDone()) {
+                spellingsAsked.put(tenant.id(), asked);
+            }
+        }
+        return asked.copy();
+    }
+
+    private CompletableFuture<String> askSpelling(TenantEntry tenant, long deadline) {
+        CompletableFuture<TenantInfo> certain = latest(tenant, deadline);
+        Futures.onSuccess(describe(tenant, 0, deadline), info -> {
+            if (info.counts().identifiers() > 0) {
+                certain.complete(info);
+            }
+        });
+        return certain.thenApply(Descriptions::spellingOf);
+    }
+
+    private CompletableFuture<TenantInfo> describe(TenantEntry tenant, long atLeast, long deadline) {
+        return router.call(tenant, Method.DESCRIBE_TENANT, (out, _) -> out.zigzag(atLeast), atLeast, deadline)
+                .thenApply(reply -> {
+                    var info = TenantInfo.read(reply);
+                    if (info.policy().edition() != Edition.FIRST) {
+                        upgradeTimes.put(tenant.id(), info.policy().upgradedAt());
+                        if (info.counts().identifiers() > 0) {
+                            fixedSpellings.put(tenant.id(), spellingOf(info));
+                        }
+                    }
+                    return info;
+                });
+    }
+
+    private static String spellingOf(TenantInfo info) {
+        return info.policy().spelling().code();
+    }
+}

@@ -1,0 +1,16 @@
+package io.idgraph.rpc;
+
+import io.idgraph.platform.Loop;
+
+/** When a client's request is given up. All of its steps share the one limit, and none is sent after it. */
+public interface TimeLimit {
+    TimeLimit NONE = () -> Long.MAX_VALUE;
+
+    /** Rounded down, and negative once the time is over. Any thread. */
+    long millisLeft();
+
+    /** The deadline, in {@link Loop#millis}, of a step that starts now and may take this long at most. */
+    default long deadline(Loop loop, long stepMillisMax) {
+        return loop.millis() + Math.min(millisLeft(), stepMillisMax);
+    }
+}
