@@ -10,7 +10,10 @@ public final class Flags {
     /** The event came without a time, so its {@code ts} is when it was received. */
     public static final int RECEIVED = 2;
 
-    static final int KNOWN = CONFIRMED | RECEIVED;
+    /** A link's {@code ts} may be from a fast clock, so it raises the mark of a retracted pair without linking it. */
+    public static final int UNSURE = 4;
+
+    static final int KNOWN = CONFIRMED | RECEIVED | UNSURE;
 
     private Flags() {}
 }

@@ -34,6 +34,8 @@ public enum Edition {
             return owner;
         }
     },
+    /** Of release 0.3.0, in which a held pair keeps no doubt or confirmation, and releases and unblocks ignore time. */
+    SECOND,
     CURRENT;
 
     /** What the identifier counts as. */

@@ -27,7 +27,7 @@ public final class Limits {
 
     public Limits(Policy policy) {
         edition = policy.edition();
-        confirmsEmails = policy.confirmEmails() && edition == Edition.CURRENT;
+        confirmsEmails = policy.confirmEmails() && edition != Edition.FIRST;
         maxSize = policy.maxProfileSize();
         typeLimits = policy.limits().entrySet().stream()
                 .map(limit -> new TypeLimit(Kind.of(limit.getKey()), limit.getKey(), limit.getValue()))
@@ -44,7 +44,7 @@ public final class Limits {
             return false;
         }
         String type = PackedIdentifier.type(array, offset);
-        Kind vendors = edition == Edition.CURRENT ? VendorTypes.kindOf(type) : null;
+        Kind vendors = edition != Edition.FIRST ? VendorTypes.kindOf(type) : null;
         return weakTypes.contains(type) || (vendors != null && weakKinds[vendors.ordinal()]);
     }
 

@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * A tenant's settings. Values from outside come in through {@link PolicyChange}, which checks them.
  *
- * @param upgradedAt when the tenant left the first edition of the rules, or 0
+ * @param upgradedAt when the tenant left the first edition of the rules, or 0 if it was never under it
+ * @param editionSince when the tenant came under its present edition, or 0 if it was made under it
  */
 public record Policy(
         int maxProfileSize,
@@ -24,7 +25,8 @@ public record Policy(
         boolean confirmEmails,
         boolean hashedEmails,
         Edition edition,
-        long upgradedAt) {
+        long upgradedAt,
+        long editionSince) {
 
     public static final Policy DEFAULT = defaultOf(Edition.CURRENT);
 
@@ -37,10 +39,20 @@ public record Policy(
     }
 
     public static Policy defaultOf(Edition edition) {
-        boolean current = edition == Edition.CURRENT;
+        boolean emailRules = edition != Edition.FIRST;
         Map<String, Integer> limits = Map.of("login", 1, "email", 5, "phone", 5);
         return new Policy(
-                1000, limits, List.of("phone", "device", "cookie"), true, null, 1, current, current, edition, 0);
+                1000,
+                limits,
+                List.of("phone", "device", "cookie"),
+                true,
+                null,
+                1,
+                emailRules,
+                emailRules,
+                edition,
+                0,
+                0);
     }
 
     public Spelling spelling() {
@@ -49,17 +61,29 @@ public record Policy(
 
     public static Policy read(ByteReader in) {
         boolean hasEdition = in.skipIf(HAS_EDITION);
+        int maxProfileSize = in.smallVarint();
+        Map<String, Integer> limits = readLimits(in);
+        List<String> weakTypes = in.list(ByteReader::string);
+        boolean autoRepair = in.bool();
+        String region = in.optional(ByteReader::string);
+        int partitions = in.smallVarint();
+        boolean confirm = hasEdition && in.bool();
+        boolean hashed = hasEdition && in.bool();
+        Edition edition = hasEdition ? in.constant(Edition.values()) : Edition.FIRST;
+        long upgradedAt = hasEdition ? in.zigzag() : 0;
+        long since = edition == Edition.CURRENT ? in.zigzag() : upgradedAt;
         return new Policy(
-                in.smallVarint(),
-                readLimits(in),
-                in.list(ByteReader::string),
-                in.bool(),
-                in.optional(ByteReader::string),
-                in.smallVarint(),
-                hasEdition && in.bool(),
-                hasEdition && in.bool(),
-                hasEdition ? in.constant(Edition.values()) : Edition.FIRST,
-                hasEdition ? in.zigzag() : 0);
+                maxProfileSize,
+                limits,
+                weakTypes,
+                autoRepair,
+                region,
+                partitions,
+                confirm,
+                hashed,
+                edition,
+                upgradedAt,
+                since);
     }
 
     public void writeTo(ByteWriter out) {
@@ -68,6 +92,9 @@ public record Policy(
         out.strings(weakTypes);
         out.bool(autoRepair).optionalString(phoneRegion).varint(partitions);
         out.bool(confirmEmails).bool(hashedEmails).constant(edition).zigzag(upgradedAt);
+        if (edition == Edition.CURRENT) {
+            out.zigzag(editionSince);
+        }
     }
 
     private static Map<String, Integer> readLimits(ByteReader in) {

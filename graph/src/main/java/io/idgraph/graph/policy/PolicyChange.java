@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param limits a null value removes that type's limit
  * @param phoneRegion {@link #NO_REGION} removes the region
  * @param writtenUnder the edition of the release that logged the change, which a tenant that it creates starts with
- * @param upgradeAt the present time, if the change puts the tenant under the current rules
+ * @param upgradeAt the present time, if the change puts the tenant under the rules that it was written under
  */
 public record PolicyChange(
         @Nullable Integer maxProfileSize,
@@ -84,6 +84,11 @@ public record PolicyChange(
         return with(null, null, Edition.FIRST, null);
     }
 
+    /** This change as release 0.3.0 would have logged it. */
+    public PolicyChange underSecondEdition() {
+        return with(confirmEmails, hashedEmails, Edition.SECOND, upgradeAt);
+    }
+
     private PolicyChange with(@Nullable Boolean confirm, @Nullable Boolean hashed, Edition edition, @Nullable Long at) {
         return new PolicyChange(
                 maxProfileSize, limits, weakTypes, autoRepair, phoneRegion, partitions, confirm, hashed, edition, at);
@@ -91,7 +96,7 @@ public record PolicyChange(
 
     /** Why this change does not fit that policy, in words for the user, or null if it does. */
     public @Nullable String objectionGiven(Policy old) {
-        if (upgradeAt != null && old.edition() == Edition.CURRENT) {
+        if (upgradeAt != null && old.edition().compareTo(writtenUnder) >= 0) {
             return "the tenant is under the current rules already";
         }
         return applyTo(old).limits().size() > TYPES_MAX ? "a tenant may limit at most " + TYPES_MAX + " types" : null;
@@ -112,8 +117,9 @@ public record PolicyChange(
                 partitions == null ? old.partitions() : partitions,
                 confirmEmails == null ? old.confirmEmails() : confirmEmails,
                 hashedEmails == null ? old.hashedEmails() : hashedEmails,
-                upgradeAt == null ? old.edition() : Edition.CURRENT,
-                upgradeAt == null ? old.upgradedAt() : upgradeAt);
+                upgradeAt == null ? old.edition() : writtenUnder,
+                upgradeAt == null || old.edition() != Edition.FIRST ? old.upgradedAt() : upgradeAt,
+                upgradeAt == null ? old.editionSince() : upgradeAt);
     }
 
     public static PolicyChange read(ByteReader in) {

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * run      the first position as a varint; events at consecutive positions; END_OF_RUN
- * event    a byte: the status, plus STILL_CONNECTED. After HELD: a blob of holds
+ * event    a byte: the status, plus STILL_CONNECTED or ALSO_STALE. After HELD: a blob of holds
  * holds    a list of identifiers; then for each held pair a byte with its ends' places in that list, and the reason
  * </pre>
  */
@@ -23,6 +23,7 @@ public final class Outcomes {
     private static final HoldReason[] REASONS = HoldReason.values();
     private static final int STATUS_MASK = 3;
     private static final int STILL_CONNECTED = 4;
+    private static final int ALSO_STALE = 8;
     private static final int END_OF_RUN = 0xFF;
 
     private final int count;
@@ -91,6 +92,11 @@ public final class Outcomes {
         return (bytes[index().offsets[event]] & STILL_CONNECTED) != 0;
     }
 
+    /** For a link: whether one of its pairs stayed retracted, which a held pair hides from the status. */
+    public boolean metRetraction(int event) {
+        return status(event) == Status.STALE || (bytes[index().offsets[event]] & ALSO_STALE) != 0;
+    }
+
     /** Empty unless the status is {@link Status#HELD}. */
     public List<HeldPair> held(int event) {
         if (status(event) != Status.HELD) {
@@ -127,7 +133,7 @@ public final class Outcomes {
             for (int code = in.u8(); code != END_OF_RUN; code = in.u8()) {
                 built.positions[event] = position++;
                 built.offsets[event++] = in.position() - 1;
-                if (code == Status.HELD.ordinal()) {
+                if ((code & STATUS_MASK) == Status.HELD.ordinal()) {
                     in.skip(in.count());
                 }
             }
@@ -167,7 +173,11 @@ public final class Outcomes {
         }
 
         public void add(Status status) {
-            out.constant(status);
+            add(status, false);
+        }
+
+        public void add(Status status, boolean alsoStale) {
+            out.u8(status.ordinal() | (alsoStale ? ALSO_STALE : 0));
             count++;
             if (status == Status.HELD) {
                 // An event has so few identifiers that their count is a varint of one byte.

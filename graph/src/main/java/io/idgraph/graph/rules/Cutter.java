@@ -113,7 +113,7 @@ final class Cutter {
                     home.edition());
             other.placeIn(blocked.draft(), member);
             long mark = edges.mark(neighbours.edge(blocked.member, i));
-            PairRecord held = PairRecord.held(HoldReason.BLOCKED, mark, home.edition() == Edition.CURRENT);
+            PairRecord held = PairRecord.held(HoldReason.BLOCKED, mark, home.edition() != Edition.FIRST);
             pairs.write(blocked, other, PairState.NONE, held);
             loose.add(member);
         });

@@ -37,7 +37,7 @@ final class Lineage {
         id = profile.id();
         formerIds.add(id);
         // A hashed phone may have been the owner until the upgrade, which wrote nothing.
-        boolean inDoubt = edition == Edition.CURRENT && profile.countHashes(Kind.PHONE) > 0;
+        boolean inDoubt = edition != Edition.FIRST && profile.countHashes(Kind.PHONE) > 0;
         recordedOwnerAge = inDoubt ? NO_OWNER : profile.age(edition.ownerOf(profile));
         recordedSize = profile.size();
     }

@@ -55,7 +55,7 @@ final class Linker {
             }
         }
         save();
-        outcomes.add(anyHeld ? Status.HELD : anyStale ? Status.STALE : Status.APPLIED);
+        outcomes.add(anyHeld ? Status.HELD : anyStale ? Status.STALE : Status.APPLIED, anyHeld && anyStale);
     }
 
     /** What a link or release does to each identifier, whatever becomes of its pairs. */
@@ -68,7 +68,7 @@ final class Linker {
         } else if (end.differsFromMember()) {
             learnAddress(end);
         }
-        if (home.edition() == Edition.CURRENT
+        if (home.edition() != Edition.FIRST
                 && (end.draft().isUnborn() || ts > end.profile().seen(end.member))) {
             profiles.willChange(end.draft());
             end.profile().raiseSeen(end.member, ts);
@@ -87,7 +87,7 @@ final class Linker {
         End a = workspace.end(first);
         End b = workspace.end(second);
         Op op = event.op();
-        boolean marks = op == Op.LINK || (op == Op.RELEASE && home.edition() == Edition.CURRENT);
+        boolean marks = op == Op.LINK || (op == Op.RELEASE && home.edition() != Edition.FIRST);
         long ts = marks ? event.ts() : Marks.NONE;
         int edge = a.edgeTo(b);
         if (edge != Edges.ABSENT) {

@@ -57,7 +57,7 @@ final class PairStore {
     private void changeState(End a, End b, PairState from, PairState to, long mark) {
         if (from != to) {
             home.counters().heldPairs += (to == PairState.HELD ? 1 : 0) - (from == PairState.HELD ? 1 : 0);
-            long counted = home.edition() == Edition.CURRENT ? mark : Marks.NONE;
+            long counted = home.edition() != Edition.FIRST ? mark : Marks.NONE;
             tell(a, b, counted, from, to);
             tell(b, a, counted, from, to);
         }

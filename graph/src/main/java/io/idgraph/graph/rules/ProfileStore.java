@@ -49,7 +49,7 @@ final class ProfileStore {
 
     /** Gives the members of a profile from before the upgrade their seen times. No redelivery can be later. */
     void giveSeenTimes(Draft draft) {
-        if (home.edition() == Edition.CURRENT && !draft.profile.hasSeen()) {
+        if (home.edition() != Edition.FIRST && !draft.profile.hasSeen()) {
             willChange(draft);
             for (int member = 0; member < draft.profile.members().slots(); member++) {
                 draft.profile.raiseSeen(member, home.policy().upgradedAt() + Event.AHEAD_MILLIS_MAX);

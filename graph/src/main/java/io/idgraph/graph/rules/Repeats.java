@@ -57,7 +57,7 @@ public final class Repeats {
         if (!PackedProfile.holdsMark(link.ts()) || !reader.fetch(slice, handle)) {
             return false;
         }
-        if (edition == Edition.CURRENT && !reader.hasSeen()) {
+        if (edition != Edition.FIRST && !reader.hasSeen()) {
             return false; // The record has yet to be given room for them.
         }
         int count = link.identifierCount();

@@ -124,10 +124,12 @@ public final class Home implements AutoCloseable {
     public @Nullable String objectionTo(PolicyChange change) {
         Policy before = policyBefore(change);
         Policy after = change.applyTo(before);
-        if (counters.identifiers > 0 && !Objects.equals(after.phoneRegion(), before.phoneRegion())) {
-            return "phone_region cannot change once the tenant has identifiers";
-        }
         boolean namesAny = counters.identifiers > 0 || blocklist.size() > 0 || !earlyRetractions.isEmpty();
+        // A change that an earlier release accepted must be accepted again when its log is replayed.
+        boolean regionIsFixed = change.writtenUnder() == Edition.CURRENT ? namesAny : counters.identifiers > 0;
+        if (regionIsFixed && !Objects.equals(after.phoneRegion(), before.phoneRegion())) {
+            return "phone_region cannot change once the tenant has identifiers, blocks or retractions";
+        }
         if (namesAny && after.hashedEmails() != before.hashedEmails()) {
             return "hashed_emails cannot change once the tenant has identifiers, blocks or retractions";
         }

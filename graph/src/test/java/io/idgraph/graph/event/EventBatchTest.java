@@ -50,7 +50,7 @@ class EventBatchTest {
 
     @Test
     void refusesFlagsOfALaterRelease() {
-        EventBatch batch = EventBatch.of(List.of(new Event(Op.LINK, null, 1, List.of(LOGIN), 1 << 2)));
+        EventBatch batch = EventBatch.of(List.of(new Event(Op.LINK, null, 1, List.of(LOGIN), 1 << 3)));
 
         assertThatThrownBy(batch::check).isInstanceOf(MalformedException.class);
     }

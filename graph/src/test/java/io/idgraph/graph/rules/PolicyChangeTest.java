@@ -3,6 +3,7 @@ package io.idgraph.graph.rules;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
+import io.idgraph.graph.event.Op;
 import io.idgraph.graph.policy.Edition;
 import io.idgraph.graph.policy.Policy;
 import io.idgraph.graph.policy.PolicyChange;
@@ -13,6 +14,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class PolicyChangeTest {
     @Test
@@ -35,6 +38,7 @@ class PolicyChangeTest {
                         true,
                         true,
                         Edition.CURRENT,
+                        0,
                         0));
     }
 
@@ -57,6 +61,17 @@ class PolicyChangeTest {
         assertThat(tenant.home.changePolicy(region(PolicyChange.NO_REGION))).isFalse();
         assertThat(tenant.home.position()).isEqualTo(2);
         assertThat(tenant.home.changePolicy(region("GB"))).isTrue();
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"BLOCK", "UNLINK"})
+    void thePhoneRegionIsFixedByABlockOrARetractionUnlessAnEarlierReleaseChangedIt(Op op) {
+        LocalTenant tenant = new LocalTenant();
+        tenant.home.changePolicy(region("AT"));
+        tenant.apply(LocalTenant.event(op, "e", 1, "phone:+436621234567", "cookie:c"));
+
+        assertThat(tenant.home.changePolicy(region("DE"))).isFalse();
+        assertThat(tenant.home.changePolicy(region("DE").underSecondEdition())).isTrue();
     }
 
     private static PolicyChange region(String region) {

@@ -36,13 +36,17 @@ class ReplayTest {
 
     @Test
     void giantsAreCutAndJoinedAsInTheThirdRelease() {
-        assertThat(checksum(2, false, POLICY)).isEqualTo(2011733747L).isEqualTo(checksum(2, true, POLICY));
+        assertThat(checksum(2, false, POLICY.underSecondEdition()))
+                .isEqualTo(2011733747L)
+                .isEqualTo(checksum(2, true, POLICY.underSecondEdition()));
     }
 
     @Test
     void emailsHoldsAndSeenTimesAreStoredAsInTheThirdRelease() {
         Random random = new Random(1);
         LocalTenant tenant = new LocalTenant();
+        tenant.home.changePolicy(PolicyChange.NONE.underSecondEdition());
+        tenant.home.skipTo(0, 0);
         CRC32 sum = new CRC32();
         for (int step = 0; step < 5000; step++) {
             Op op = random.nextInt(4) > 0 ? Op.LINK : Op.values()[random.nextInt(6)];

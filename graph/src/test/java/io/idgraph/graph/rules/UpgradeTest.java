@@ -6,10 +6,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.idgraph.graph.event.Event;
 import io.idgraph.graph.event.Op;
+import io.idgraph.graph.policy.Edition;
+import io.idgraph.graph.policy.Policy;
 import io.idgraph.graph.policy.PolicyChange;
 import io.idgraph.graph.profile.ProfileView;
 import io.idgraph.graph.result.Status;
 import io.idgraph.testkit.model.Identifiers;
+import io.idgraph.wire.ByteReader;
+import io.idgraph.wire.ByteWriter;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -78,6 +82,21 @@ class UpgradeTest {
         assertThat(List.of("cookie:old", "cookie:back", "cookie:new"))
                 .map((String text) -> tenant.seen(text))
                 .containsExactly(dayAfter, dayAfter + 5, 7L);
+    }
+
+    @Test
+    void anUpgradeThatAnEarlierReleaseLoggedLeadsToThatReleasesRules() {
+        ByteWriter logged = new ByteWriter().add(PolicyChange.upgrade(UPGRADE).underSecondEdition()::writeTo);
+        tenant.home.changePolicy(PolicyChange.read(new ByteReader(logged.toBytes())));
+        assertThat(tenant.restoredCopy().home.policy())
+                .extracting(Policy::edition, Policy::upgradedAt, Policy::editionSince)
+                .containsExactly(Edition.SECOND, UPGRADE, UPGRADE);
+
+        assertThat(tenant.home.changePolicy(PolicyChange.upgrade(UPGRADE + 5))).isTrue();
+
+        assertThat(tenant.restoredCopy().home.policy())
+                .extracting(Policy::edition, Policy::upgradedAt, Policy::editionSince)
+                .containsExactly(Edition.CURRENT, UPGRADE, UPGRADE + 5);
     }
 
     private void upgrade() {

@@ -55,7 +55,7 @@ final class PolicyJson {
         json.writeBooleanField("auto_repair", policy.autoRepair());
         json.writeStringField("phone_region", policy.phoneRegion());
         json.writeNumberField("partitions", policy.partitions());
-        if (policy.edition() == Edition.CURRENT) {
+        if (policy.edition() != Edition.FIRST) {
             json.writeBooleanField("confirm_emails", policy.confirmEmails());
             json.writeBooleanField("hashed_emails", policy.hashedEmails());
         }
