@@ -142,7 +142,9 @@ class DirectoryTest {
 
         assertThat(cluster.ask("n5", Administration::tenants)).isEqualTo(tenants);
         assertThat(keyAt("n5", KEY).tenant()).isEqualTo("shop");
-        assertThat(cluster.ensureTenant("n5", "later", 1).id()).isEqualTo(302);
+        assertThat(tenants)
+                .extracting(TenantEntry::id)
+                .doesNotContain(cluster.ensureTenant("n5", "later", 1).id());
     }
 
     @Test

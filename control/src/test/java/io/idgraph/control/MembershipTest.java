@@ -53,7 +53,7 @@ class MembershipTest {
         List<String> control = cluster.control("n4").directory().nodesOf(ShardEntry.CONTROL_GROUP);
         assertThat(control).hasSize(3).doesNotContain(lost);
         world.machine(control.getFirst()).kill();
-        assertThat(cluster.ensureTenant("n4", "after-two-losses", 1).id()).isOne();
+        assertThat(cluster.ensureTenant("n4", "after-two-losses", 1).name()).isEqualTo("after-two-losses");
     }
 
     @Test

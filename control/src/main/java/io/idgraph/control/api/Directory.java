@@ -12,6 +12,12 @@ public interface Directory {
     /** Rises with every change. */
     long version();
 
+    /** When the control group last lost changes, and so perhaps tenants: in seconds since 2025, or 0. */
+    int lossSeconds();
+
+    /** Whether the control group confirms that it has no such shard. One that has a leader is soon listed again. */
+    CompletableFuture<Boolean> isShardLost(int shard, long deadline);
+
     /** The nodes believed to hold a group's replicas. Empty if unknown. */
     List<String> nodesOf(int group);
 
@@ -32,6 +38,7 @@ public interface Directory {
 
     /** Whether a later tenant has taken this one's place, so that its records may be freed. */
     boolean isReplaced(int id, long seed);
+
     /** Notes, for placement, that this node was asked to read from the tenant. */
     void countLookup(int tenant);
 

@@ -5,6 +5,7 @@ import io.idgraph.control.api.KeyHash;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -17,12 +18,12 @@ import org.jspecify.annotations.Nullable;
 public final class ApiKeys {
     public static final int PER_TENANT_MAX = 1_000;
     public static final int TOTAL_MAX = 100_000;
-    private static final int REVOKED_KEPT = 1_024;
+    private static final int REVOKED_KEPT = TOTAL_MAX;
 
     private final Map<KeyHash, KeyEntry> byHash = new ConcurrentHashMap<>();
     private final Map<String, List<KeyEntry>> byTenant = new TreeMap<>();
 
-    /** Keeps a late repeat of the request that created a key from bringing it back. */
+    /** Keeps a key from coming back, by a late repeat of the request that created it, or with a restored catalog. */
     private final SequencedSet<KeyHash> revoked = new LinkedHashSet<>();
 
     public @Nullable KeyEntry find(KeyHash hash) {
@@ -32,6 +33,10 @@ public final class ApiKeys {
     /** Oldest first. */
     public List<KeyEntry> of(String tenant) {
         return List.copyOf(byTenant.getOrDefault(tenant, List.of()));
+    }
+
+    Collection<KeyHash> revoked() {
+        return revoked;
     }
 
     void add(KeyEntry key) {

@@ -3,18 +3,22 @@ package io.idgraph.control.catalog;
 import io.idgraph.control.api.NodeInfo;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.control.catalog.NodeEntry.Standing;
+import io.idgraph.replication.Counters;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,10 +28,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Catalog {
     public static final int TENANTS_MAX = 50_000;
-    private static final int FORMAT = 2;
+    private static final int FORMAT = 3;
     private static final int CHANGES_KEPT = 16_384;
 
-    /** The version's top bits count the {@linkplain #resumeAfterLoss losses}, and each has its own range of IDs. */
+    /** Up to release 0.3.0, the version's top bits counted the losses, and each had its own range of IDs. */
     private static final int LOSS_SHIFT = 40;
 
     private static final int IDS_PER_LOSS = 100_000;
@@ -39,24 +43,45 @@ public final class Catalog {
     private final Map<String, TenantRecord> standInsByName = new HashMap<>();
     private final ApiKeys keys = new ApiKeys();
     private final Cells cells = new Cells();
-    private final Deque<Change> recent = new ArrayDeque<>();
+
+    /** The IDs of the tenants and stand-ins that others have replaced, with their seeds. */
+    private final Map<Integer, Long> replacedSeeds = new TreeMap<>();
+
+    private final Deque<Step> recent = new ArrayDeque<>();
     private int storedFormat = FORMAT;
     private long version;
+    private int lossSeconds;
+    private boolean justResumed;
+    private int nextTenantId = 1;
+    private int nextShardId = 1;
 
     // Remembered until the next change, since a thousand nodes may ask in between.
     private @Nullable List<ShardEntry> openShards;
     private byte @Nullable [] encoded;
+
+    private record Step(long versionBefore, Change change) {}
 
     public static Catalog read(ByteReader in) {
         var catalog = new Catalog();
         catalog.storedFormat = in.requireVersion("the directory", FORMAT);
         catalog.version = in.varint();
         in.list(NodeEntry::read).forEach(node -> catalog.nodes.put(node.id(), node));
-        in.list(ShardEntry::read).forEach(shard -> catalog.groups.put(shard.id(), shard));
+        in.list(catalog.storedFormat > 2 ? ShardEntry::read : ShardEntry::readWithoutGeneration)
+                .forEach(shard -> catalog.groups.put(shard.id(), shard));
         in.list(TenantRecord::read).forEach(catalog::put);
         catalog.keys.restore(in, catalog.storedFormat);
         if (catalog.storedFormat > 1) {
             catalog.cells.restore(in);
+        }
+        if (catalog.storedFormat > 2) {
+            catalog.justResumed = in.bool();
+            catalog.lossSeconds = in.smallVarint();
+            catalog.nextTenantId = in.smallVarint();
+            catalog.nextShardId = in.smallVarint();
+            in.list(item -> catalog.replacedSeeds.put(item.smallVarint(), item.i64()));
+        } else {
+            catalog.nextTenantId = catalog.idAfter(catalog.tenants);
+            catalog.nextShardId = catalog.idAfter(catalog.groups);
         }
         return catalog;
     }
@@ -75,7 +100,10 @@ public final class Catalog {
         out.list(tenants.values(), TenantRecord::writeTo);
         keys.writeTo(out);
         cells.writeTo(out);
-        return out;
+        out.bool(justResumed).varint(lossSeconds).varint(nextTenantId).varint(nextShardId);
+        return out.list(
+                replacedSeeds.entrySet(),
+                (tenant, item) -> item.varint(tenant.getKey()).i64(tenant.getValue()));
     }
 
     /** The format that it was read from. */
@@ -83,17 +111,31 @@ public final class Catalog {
         return storedFormat;
     }
 
-    /** Rises by one with each change. */
+    /** Rises with each change. No other history has the same one: see {@link Leaps}. */
     public long version() {
         return version;
     }
 
-    /** The changes after a version, or null if they are no longer all kept. */
+    /** When the control group last lost changes, in seconds since 2025, or 0. */
+    public int lossSeconds() {
+        return lossSeconds;
+    }
+
+    /** Whether nothing has changed since a loss, so that copies may still have what it took. */
+    public boolean isJustResumed() {
+        return justResumed;
+    }
+
+    /** The changes after a version, or null if they are no longer all kept, or it is from another history. */
     public @Nullable List<Change> changesAfter(long known) {
-        long missing = Math.max(0, version - known);
-        return missing > recent.size()
-                ? null
-                : recent.reversed().stream().limit(missing).toList().reversed();
+        List<Change> missing = new ArrayList<>();
+        long reached = version;
+        for (Iterator<Step> steps = recent.descendingIterator(); reached > known && steps.hasNext(); ) {
+            Step step = steps.next();
+            missing.add(step.change());
+            reached = step.versionBefore();
+        }
+        return reached == known || known > version ? missing.reversed() : null;
     }
 
     public @Nullable NodeEntry node(String id) {
@@ -133,7 +175,7 @@ public final class Catalog {
     }
 
     public int nextShardId() {
-        return nextId(groups);
+        return nextShardId;
     }
 
     public @Nullable TenantRecord tenant(int id) {
@@ -153,6 +195,11 @@ public final class Catalog {
     /** In order of ID. */
     public Collection<TenantRecord> tenants() {
         return Collections.unmodifiableCollection(tenants.values());
+    }
+
+    /** Whether another tenant or stand-in has taken this one's place. */
+    public boolean isReplaced(int id, long seed) {
+        return Long.valueOf(seed).equals(replacedSeeds.get(id));
     }
 
     public Cells cells() {
@@ -177,13 +224,12 @@ public final class Catalog {
                         && !shard.wanted().isEmpty()) {
                     cells.assign(cells.ofNode(shard.wanted().getFirst()), List.of(), List.of(shard.id()));
                 }
+                skipUsedShardIds();
             }
             case Change.CellAssigned(int cell, var members, var shards) -> cells.assign(cell, members, shards);
-            case Change.ReplicasSeen(int id, var seen) ->
-                groups.computeIfPresent(id, (_, old) -> new ShardEntry(id, old.founders(), true, seen, old.wanted()));
+            case Change.ReplicasSeen seen -> groups.computeIfPresent(seen.shard(), (_, old) -> old.with(seen));
             case Change.ReplicasWanted(int id, var wanted) ->
-                groups.computeIfPresent(
-                        id, (_, old) -> new ShardEntry(id, old.founders(), old.open(), old.replicas(), wanted));
+                groups.computeIfPresent(id, (_, old) -> old.withWanted(wanted));
             case Change.TenantAsked asked -> ask(asked);
             case Change.HomeSeen(int id, int home, int moves) -> {
                 TenantRecord old = tenant(id);
@@ -199,30 +245,59 @@ public final class Catalog {
             }
             case Change.StandInAsked(int id, int inPlaceOf) -> makeStandIn(id, inPlaceOf);
             case Change.TenantReplaced(int id, int standIn) -> replace(id, standIn);
+            case Change.TenantRecalled recalled -> recall(recalled);
+            case Change.Leapt leapt -> {
+                if (leapt.lossSeconds() > 0) {
+                    lossSeconds = Math.toIntExact(Counters.secondsPast(lossSeconds, leapt.lossSeconds()));
+                }
+                nextTenantId = leapt.nextTenantId() > 0 ? leapt.nextTenantId() : nextTenantId;
+                nextShardId = leapt.nextShardId() > 0 ? leapt.nextShardId() : nextShardId;
+                skipUsedShardIds();
+            }
             case Change.KeyCreated(var key) -> keys.add(key);
             case Change.KeyRevoked(var hash) -> keys.revoke(hash);
         }
-        version++;
+        justResumed = change instanceof Change.Leapt leapt && leapt.lossSeconds() > 0;
+        recent.addLast(new Step(version, change));
+        version = change.versionAfter(version);
         openShards = null;
         encoded = null;
-        recent.addLast(change);
         if (recent.size() > CHANGES_KEPT) {
             recent.removeFirst();
         }
     }
 
-    /**
-     * Leaps past every version and ID that lost changes may have used. Copies that have those changes are then replaced,
-     * and no new tenant meets a lost one's records.
-     */
-    public void resumeAfterLoss() {
-        version = ((version >>> LOSS_SHIFT) + 1) << LOSS_SHIFT;
-        recent.clear();
-        encoded = null;
+    /** Leaps past every version and ID that lost changes may have used, so that copies which have those are replaced. */
+    public void resumeAfterLoss(int seconds, RandomGenerator random) {
+        apply(Leaps.atReopening(version, seconds, random));
     }
 
-    private int nextId(NavigableMap<Integer, ?> used) {
+    /** The same, when changes only may have been lost. A catalog that was never reopened still ranks below one that was. */
+    public void resumeAfterDoubt(int seconds, long random) {
+        if (version > 0) {
+            apply(Leaps.afterDoubt(version, seconds, random));
+        }
+    }
+
+    private int idAfter(NavigableMap<Integer, ?> used) {
         return 1 + Math.max(used.isEmpty() ? 0 : used.lastKey(), (int) (version >>> LOSS_SHIFT) * IDS_PER_LOSS);
+    }
+
+    private void skipUsedShardIds() {
+        while (groups.containsKey(nextShardId)) {
+            nextShardId++;
+        }
+    }
+
+    private int takeTenantId() {
+        while (isUsed(nextTenantId)) {
+            nextTenantId++;
+        }
+        return nextTenantId++;
+    }
+
+    private boolean isUsed(int tenantId) {
+        return tenants.containsKey(tenantId) || replacedSeeds.containsKey(tenantId);
     }
 
     /** A retired node's ID may be used again, but only with another disk. */
@@ -246,7 +321,7 @@ public final class Catalog {
             put(new TenantRecord(old.entry(), Math.max(old.partitions(), asked.partitions()), old.homeMoves()));
         } else if (tenants.size() < TENANTS_MAX) {
             int home = asked.home();
-            var entry = new TenantEntry(nextId(tenants), asked.name(), asked.seed(), home, home, List.of(home));
+            var entry = new TenantEntry(takeTenantId(), asked.name(), asked.seed(), home, home, List.of(home));
             put(new TenantRecord(entry, asked.partitions(), 0));
         }
     }
@@ -259,8 +334,8 @@ public final class Catalog {
             TenantEntry old = tenant.entry();
             int home = old.wantedHome();
             var entry = new TenantEntry(
-                    nextId(tenants), old.name() + TenantEntry.STAND_IN_SUFFIX, old.seed(), home, home, List.of(home));
-            tenants.remove(inPlaceOf);
+                    takeTenantId(), old.name() + TenantEntry.STAND_IN_SUFFIX, old.seed(), home, home, List.of(home));
+            end(inPlaceOf);
             put(new TenantRecord(entry, 1, 0));
         }
     }
@@ -270,11 +345,32 @@ public final class Catalog {
         TenantRecord standIn = standInFor(tenantId);
         if (tenant != null && standIn != null && standIn.entry().id() == standInId) {
             TenantEntry made = standIn.entry();
-            tenants.remove(tenantId);
+            end(tenantId);
             standInsByName.remove(made.name());
             var entry = new TenantEntry(
                     standInId, tenant.entry().name(), made.seed(), made.home(), made.home(), List.of(made.home()));
             put(new TenantRecord(entry, tenant.partitions(), 0));
+        }
+    }
+
+    private void recall(Change.TenantRecalled recalled) {
+        if (hasPlaceFor(recalled)) {
+            tenants.remove(recalled.inPlaceOf());
+            put(recalled.tenant());
+        }
+    }
+
+    boolean hasPlaceFor(Change.TenantRecalled recalled) {
+        TenantEntry tenant = recalled.tenant().entry();
+        TenantRecord namesake = tenant(tenant.name());
+        return recalled.inPlaceOf() == (namesake == null ? 0 : namesake.entry().id())
+                && (tenant.id() == recalled.inPlaceOf() || !isUsed(tenant.id()));
+    }
+
+    private void end(int tenantId) {
+        TenantRecord ended = tenants.remove(tenantId);
+        if (ended != null) {
+            replacedSeeds.put(tenantId, ended.entry().seed());
         }
     }
 

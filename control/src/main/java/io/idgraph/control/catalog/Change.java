@@ -23,7 +23,11 @@ public sealed interface Change {
     record ShardCreated(ShardEntry shard) implements Change {}
 
     /** A shard's leader has reported these voters. */
-    record ReplicasSeen(int shard, List<String> nodes) implements Change {}
+    record ReplicasSeen(int shard, List<String> nodes, long generation, long seenAt) implements Change {
+        public ReplicasSeen(int shard, List<String> nodes) {
+            this(shard, nodes, 0, 0);
+        }
+    }
 
     record ReplicasWanted(int shard, List<String> nodes) implements Change {}
 
@@ -46,13 +50,24 @@ public sealed interface Change {
 
     record KeyRevoked(KeyHash hash) implements Change {}
 
+    /** A tenant that the control group had lost, as a node's copy still had it. Its name must belong to {@code inPlaceOf}, or be free if that is 0. */
+    record TenantRecalled(TenantRecord tenant, int inPlaceOf) implements Change {}
+
+    /** Moves the version forward, and the counters of IDs elsewhere. A number that is 0 changes nothing. */
+    record Leapt(long version, int nextTenantId, int nextShardId, int lossSeconds) implements Change {}
+
+    /** The version that this change makes of another. */
+    default long versionAfter(long before) {
+        return Math.max(before + 1, this instanceof Leapt leapt ? leapt.version() : 0);
+    }
+
     static Change read(ByteReader in) {
         int tag = in.u8();
         return switch (tag) {
             case 0 -> new NodeJoined(NodeInfo.read(in), in.i64());
             case 1 -> new NodeDraining(in.string());
             case 2 -> new NodeRetired(in.string());
-            case 3 -> new ShardCreated(ShardEntry.read(in));
+            case 3 -> new ShardCreated(ShardEntry.readWithoutGeneration(in));
             case 4 -> new ReplicasSeen(in.smallVarint(), Lists.readNodes(in));
             case 5 -> new ReplicasWanted(in.smallVarint(), Lists.readNodes(in));
             case 6 -> new TenantAsked(in.string(), in.i64(), in.smallVarint(), in.smallVarint());
@@ -64,6 +79,10 @@ public sealed interface Change {
             case 20 -> new StandInAsked(in.smallVarint(), in.smallVarint());
             case 21 -> new TenantReplaced(in.smallVarint(), in.smallVarint());
             case 12 -> new CellAssigned(in.smallVarint(), Lists.readNodes(in), Lists.readShards(in));
+            case 22 -> new ShardCreated(ShardEntry.read(in));
+            case 23 -> new ReplicasSeen(in.smallVarint(), Lists.readNodes(in), in.varint(), in.varint());
+            case 24 -> new TenantRecalled(TenantRecord.read(in), in.smallVarint());
+            case 25 -> new Leapt(in.varint(), in.smallVarint(), in.smallVarint(), in.smallVarint());
             default -> throw new MalformedException("unknown catalog change " + tag);
         };
     }
@@ -76,9 +95,17 @@ public sealed interface Change {
             }
             case NodeDraining(var node) -> out.u8(1).string(node);
             case NodeRetired(var node) -> out.u8(2).string(node);
-            case ShardCreated(var shard) -> shard.writeTo(out.u8(3));
-            case ReplicasSeen(int shard, var nodes) ->
-                Lists.writeNodes(nodes, out.u8(4).varint(shard));
+            case ShardCreated(var shard) -> shard.writeTo(out.u8(22));
+            case ReplicasSeen(int shard, var nodes, long generation, long seenAt) ->
+                out.u8(23).varint(shard).strings(nodes).varint(generation).varint(seenAt);
+            case TenantRecalled(var tenant, int inPlaceOf) ->
+                out.u8(24).add(tenant::writeTo).varint(inPlaceOf);
+            case Leapt(long version, int nextTenantId, int nextShardId, int lossSeconds) ->
+                out.u8(25)
+                        .varint(version)
+                        .varint(nextTenantId)
+                        .varint(nextShardId)
+                        .varint(lossSeconds);
             case ReplicasWanted(int shard, var nodes) ->
                 Lists.writeNodes(nodes, out.u8(5).varint(shard));
             case TenantAsked(var name, long seed, int home, int partitions) ->

@@ -12,8 +12,17 @@ import java.util.stream.Stream;
  * @param open whether a leader has ever reported in; until then the group may never come to life, and gets no tenant
  * @param replicas the voters last reported
  * @param wanted where the replicas should be
+ * @param generation {@linkplain io.idgraph.replication.Group#generation that} of the leader who reported them
+ * @param seenAt the catalog's version when they were reported, which orders the reports that two histories have
  */
-public record ShardEntry(int id, List<Member> founders, boolean open, List<String> replicas, List<String> wanted) {
+public record ShardEntry(
+        int id,
+        List<Member> founders,
+        boolean open,
+        List<String> replicas,
+        List<String> wanted,
+        long generation,
+        long seenAt) {
     public static final int REPLICAS = 3;
 
     /** The control group's ID. Shards are the groups from 1 up. */
@@ -26,7 +35,7 @@ public record ShardEntry(int id, List<Member> founders, boolean open, List<Strin
 
     public static ShardEntry foundedBy(int id, List<Member> founders) {
         List<String> nodes = founders.stream().map(Member::node).toList();
-        return new ShardEntry(id, founders, false, nodes, nodes);
+        return new ShardEntry(id, founders, false, nodes, nodes, 0, 0);
     }
 
     /** The control group as these nodes found it. */
@@ -40,12 +49,23 @@ public record ShardEntry(int id, List<Member> founders, boolean open, List<Strin
     }
 
     static ShardEntry read(ByteReader in) {
+        return read(in, true);
+    }
+
+    /** As stored up to release 0.3.0. */
+    static ShardEntry readWithoutGeneration(ByteReader in) {
+        return read(in, false);
+    }
+
+    private static ShardEntry read(ByteReader in, boolean hasGeneration) {
         return new ShardEntry(
                 in.smallVarint(),
                 in.list(item -> new Member(item.string(), item.i64())),
                 in.bool(),
                 Lists.readNodes(in),
-                Lists.readNodes(in));
+                Lists.readNodes(in),
+                hasGeneration ? in.varint() : 0,
+                hasGeneration ? in.varint() : 0);
     }
 
     void writeTo(ByteWriter out) {
@@ -54,6 +74,15 @@ public record ShardEntry(int id, List<Member> founders, boolean open, List<Strin
                 .bool(open);
         Lists.writeNodes(replicas, out);
         Lists.writeNodes(wanted, out);
+        out.varint(generation).varint(seenAt);
+    }
+
+    ShardEntry with(Change.ReplicasSeen seen) {
+        return new ShardEntry(id, founders, true, seen.nodes(), wanted, seen.generation(), seen.seenAt());
+    }
+
+    ShardEntry withWanted(List<String> nodes) {
+        return new ShardEntry(id, founders, open, replicas, nodes, generation, seenAt);
     }
 
     public boolean isMoving() {

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The control group's state machine. An entry is a list of changes to the catalog. */
 public final class ControlMachine implements StateMachine {
-    private static final int ENTRY_FORMAT_VERSION = 2;
+    private static final int ENTRY_FORMAT_VERSION = 3;
     private static final int CHUNK_BYTES = 1 << 20;
 
     private final Loop loop;
@@ -64,7 +64,12 @@ public final class ControlMachine implements StateMachine {
 
     @Override
     public void resumeAfterLoss(int seconds) {
-        catalog.resumeAfterLoss();
+        catalog.resumeAfterLoss(seconds, loop.random());
+    }
+
+    @Override
+    public void resumeAfterDoubt(int seconds, long random) {
+        catalog.resumeAfterDoubt(seconds, random);
     }
 
     @Override

@@ -4,6 +4,7 @@ import io.idgraph.control.api.ClusterView;
 import io.idgraph.control.api.ControlSettings;
 import io.idgraph.control.catalog.Catalog;
 import io.idgraph.control.catalog.Change;
+import io.idgraph.control.catalog.Leaps;
 import io.idgraph.control.catalog.ShardEntry;
 import io.idgraph.control.message.Report;
 import io.idgraph.control.message.Roster;
@@ -24,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -50,6 +52,7 @@ public final class Coordinator {
     private Loop.Timer timer = () -> {};
     private @Nullable HomeChooser homes;
     private boolean caughtUp;
+    private boolean hasLeapt;
     private boolean committing;
     private boolean hurried;
     private boolean stopped;
@@ -99,7 +102,13 @@ public final class Coordinator {
     }
 
     CompletableFuture<Void> commit(List<Change> changes) {
-        return group.propose(ControlMachine.entryOf(changes)).thenAccept(_ -> {});
+        if (hasLeapt) {
+            return group.propose(ControlMachine.entryOf(changes)).thenAccept(_ -> {});
+        }
+        hasLeapt = true;
+        Change leap = Leaps.atElection(catalog.version(), loop.random());
+        return commit(Stream.concat(Stream.of(leap), changes.stream()).toList())
+                .whenComplete((_, thrown) -> hasLeapt = thrown == null);
     }
 
     /** Takes a heartbeat, and gives the handovers that its sender is to make. */

@@ -58,8 +58,15 @@ public final class CatalogCopy {
     /** Updates may come late, twice, or from a node that is behind. */
     void take(Update update) {
         switch (update) {
-            case Update.Delta(long after, List<Change> changes) ->
-                changes.stream().skip(catalog.version() - after).forEach(this::apply);
+            case Update.Delta(long after, List<Change> changes) -> {
+                long version = after;
+                for (Change change : changes) {
+                    if (version == catalog.version()) {
+                        apply(change);
+                    }
+                    version = change.versionAfter(version);
+                }
+            }
             case Update.Whole(Catalog whole) -> {
                 if (whole.version() > catalog.version()) {
                     catalog = whole;

@@ -13,6 +13,7 @@ import io.idgraph.rpc.ServiceException;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** The directory, answered from this node's copy of the catalog wherever that will do. */
@@ -42,6 +43,19 @@ public final class LocalDirectory implements Directory {
     @Override
     public long version() {
         return copy.catalog().version();
+    }
+
+    @Override
+    public int lossSeconds() {
+        return copy.catalog().lossSeconds();
+    }
+
+    @Override
+    public CompletableFuture<Boolean> isShardLost(int shard, long deadline) {
+        BooleanSupplier isKnown = () -> copy.catalog().group(shard) != null;
+        return isKnown.getAsBoolean()
+                ? CompletableFuture.completedFuture(false)
+                : link.refreshUnless(isKnown, deadline).thenApply(_ -> !isKnown.getAsBoolean());
     }
 
     @Override
@@ -134,13 +148,9 @@ public final class LocalDirectory implements Directory {
                 });
     }
 
-    /** Only a stand-in shares a seed, and its ID is always the higher. */
     @Override
     public boolean isReplaced(int id, long seed) {
-        return cachedTenant(id) == null
-                && copy.catalog().tenants().stream()
-                        .map(TenantRecord::entry)
-                        .anyMatch(later -> later.seed() == seed && later.id() > id);
+        return copy.catalog().isReplaced(id, seed);
     }
 
     private CompletableFuture<Void> commit(Change change, long deadline) {

@@ -91,6 +91,43 @@ class CatalogTest {
     }
 
     @Test
+    void twoRestoresOfOneBackupShareNoVersionAndNoId() {
+        EVERY_KIND.forEach(catalog::apply);
+        Catalog first = restoredWithTenant("pharmacy", 1);
+        Catalog second = restoredWithTenant("shoes", 2);
+        IntStream.range(0, 10).forEach(i -> second.apply(created("key " + i)));
+
+        assertThat(second.tenant("shoes").entry().id())
+                .isNotEqualTo(first.tenant("pharmacy").entry().id());
+        assertThat(second.nextShardId()).isNotEqualTo(first.nextShardId());
+        assertThat(second.changesAfter(first.version())).isNull();
+        assertThat(second.version()).isGreaterThan(first.version());
+        assertThat(Catalog.read(second.writeTo(new ByteWriter()).reader()).lossSeconds())
+                .isEqualTo(1_000_002);
+    }
+
+    private Catalog restoredWithTenant(String name, int attempt) {
+        Catalog restored = Catalog.read(catalog.writeTo(new ByteWriter()).reader());
+        restored.resumeAfterLoss(1_000_000 + attempt, new SplittableRandom(attempt));
+        restored.apply(new Change.TenantAsked(name, attempt, 1, 1));
+        return restored;
+    }
+
+    @Test
+    void aTenantIsReplacedOnlyByItsStandInWhicheverHasTheHigherId() {
+        catalog.apply(new Change.Leapt(0, 900, 0, 0));
+        catalog.apply(new Change.TenantAsked("shop", 7, 1, 1));
+        assertThat(catalog.isReplaced(500, 7)).isFalse();
+
+        catalog.apply(new Change.Leapt(0, 500, 0, 0));
+        catalog.apply(new Change.StandInAsked(900, 0));
+        catalog.apply(new Change.TenantReplaced(900, 500));
+        Catalog copy = Catalog.read(catalog.writeTo(new ByteWriter()).reader());
+        assertThat(copy.isReplaced(900, 7)).isTrue();
+        assertThat(copy.isReplaced(500, 7)).isFalse();
+    }
+
+    @Test
     void keysStopAtTheLimit() {
         IntStream.rangeClosed(0, ApiKeys.PER_TENANT_MAX).forEach(i -> catalog.apply(created("key " + i)));
         assertThat(catalog.keys().of("shop")).hasSize(ApiKeys.PER_TENANT_MAX);
