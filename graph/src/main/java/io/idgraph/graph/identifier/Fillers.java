@@ -25,18 +25,23 @@ final class Fillers {
                     + "no_consent,not consented,consent denied,consent_denied,consent refused,consent declined,consent required,"
                     + "consent revoked,consent withdrawn,denied,declined,refused,withheld,do not track,do not sell,"
                     + "do not contact,no tracking,tracking disabled,limit ad tracking,NOTARGET,unsubscribed";
+
+    /** What PostHog and Google's AMP client ID service give every visitor who has no ID. */
+    private static final String VENDORS_NO_ID = "$posthog_cookieless,$posthog_cklsh,cookieless,$RETRIEVING";
+
     private static final String FIELD_NAMES = "user_id,userId,customer_id,anonymous_id,device_id,cookie_id,client_id,"
             + "visitor_id,external_id,account_id,your_user_id,email_address,phone_number";
 
     /** Matched whatever their letter case and punctuation. */
     static final List<String> WORDS = Stream.concat(
-                    Stream.of(String.join(",", NOTHING, NOBODY, NO_CONSENT, FIELD_NAMES)
+                    Stream.of(String.join(",", NOTHING, NOBODY, NO_CONSENT, VENDORS_NO_ID, FIELD_NAMES)
                             .split(",", -1)),
                     Placeholders.VALUES.stream().filter(value -> value.matches("[<\\[]?[a-z][a-z_/ ]*[>\\]]?")))
             .toList();
 
     /** Matched as they stand, since Nat is a name. */
-    static final List<String> SENTINELS = List.of("NaT", "\\N", "-99", "-999", "-9999", "-99999", "0.0", "-1.0");
+    static final List<String> SENTINELS =
+            List.of("NaT", "\\N", "-99", "-999", "-9999", "-99999", "0.0", "-1.0", "$ERROR");
 
     /** Mailboxes that are nobody's at any domain. */
     static final List<String> NO_MAILBOX =

@@ -37,6 +37,10 @@ public final class HashedEmails {
                 && Arrays.equals(bytes, offset, offset + DIGEST_AT, ZERO_HASH, 0, DIGEST_AT);
     }
 
+    static boolean isZeroHash(byte[] bytes, int offset) {
+        return isHash(bytes, offset) && PackedIdentifier.equal(ZERO_HASH, 0, bytes, offset);
+    }
+
     public static boolean isEither(byte[] bytes, int offset) {
         return isAddress(bytes, offset) || isHash(bytes, offset);
     }

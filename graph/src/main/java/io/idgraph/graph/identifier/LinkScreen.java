@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.idgraph.wire.LittleEndian;
 import java.net.URLDecoder;
+import java.util.Arrays;
 import java.util.Base64;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +26,7 @@ final class LinkScreen {
     private static final long[] CLASSES = new long[256];
 
     private static final int ESCAPINGS_MAX = 3;
+    private static final int SHA256_BYTES = 32;
 
     private static final Pattern EMAIL =
             Pattern.compile("[^\\p{Z}\\p{Cc}<>()\\[\\],;:\"@\\\\]++@[\\p{L}\\p{M}\\p{N}_.+-]++(?<![_.+-])");
@@ -44,9 +46,13 @@ final class LinkScreen {
     /** Takes a value other than a phone, both as it was packed and as text. */
     static @Nullable Flaw flawOf(Kind kind, byte[] packed, byte[] text, int start, int end) {
         int length = end - start;
+        if (HashedEmails.isHash(packed, 0)) {
+            // The text may have been base64, so only the packed digest tells.
+            return isFillerSha256(packed, HashedEmails.DIGEST_AT) ? Flaw.PLACEHOLDER : null;
+        }
         int digits = PackedIdentifier.hexDigitsAt(packed);
         if (digits > 0) {
-            boolean isDigest = length == 32 || length == 40 || length == 64 || hasLengthOfBase64Digest(length);
+            boolean isDigest = length == 32 || length == 40 || length == 64;
             boolean isAllOnes = length >= 16
                     && LittleEndian.getLong(packed, digits) == -1
                     && new String(text, start, length, UTF_8).matches("[fF-]+");
@@ -123,7 +129,7 @@ final class LinkScreen {
         }
         if (hasLengthOfBase64Digest(value.length())
                 && BASE64_DIGEST.matcher(value).matches()) {
-            return FillerDigests.contains(
+            return isFillerSha256(
                     Base64.getDecoder().decode(value.replace('-', '+').replace('_', '/')), 0);
         }
         return escapings > 0
@@ -131,6 +137,14 @@ final class LinkScreen {
                 && WELL_ESCAPED.matcher(value).matches()
                 && isPlaceholder(
                         Wrappings.unquoted(URLDecoder.decode(value, UTF_8).strip()), escapings - 1);
+    }
+
+    private static boolean isFillerSha256(byte[] digest, int offset) {
+        byte first = digest[offset];
+        // Each byte equals the next, if the two overlapping ranges are equal.
+        boolean isBlank = (first == 0 || first == -1)
+                && Arrays.equals(digest, offset, offset + SHA256_BYTES - 1, digest, offset + 1, offset + SHA256_BYTES);
+        return isBlank || FillerDigests.contains(digest, offset);
     }
 
     private static boolean hasLengthOfBase64Digest(int length) {

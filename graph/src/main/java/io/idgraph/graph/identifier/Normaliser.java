@@ -213,10 +213,24 @@ public final class Normaliser {
         if (decoded == null) {
             return Flaw.INVALID_UNICODE;
         }
+        if (hasTooManyMarks(decoded)) {
+            return Flaw.TOO_LONG;
+        }
         String trimmed = trim(decoded);
         String cased = kind == Kind.EMAIL ? trimmed.toLowerCase(Locale.ROOT) : trimmed;
         byte[] composed = Normalizer.normalize(cased, Normalizer.Form.NFC).getBytes(UTF_8);
         return checkAndPack(composed, 0, composed.length);
+    }
+
+    /** NFC sorts combining marks in quadratic time. It leaves at least a byte for each, so no valid value has more. */
+    private static boolean hasTooManyMarks(String text) {
+        return text.length() > PackedText.BYTES_MAX
+                && text.codePoints().filter(Normaliser::isMark).count() > PackedText.BYTES_MAX;
+    }
+
+    private static boolean isMark(int point) {
+        int category = Character.getType(point);
+        return category == Character.NON_SPACING_MARK || category == Character.COMBINING_SPACING_MARK;
     }
 
     /** Takes a value that is trimmed and in NFC, and whose letters beyond ASCII already have their final case. */
@@ -228,7 +242,7 @@ public final class Normaliser {
         if (length > PackedText.BYTES_MAX) {
             return Flaw.TOO_LONG;
         }
-        if (Placeholders.matches(text, start, end)) {
+        if (Placeholders.matches(text, start, end) && !isStorableZeroHash(text, start, length)) {
             return Flaw.PLACEHOLDER;
         }
         value = text;
@@ -249,6 +263,15 @@ public final class Normaliser {
             pack(lowered, 0, length);
         }
         return null;
+    }
+
+    /** Earlier releases took this hash in base64, and show it in hex. So reads, unlinks and blocks must take that. */
+    private boolean isStorableZeroHash(byte[] text, int start, int length) {
+        if (!hashedEmails || kind != Kind.OTHER) {
+            return false;
+        }
+        pack(text, start, length);
+        return HashedEmails.isZeroHash(packed(), 0);
     }
 
     private @Nullable Flaw convertPhone(String spelling) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
+import java.util.Arrays;
 import java.util.Base64;
 import java.util.HexFormat;
 import java.util.List;
@@ -51,6 +52,10 @@ class LinkScreenTest {
                 "Opted_Out",
                 "opt%20out",
                 "no consent",
+                "$posthog_cookieless",
+                "$posthog_cklsh",
+                "$RETRIEVING",
+                "$ERROR",
                 "%22null%22",
                 "%2522null%2522",
                 "\\\"undefined\\\"",
@@ -211,6 +216,27 @@ class LinkScreenTest {
             }
         }
         assertThat(flawed).isGreaterThan(5_000);
+    }
+
+    @ParameterizedTest
+    @ValueSource(bytes = {0, -1})
+    void leavesOutABlankDigestInBase64(byte filler) {
+        byte[] digest = new byte[32];
+        Arrays.fill(digest, filler);
+        for (Base64.Encoder alphabet :
+                List.of(Base64.getEncoder(), Base64.getUrlEncoder().withoutPadding())) {
+            assertThat(linkFlaw("email_sha256:" + alphabet.encodeToString(digest), null))
+                    .isEqualTo(Flaw.PLACEHOLDER);
+        }
+    }
+
+    @Test
+    void aStoredHashOfZerosCanBeNamedAsItIsShown() {
+        Normaliser hashing = Normaliser.of(new Spelling(null, true));
+        Identifier stored = hashing.parse("email_sha256:" + Base64.getEncoder().encodeToString(new byte[32]));
+
+        assertThat(hashing.parse(stored.toString())).isEqualTo(stored);
+        assertThat(hashing.linkFlaw()).isEqualTo(Flaw.PLACEHOLDER);
     }
 
     private static byte[] digest(String algorithm, String value) throws NoSuchAlgorithmException {

@@ -137,6 +137,33 @@ class NormaliserTest {
         assertThat(valid).isGreaterThan(5_000);
     }
 
+    @Test
+    void marksOutOfOrderCostNoMoreThanAFewTimesThoseInOrder() {
+        String above = "\u0344".repeat(1_020);
+        String below = "\u0316".repeat(1_020);
+
+        assertThat(leastNanosToRefuse("cookie:a" + above + below))
+                .isLessThan(5 * leastNanosToRefuse("cookie:a" + below + above));
+    }
+
+    @Test
+    void takesAsManyMarksAsComposeIntoTheLongestValue() {
+        assertThat(normaliser.parse("x:" + "\u03b1\u0313\u0300\u0345".repeat(170)))
+                .hasToString("x:" + "\u1f82".repeat(170));
+    }
+
+    /** The least of many tries does not depend on what else the machine does. */
+    private long leastNanosToRefuse(String text) {
+        long least = Long.MAX_VALUE;
+        for (int i = 0; i < 300; i++) {
+            long start = System.nanoTime();
+            Flaw flaw = flawOf(text);
+            least = Math.min(least, System.nanoTime() - start);
+            assertThat(flaw).isEqualTo(Flaw.TOO_LONG);
+        }
+        return least;
+    }
+
     private Flaw flawOf(String text) {
         return catchThrowableOfType(InvalidIdentifierException.class, () -> normaliser.parse(text))
                 .flaw();

@@ -122,7 +122,7 @@ public final class Api implements Application {
     }
 
     /** A regular expression would cost as much as routing does. */
-    private static boolean isTenantName(String name) {
+    static boolean isTenantName(String name) {
         boolean valid = !name.isEmpty() && name.length() <= TENANT_NAME_LENGTH_MAX;
         for (int i = 0; valid && i < name.length(); i++) {
             char c = name.charAt(i);

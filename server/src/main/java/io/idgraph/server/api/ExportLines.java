@@ -23,12 +23,18 @@ import org.jspecify.annotations.Nullable;
 final class ExportLines implements BodyStream {
     private final Call call;
     private final IdentityService.Export export;
+    private final boolean withEndLine;
     private @Nullable LongBody page;
 
     /** Used by one page's writer after another. */
     private int membersToCome;
 
-    ExportLines(Call call, IdentityService.Export export) {
+    private long profileCount;
+    private boolean hasEnded;
+
+    /** @param withEndLine whether a last line says that the export is whole, for proxies that hide a broken connection */
+    ExportLines(Call call, IdentityService.Export export, boolean withEndLine) {
+        this.withEndLine = withEndLine;
         this.call = call;
         this.export = export;
     }
@@ -41,7 +47,7 @@ final class ExportLines implements BodyStream {
     @Override
     public CompletableFuture<Optional<ByteWriter>> next() {
         if (page == null) {
-            return nextPage();
+            return hasEnded ? completedFuture(Optional.empty()) : nextPage();
         }
         return call.request()
                 .onOwnThread(page.next())
@@ -60,11 +66,25 @@ final class ExportLines implements BodyStream {
         page = null;
         return call.onLoop(export::next).thenCompose(profiles -> {
             if (profiles == null) {
-                return completedFuture(Optional.empty());
+                return completedFuture(endLine());
             }
             page = new LongBody(JsonParts.heldBytes(profiles), sink -> write(profiles, sink));
             return next();
         });
+    }
+
+    private Optional<ByteWriter> endLine() {
+        hasEnded = true;
+        if (!withEndLine) {
+            return Optional.empty();
+        }
+        var line = new ByteWriter();
+        JsonFields end = json -> {
+            json.writeBooleanField("end", true);
+            json.writeNumberField("profiles", profileCount);
+        };
+        end.appendTo(line);
+        return Optional.of(line.u8('\n'));
     }
 
     /** A line may be begun by one page and ended by a later one, so its brackets are written by hand. */
@@ -75,6 +95,7 @@ final class ExportLines implements BodyStream {
                     json.writeRaw("{\"profile_id\":\"" + profile.id() + "\",\"version\":" + profile.version()
                             + ",\"size\":" + profile.size() + ",\"identifiers\":[");
                     membersToCome = profile.size();
+                    profileCount++;
                 }
                 for (Identifier member : Objects.requireNonNull(profile.members())) {
                     json.writeString(member.toString());

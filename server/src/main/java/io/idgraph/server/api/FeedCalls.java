@@ -87,11 +87,13 @@ record FeedCalls(Tenants tenants, ReadShares shares) {
     }
 
     private CompletableFuture<Response> export(Call call) {
+        boolean withEndLine = call.flag("end");
         return tenants.onLoop(call, IdentityService::export).thenApply(export -> {
             ByteWriter firstLine = new ByteWriter();
             JsonFields asOf = json -> json.writeNumberField("as_of", export.asOf());
             asOf.appendTo(firstLine);
-            return Response.of("application/x-ndjson", firstLine.u8('\n')).followedBy(new ExportLines(call, export));
+            return Response.of("application/x-ndjson", firstLine.u8('\n'))
+                    .followedBy(new ExportLines(call, export, withEndLine));
         });
     }
 

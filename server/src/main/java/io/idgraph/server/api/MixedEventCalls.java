@@ -12,7 +12,6 @@ import io.idgraph.server.http.Response;
 import io.idgraph.server.intake.EventParser;
 import io.idgraph.server.intake.MixedSubmission;
 import io.idgraph.server.intake.RefusalReason;
-import io.idgraph.server.intake.RequestTooLargeException;
 import io.idgraph.server.intake.Submission;
 import java.util.ArrayList;
 import java.util.List;
@@ -71,7 +70,8 @@ final class MixedEventCalls {
 
         @Override
         public boolean mayWriteTo(String name) {
-            return Objects.requireNonNull(call.caller()).mayUse(name);
+            return Api.isTenantName(name)
+                    && Objects.requireNonNull(call.caller()).mayUse(name);
         }
 
         @Override
@@ -147,7 +147,8 @@ final class MixedEventCalls {
             Throwable thrown = outcomes != null && state == Future.State.FAILED ? outcomes.exceptionNow() : null;
             return switch (write.part) {
                 case MixedSubmission.Strays<Tenants.Tenant>(Submission refused) -> intake.refused(refused);
-                case MixedSubmission.Unparsed<Tenants.Tenant> events -> unsaved(events, thrown);
+                case MixedSubmission.Unparsed<Tenants.Tenant> events ->
+                    unsaved(Submission.unjudged(events.eventCount()), thrown);
                 case MixedSubmission.Parsed<Tenants.Tenant>(Tenants.Tenant tenant, Submission sent) -> {
                     if (!write.hasEvents()) {
                         yield intake.saved(call, tenant.entry(), sent, null, source, now);
@@ -157,15 +158,6 @@ final class MixedEventCalls {
                             : unsaved(sent, thrown);
                 }
             };
-        }
-
-        /** Without the tenant's spelling, only refusals that no spelling could change are certain. */
-        private EventResults.Part unsaved(MixedSubmission.Unparsed<Tenants.Tenant> events, @Nullable Throwable thrown) {
-            try {
-                return unsaved(parse(events, Policy.DEFAULT.spelling()).withoutRemarksOnSpelling(), thrown);
-            } catch (RequestTooLargeException tooLarge) {
-                return intake.refused(Submission.refusing(events.eventCount(), RefusalReason.REQUEST_TOO_LARGE));
-            }
         }
 
         /** Nothing was thrown if time ran out. */

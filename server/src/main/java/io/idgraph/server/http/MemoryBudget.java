@@ -111,7 +111,7 @@ final class MemoryBudget {
             }
         }
 
-        /** The same for an answer, which must be possible on an idle node however small that is. */
+        /** The same for an answer or a parsed body, which must be possible on an idle node however small that is. */
         void growTowards(long newBytes) {
             growTo(Math.min(newBytes, bytesMax / 3));
         }

@@ -42,7 +42,7 @@ public final class RequestBody {
     public void replaceWith(long parsedBytes) {
         bytes = EMPTY;
         length = 0;
-        lease.growTo(OVERHEAD_BYTES + parsedBytes);
+        lease.growTowards(OVERHEAD_BYTES + parsedBytes);
         lease.set(OVERHEAD_BYTES + parsedBytes);
     }
 

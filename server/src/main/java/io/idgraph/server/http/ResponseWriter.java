@@ -54,6 +54,9 @@ final class ResponseWriter {
     private final Application application;
     private final Progress progress;
 
+    /** Whether the last streamed bytes left a line unfinished. */
+    private boolean isInLine;
+
     ResponseWriter(Channel channel, Application application, Progress progress) {
         this.channel = channel;
         this.application = application;
@@ -89,6 +92,7 @@ final class ResponseWriter {
             sendWhole(out, new ByteWriter(0), request.isModern());
         } else {
             channel.write(copyOf(out));
+            isInLine = false;
             stream(response.body(), rest, request.isModern());
         }
     }
@@ -114,6 +118,9 @@ final class ResponseWriter {
     }
 
     private void stream(ByteWriter part, BodyStream rest, boolean chunked) {
+        if (part.size() > 0) {
+            isInLine = part.array()[part.size() - 1] != '\n';
+        }
         sendPart(part, rest.heldBytes(), chunked).addListener(sent -> {
             if (sent.isSuccess()) {
                 progress.producing();
@@ -137,7 +144,9 @@ final class ResponseWriter {
         rest.close();
         if (thrown != null) {
             // The error is the last line, and the closing chunk is withheld, so no client sees a whole answer.
-            sendPart(application.failure(thrown).body(), 0, chunked).addListener(_ -> progress.done(false));
+            ByteWriter error = application.failure(thrown).body();
+            ByteWriter line = isInLine ? new ByteWriter().u8('\n').raw(error.array(), 0, error.size()) : error;
+            sendPart(line, 0, chunked).addListener(_ -> progress.done(false));
         } else if (chunked) {
             progress.sending(0, 0);
             channel.writeAndFlush(Unpooled.wrappedBuffer(LAST_CHUNK))

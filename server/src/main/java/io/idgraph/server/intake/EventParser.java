@@ -100,6 +100,7 @@ public final class EventParser {
         /** The usual case pays no heed to lines, which also lets an event be spread over several. */
         void readObjects() {
             while (json.peek() != JsonScanner.END) {
+                json.expectObjectNext();
                 begin();
                 readObject(false);
             }

@@ -89,6 +89,12 @@ final class JsonScanner {
         }
     }
 
+    void expectObjectNext() {
+        if (peek() != '{') {
+            throw malformed("'{'");
+        }
+    }
+
     /** True if the object has a field. Its name is then the text, and its value comes next. */
     boolean enterObject() {
         expect('{');
@@ -157,6 +163,11 @@ final class JsonScanner {
         peek();
         int start = position;
         skipValue();
+        textSince(start);
+    }
+
+    /** Makes the JSON that has been consumed since that position the text. */
+    void textSince(int start) {
         setText(bytes, start, position);
     }
 

@@ -33,7 +33,7 @@ public record MixedSubmission<T>(List<Part<T>> parts, int[] partOfEvent) {
     /** A JSON array of events that cannot be normalised until their tenant has been found. */
     public record Unparsed<T>(String name, byte[] json, int eventCount) implements Part<T> {}
 
-    /** Events that name no tenant that the key may write to, all refused. */
+    /** Events that are all refused: they name no tenant that the key may write to, or are too much for theirs. */
     public record Strays<T>(Submission submission) implements Part<T> {}
 
     /** About how much memory this holds while it waits to be saved. */

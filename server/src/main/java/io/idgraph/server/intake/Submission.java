@@ -42,11 +42,9 @@ public record Submission(
         return new Submission(EventBatch.of(List.of()), eventCount, false, remarks, List.of());
     }
 
-    /** For events that were read without their tenant's region, and will not be saved. */
-    public Submission withoutRemarksOnSpelling() {
-        List<Remark> certain =
-                remarks.stream().filter(remark -> remark.ignored().isEmpty()).toList();
-        return new Submission(batch, eventCount, hasUnlinks, certain, List.of());
+    /** For events whose tenant's policy is not known. Under that policy any of them might be valid. */
+    public static Submission unjudged(int eventCount) {
+        return new Submission(EventBatch.of(List.of()), eventCount, false, List.of(), List.of());
     }
 
     /** Adds the remarks that the batch's outcomes call for. */

@@ -92,11 +92,18 @@ final class TenantSorter<T> implements EventSorter {
         }
         T tenant = tenants.known(name);
         if (tenant == null) {
-            var kept = new Kept();
+            var kept = new Kept(format);
             return add(strays.events, kept, () -> new MixedSubmission.Unparsed<>(name, kept.array(), kept.count));
         }
         SubmissionBuilder events = builderFor(tenants.spellingOf(tenant));
-        return add(events, format, () -> new MixedSubmission.Parsed<>(tenant, events.build()));
+        var bounded = new Bounded(format);
+        return add(
+                events,
+                bounded,
+                () -> bounded.isTooLarge
+                        ? new MixedSubmission.Strays<>(
+                                Submission.refusing(bounded.count, RefusalReason.REQUEST_TOO_LARGE))
+                        : new MixedSubmission.Parsed<>(tenant, events.build()));
     }
 
     private SubmissionBuilder builderFor(Spelling spelling) {
@@ -126,14 +133,52 @@ final class TenantSorter<T> implements EventSorter {
         }
     }
 
-    /** Copies events as they are. */
-    private static final class Kept implements EventFormat {
-        private final ByteWriter elements = new ByteWriter().u8('[');
+    /** Keeps one tenant's excess from failing the other tenants' events. */
+    private static final class Bounded implements EventFormat {
+        private final EventFormat format;
         private int count;
+        private boolean isTooLarge;
+
+        Bounded(EventFormat format) {
+            this.format = format;
+        }
 
         @Override
         public void scan(JsonScanner json, SubmissionBuilder events) {
-            json.readRaw();
+            format.scan(json, events);
+        }
+
+        @Override
+        public void finish(JsonScanner json, SubmissionBuilder events) {
+            count++;
+            if (isTooLarge) {
+                return;
+            }
+            int resume = json.position();
+            try {
+                format.finish(json, events);
+            } catch (RequestTooLargeException e) {
+                isTooLarge = true;
+                json.seek(resume);
+            }
+        }
+    }
+
+    /** Copies events as they are, once they have passed the very scan that will read them later. */
+    private static final class Kept implements EventFormat {
+        private final EventFormat format;
+        private final ByteWriter elements = new ByteWriter().u8('[');
+        private int count;
+
+        Kept(EventFormat format) {
+            this.format = format;
+        }
+
+        @Override
+        public void scan(JsonScanner json, SubmissionBuilder events) {
+            int start = json.position();
+            format.scan(json, events);
+            json.textSince(start);
         }
 
         @Override

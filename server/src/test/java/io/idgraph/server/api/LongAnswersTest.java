@@ -112,6 +112,19 @@ class LongAnswersTest {
         }
     }
 
+    @Test
+    void anExportEndsWithItsCountIfAsked() {
+        String tenant = cluster.newTenant("{}");
+        assertThat(admin.get(tenant + "/export?end=true").body().lines()).endsWith("{\"end\":true,\"profiles\":0}");
+        chain(tenant, 0, 3, 1);
+        chain(tenant, 10, 3, 1);
+
+        assertThat(admin.get(tenant + "/export?end=true").body().lines())
+                .hasSize(4)
+                .endsWith("{\"end\":true,\"profiles\":2}");
+        assertThat(admin.get(tenant + "/export").body().lines()).hasSize(3);
+    }
+
     private void chain(String tenant, int from, int links, int padding) {
         String events = list(
                 links,

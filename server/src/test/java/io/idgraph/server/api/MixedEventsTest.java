@@ -1,12 +1,14 @@
 package io.idgraph.server.api;
 
 import static io.idgraph.server.TestClient.json;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.idgraph.server.TestClient;
 import io.idgraph.server.TestCluster;
 import java.net.http.HttpRequest.BodyPublishers;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 
@@ -116,6 +118,51 @@ class MixedEventsTest {
 
         admin.post("/v1/events", "[" + pair.repeat(5_000) + "{}]").fails(413, "too_large");
         admin.post("/v1/events?timeout=7001", "[]").fails(400, "malformed");
+    }
+
+    @Test
+    void aBadEscapeCostsOnlyItsLineWhetherOrNotTheNodeKnowsTheTenant() {
+        String lines = """
+                {"tenant":"US","ts":1,"identifiers":["login:a"]}
+                {"tenant":"GB","ts":1,"identifiers":["login:CORP\\smith"]}
+                {"tenant":"nobody","ts":1,"identifiers":["login:a\tb"]}
+                {"tenant":"GB","ts":1,"identifiers":["login:b"]}
+                """.replace("US", american).replace("GB", british);
+
+        for (int round = 0; round < 3; round++) {
+            JsonNode answer = admin.send("POST", "/v1/events", BodyPublishers.ofString(lines))
+                    .ok();
+
+            assertThat(answer.findValuesAsText("status")).containsExactly("applied", "refused", "refused", "applied");
+        }
+    }
+
+    @Test
+    void aLineOfSeveralJsonTokensGetsOneResult() {
+        String event = "{\"tenant\":\"" + american + "\",\"ts\":1,\"identifiers\":[\"login:a\"]}";
+
+        JsonNode answer = admin.send("POST", "/v1/events", BodyPublishers.ofString(event + "\n2026-01-05\n" + event))
+                .ok();
+
+        assertThat(answer.findValuesAsText("status")).containsExactly("applied", "refused", "applied");
+    }
+
+    @Test
+    void aTenantWhoseEventsWeighTooMuchIsRefusedAlone() {
+        admin.post("/v1/events", named("[{tenant:'GB', ts:1, identifiers:['login:first']}]"))
+                .ok();
+        admin.get("/v1/tenants/" + british).ok();
+        String heavy = IntStream.range(0, 16)
+                .mapToObj(i -> "'cookie:" + i + "~".repeat(400) + "'")
+                .collect(joining(",", "{tenant:'GB', ts:1, identifiers:[", "]},"));
+
+        JsonNode answer = admin.post(
+                        "/v1/events",
+                        named("[" + heavy.repeat(1_000) + "{tenant:'US', ts:1, identifiers:['login:a']}]"))
+                .ok();
+
+        assertThat(answer.findValuesAsText("reason")).hasSize(1_000).containsOnly("request_too_large");
+        assertThat(answer.at("/results/1000/status").asText()).isEqualTo("applied");
     }
 
     private String named(String body) {

@@ -3,6 +3,7 @@ package io.idgraph.server.api;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.delayedExecutor;
 import static java.util.concurrent.TimeUnit.SECONDS;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -14,6 +15,8 @@ import io.idgraph.control.api.KeyScope;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.graph.answer.ProfileAnswer;
 import io.idgraph.graph.answer.Resolution;
+import io.idgraph.graph.identifier.Identifier;
+import io.idgraph.graph.profile.ProfileView;
 import io.idgraph.graph.result.Outcomes;
 import io.idgraph.platform.system.SystemLoop;
 import io.idgraph.rpc.Failure;
@@ -21,11 +24,15 @@ import io.idgraph.rpc.ServiceException;
 import io.idgraph.server.TestClient;
 import io.idgraph.server.http.HttpLimits;
 import io.idgraph.server.http.HttpListener;
+import io.idgraph.server.http.RawClient;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.net.URI;
 import java.net.http.HttpRequest.BodyPublishers;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -33,6 +40,8 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -168,6 +177,69 @@ class StrainedClusterTest {
                 .execute(() -> refused.completeExceptionally(new ServiceException(Failure.OVERLOADED, "too late")));
         returns.put("write", refused);
         new TestClient(url, key).post(EVENTS, BLOCK).fails(503, "unavailable");
+    }
+
+    @Test
+    void noEventIsRefusedByAGuessAtItsTenantsPolicy() {
+        returns.remove("fixedSpelling");
+        returns.put("spelling", ServiceException.failed(Failure.UNAVAILABLE, "no leader"));
+        String hash = "b5fc85e55755f9e0d030a10ab4429b6b2944855f9a0d60077fe832becbc41d72";
+
+        JsonNode answer = client.post(
+                        "/v1/events",
+                        "[{tenant:'t', op:'unlink', id:'u', identifiers:['email:ada@example.com', 'email_sha256:" + hash
+                                + "']}]")
+                .ok();
+
+        assertThat(answer.findValuesAsText("status")).containsExactly("retry");
+    }
+
+    @Test
+    void aLegalBatchThatGrowsWhenParsedGetsPastAnIdleNode() {
+        returns.put("write", ServiceException.failed(Failure.UNAVAILABLE, "reached the cluster"));
+        String invalid = IntStream.range(0, 8)
+                .mapToObj(i -> ",'email:" + i + "x".repeat(70) + "'")
+                .collect(joining());
+        String event = "{ts:1767225600, identifiers:['login:a'" + invalid + "]}";
+
+        client.post(EVENTS, Collections.nCopies(10_000, event).toString()).fails(503, "unavailable");
+    }
+
+    @Test
+    void anExportThatFailsWithinAProfileEndsWithALineOfItsOwn() throws IOException {
+        var pages = new ArrayDeque<CompletableFuture<List<ProfileView>>>();
+        pages.add(completedFuture(List.of(new ProfileView("p", 1, 2, List.of(Identifier.of("login:a"))))));
+        pages.add(ServiceException.failed(Failure.UNAVAILABLE, "the source has gone"));
+        returns.put("export", completedFuture(exportOf(pages::remove)));
+
+        try (RawClient reader =
+                connect().send("GET /v1/tenants/t/export?end=true HTTP/1.0\r\nAuthorization: Bearer key\r\n\r\n")) {
+            assertThat(reader.readToEnd().lines()).last().asString().startsWith("{\"error\":\"unavailable\"");
+        }
+    }
+
+    private RawClient connect() throws IOException {
+        return new RawClient(
+                new Socket(),
+                new InetSocketAddress(
+                        InetAddress.getLoopbackAddress(), URI.create(url).getPort()));
+    }
+
+    private static IdentityService.Export exportOf(Supplier<CompletableFuture<List<ProfileView>>> pages) {
+        return new IdentityService.Export() {
+            @Override
+            public long asOf() {
+                return 1;
+            }
+
+            @Override
+            public CompletableFuture<List<ProfileView>> next() {
+                return pages.get();
+            }
+
+            @Override
+            public void close() {}
+        };
     }
 
     private <T> T standIn(Class<T> type) {

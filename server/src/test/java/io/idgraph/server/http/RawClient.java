@@ -12,16 +12,16 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** A socket that speaks HTTP byte by byte, for what a well-behaved client would never send. */
-final class RawClient implements AutoCloseable {
+public final class RawClient implements AutoCloseable {
     private static final Pattern LENGTH = Pattern.compile("content-length: (\\d+)");
 
     private final Socket socket;
     private final InputStream in;
 
-    record Reply(int status, String head, String body) {}
+    public record Reply(int status, String head, String body) {}
 
     /** Takes a socket that is not yet connected. */
-    RawClient(Socket socket, InetSocketAddress address) throws IOException {
+    public RawClient(Socket socket, InetSocketAddress address) throws IOException {
         this.socket = socket;
         socket.setReceiveBufferSize(64 * 1024);
         socket.setSoTimeout(30_000);
@@ -29,20 +29,20 @@ final class RawClient implements AutoCloseable {
         in = new BufferedInputStream(socket.getInputStream());
     }
 
-    static String head(String path, String... headers) {
+    public static String head(String path, String... headers) {
         return "POST " + path + " HTTP/1.1\r\nHost: test\r\n" + String.join("\r\n", headers) + "\r\n\r\n";
     }
 
-    static String post(String path, String body) {
+    public static String post(String path, String body) {
         return head(path, "Content-Length: " + body.length()) + body;
     }
 
-    RawClient send(String text) throws IOException {
+    public RawClient send(String text) throws IOException {
         socket.getOutputStream().write(text.getBytes(ISO_8859_1));
         return this;
     }
 
-    Reply read() throws IOException {
+    public Reply read() throws IOException {
         StringBuilder head = new StringBuilder();
         while (head.indexOf("\r\n\r\n") < 0) {
             int next = in.read();
@@ -56,19 +56,19 @@ final class RawClient implements AutoCloseable {
         return new Reply(Integer.parseInt(head.substring(9, 12)), head.toString(), new String(body, ISO_8859_1));
     }
 
-    RawClient endOutput() throws IOException {
+    public RawClient endOutput() throws IOException {
         socket.shutdownOutput();
         return this;
     }
 
     /** Hangs up in a way that the server cannot take for a half-close. */
-    void reset() throws IOException {
+    public void reset() throws IOException {
         socket.setSoLinger(true, 0);
         socket.close();
     }
 
     /** Returns only once the server has closed the connection. */
-    String readToEnd() throws IOException {
+    public String readToEnd() throws IOException {
         return new String(in.readAllBytes(), ISO_8859_1);
     }
 
