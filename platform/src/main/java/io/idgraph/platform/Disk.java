@@ -37,8 +37,9 @@ public interface Disk {
     long freeBytes();
 
     /**
-     * Differs between a file and a copy of it, and is the same across restarts and renames. On a file system that keeps
-     * no time of birth it also changes with each write, so ask it of a file that is written once.
+     * Differs between a file and a copy of it, and is the same across restarts. It creates the file if there is none.
+     * On a file system that keeps no time of birth it also differs after any change, so ask it of a file that has no
+     * other use.
      */
     long identity(String name) throws IOException;
 

@@ -15,7 +15,7 @@ public final class Counters {
     /** The time of a loss. A clock that was never set would give the same every time, so chance stands in for it. */
     public static int secondsOfLoss(long wallMillis, RandomGenerator random) {
         int seconds = secondsSince2025(wallMillis);
-        return seconds > SECONDS_SPREAD ? seconds : 1 + random.nextInt(SECONDS_SPREAD);
+        return seconds > SECONDS_SPREAD ? seconds : SECONDS_SPREAD + random.nextInt(SECONDS_SPREAD);
     }
 
     /**

@@ -19,8 +19,13 @@ public record Hint(long generation, long version, List<String> voters, List<Stri
     public static final Comparator<Hint> OLDEST_FIRST =
             Comparator.comparingLong(Hint::generation).thenComparingLong(Hint::version);
 
+    /** Whether it shows that the group has got beyond any log of this generation. */
+    public boolean supersedes(long otherGeneration) {
+        return generation > otherGeneration;
+    }
+
     public static Hint read(ByteReader in) {
-        return new Hint(in.varint(), in.varint(), in.list(ByteReader::string), in.list(ByteReader::string));
+        return new Hint(in.smallVarint(), in.varint(), in.list(ByteReader::string), in.list(ByteReader::string));
     }
 
     public void write(ByteWriter out) {

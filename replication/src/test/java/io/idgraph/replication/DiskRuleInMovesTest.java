@@ -64,7 +64,7 @@ class DiskRuleInMovesTest {
         cluster.world.runFor(20);
         // A late probe has d ask b, and b names c.
         cluster.machine("b").kill();
-        cluster.sendAs("b", "d", new Message.Probe(0, 0, Message.Stamp.NONE, 0, false));
+        cluster.sendAs("b", "d", new Message.Probe(0, 0, 0, Message.Stamp.NONE, 0, false));
         cluster.start("b");
         cluster.drop((to, message) -> cluster.sender().equals("a") && TestCluster.carriesEntries(message));
         cluster.world.runFor(800);

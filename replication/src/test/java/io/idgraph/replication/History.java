@@ -1,7 +1,9 @@
 package io.idgraph.replication;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /** The one sequence of values that every replica of a group must apply, and when each was first applied anywhere. */
 final class History {
@@ -10,6 +12,10 @@ final class History {
     private final List<Long> lost = new ArrayList<>();
 
     boolean hasResumedAfterLoss;
+    int secondsOfLoss;
+
+    /** By their random numbers: how many values came before each. */
+    final Map<Long, Integer> doubts = new HashMap<>();
 
     int size() {
         return values.size();

@@ -43,6 +43,13 @@ final class Ledger implements StateMachine {
     public void resumeAfterLoss(int seconds) {
         require(started && !closed && !leading);
         history.hasResumedAfterLoss = true;
+        history.secondsOfLoss = seconds;
+    }
+
+    @Override
+    public void resumeAfterDoubt(int seconds, long random) {
+        require(started && !closed && !leading);
+        require(history.doubts.computeIfAbsent(random, _ -> values.size()) == values.size());
     }
 
     int restored() {

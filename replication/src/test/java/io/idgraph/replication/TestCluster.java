@@ -31,7 +31,14 @@ final class TestCluster {
     /** These found no group for now, as when a node has not heard from the control group. */
     final Set<String> unawareOfGroups = new HashSet<>();
 
+    /** What each node's copy of the directory says of every group. */
+    final Map<String, Hint> hints = new TreeMap<>();
+
+    /** These have not yet asked their peers for a newer copy. */
+    final Set<String> uninformed = new HashSet<>();
+
     private final ReplicationSettings settings;
+    private final Map<Integer, List<Member>> laterFounders = new TreeMap<>();
     private final List<History> histories = new ArrayList<>();
     private final Map<String, ReplicaHost> hosts = new TreeMap<>();
     private final Map<String, Ledger> ledgers = new TreeMap<>();
@@ -77,6 +84,17 @@ final class TestCluster {
             return ledger;
         });
         hosts.put(node, host);
+        host.consult(new Guide() {
+            @Override
+            public Hint hintFor(int group) {
+                return hints.getOrDefault(node, Hint.NONE);
+            }
+
+            @Override
+            public boolean hasAskedAround() {
+                return !uninformed.contains(node);
+            }
+        });
         host.start();
         List<Member> founders = nodes.stream()
                 .limit(3)
@@ -85,7 +103,7 @@ final class TestCluster {
         platform.loop().every(100, () -> {
             for (int id = 0; id < histories.size(); id++) {
                 if (!unawareOfGroups.contains(node)) {
-                    host.found(id, founders);
+                    host.found(id, laterFounders.getOrDefault(id, founders));
                 }
             }
         });
@@ -194,8 +212,13 @@ final class TestCluster {
         await("the same values", () -> ledger(one, 0).size() == ledger(other, 0).size());
     }
 
-    /** Returns its ID. */
+    /** Founds it on the disks that the first three nodes have now, and returns its ID. */
     int addGroup() {
+        await(
+                "the disks being read",
+                () -> ABC.stream().allMatch(node -> host(node).self() != null));
+        laterFounders.put(
+                histories.size(), ABC.stream().map(node -> host(node).self()).toList());
         histories.add(new History());
         return histories.size() - 1;
     }

@@ -89,6 +89,7 @@ final class SimulatedDisk implements Disk {
 
     @Override
     public long identity(String name) throws IOException {
+        open(name).close();
         return existing(name).identity();
     }
 

@@ -57,12 +57,17 @@ public final class ClusterMembership {
         ClusterId cluster;
         if (file == null) {
             cluster = upgradeMark.isPresent() ? ClusterId.upgraded(upgradeMark.getAsLong()) : ClusterId.NONE;
-        } else if (file.equals(ClusterFile.FORMATTED) && seeds.contains(node)) {
+        } else if (file.equals(ClusterFile.FORMATTED)) {
+            if (!seeds.contains(node)) {
+                // It would pass for the founder's first disk, and found that one's groups again.
+                throw new IOException(directory + " was prepared with init to found a cluster, but the seeds leave out "
+                        + node + ". To join a cluster, start with an empty directory");
+            }
             cluster = ClusterId.foundedBy(seeds, node, new SecureRandom().nextLong(1, Long.MAX_VALUE));
             // Peers will remember the mark, so it may never be drawn again.
             file = new ClusterFile(node, cluster);
             file.save(directory);
-        } else if (file.node().equals(node) || file.equals(ClusterFile.FORMATTED)) {
+        } else if (file.node().equals(node)) {
             cluster = file.cluster();
         } else {
             throw new IOException(directory + " holds the data of node " + file.node() + ", not of " + node);

@@ -4,6 +4,7 @@ import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.idgraph.platform.Appender;
@@ -15,8 +16,10 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
-import java.nio.file.attribute.BasicFileAttributes;
+import java.nio.file.attribute.FileTime;
+import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -27,6 +30,7 @@ public final class FileDisk implements Disk, AutoCloseable {
 
     private static final Logger LOG = LoggerFactory.getLogger(FileDisk.class);
     private static final Path SHARED_MEMORY = Path.of("/dev/shm");
+    private static final FileTime WRITTEN_MARK = FileTime.from(Instant.parse("2025-01-01T00:00:00Z"));
 
     private final Path directory;
     private final DirectoryLock lock;
@@ -90,14 +94,25 @@ public final class FileDisk implements Disk, AutoCloseable {
         return directory.toFile().getUsableSpace();
     }
 
-    /** Inode numbers are soon reused, so the time of birth counts too. */
+    /**
+     * Inode numbers are soon reused, so the time of birth counts too. Where there is none, Java gives the time of the
+     * last write, which copies keep. The mark shows that, and the inode's time of change is taken, which no copy keeps.
+     */
     @Override
     public long identity(String name) throws IOException {
-        long inode = (Long) Files.getAttribute(path(name), "unix:ino");
-        long born = Files.readAttributes(path(name), BasicFileAttributes.class)
-                .creationTime()
-                .to(NANOSECONDS);
-        return born * 31 + inode;
+        if (Files.notExists(path(name))) {
+            try (FileChannel created = OwnerOnly.open(path(name), CREATE, WRITE)) {
+                Files.setLastModifiedTime(path(name), WRITTEN_MARK);
+                created.force(true);
+            }
+        }
+        return identityOf(Files.readAttributes(path(name), "unix:ino,creationTime,ctime"));
+    }
+
+    static long identityOf(Map<String, Object> attributes) {
+        String time = WRITTEN_MARK.equals(attributes.get("creationTime")) ? "ctime" : "creationTime";
+        long born = ((FileTime) requireNonNull(attributes.get(time))).to(NANOSECONDS);
+        return born * 31 + (Long) requireNonNull(attributes.get("ino"));
     }
 
     @Override

@@ -10,9 +10,12 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.FileTime;
 import java.util.Arrays;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongUnaryOperator;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -115,6 +118,16 @@ class FileDiskTest {
 
         assertThat(disk.identity("b")).isEqualTo(identity);
         assertThat(disk.identity("c")).isNotEqualTo(identity);
+    }
+
+    @Test
+    void tellsACopyThatGotTheSameInodeWhereThereIsNoTimeOfBirth() throws IOException {
+        disk.identity("new");
+        FileTime written = Files.getLastModifiedTime(directory.resolve("new"));
+        LongUnaryOperator changedAt = millis ->
+                FileDisk.identityOf(Map.of("ino", 12L, "creationTime", written, "ctime", FileTime.fromMillis(millis)));
+
+        assertThat(changedAt.applyAsLong(1_000)).isNotEqualTo(changedAt.applyAsLong(2_000));
     }
 
     @Test

@@ -88,6 +88,16 @@ class GatekeeperTest {
     }
 
     @Test
+    void aFormattedDirectoryCannotJoinAsIfItWereEmpty() throws IOException {
+        Path data = Files.createDirectory(directory.resolve("b"));
+        ClusterMembership.format(data);
+
+        assertThatIOException()
+                .isThrownBy(() -> ClusterMembership.open(data, "b", Set.of("a", "c"), OptionalLong.empty()))
+                .withMessageContaining("start with an empty directory");
+    }
+
+    @Test
     void aNodeWhoseFileIsDamagedLearnsItsClusterFromTheOneSeedThatIsLeft() throws Exception {
         Path data = Files.createDirectory(directory.resolve("b"));
         Files.writeString(data.resolve(ClusterFile.NAME), "not what was written");

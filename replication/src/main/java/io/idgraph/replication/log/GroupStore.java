@@ -22,7 +22,7 @@ public final class GroupStore {
 
     private int term;
     private @Nullable String votedFor;
-    private Trust trust = Trust.LOST;
+    private Trust trust = Trust.NEW;
     private @Nullable CommitPoint removal;
     private CommitPoint settled = CommitPoint.NONE;
 
@@ -32,7 +32,6 @@ public final class GroupStore {
     private long checkpointIndex;
     private long checkpointBytes;
 
-    /** A group that the disk has no record of starts as lost: an earlier disk of this node may have held it. */
     GroupStore(int id, SharedLog shared) {
         this.id = id;
         this.shared = shared;
@@ -107,6 +106,14 @@ public final class GroupStore {
         append(first);
         trust = initialTrust;
         adopt(new CommitPoint(first.id(), founders));
+    }
+
+    /** A founder that has never counted has promised nothing, however it came by its log. */
+    public void recogniseAsFounder(Trust initialTrust) {
+        if (trust == Trust.NEW && hasLog()) {
+            trust = initialTrust;
+            save();
+        }
     }
 
     public void vote(int newTerm, @Nullable String candidate) {

@@ -25,6 +25,7 @@ final class LogRecovery {
     private static final RecordKind[] KINDS = RecordKind.values();
 
     private final Disk disk;
+    private final SyncNote note;
     private final DiskRecord record;
     private final IntFunction<GroupStore> groups;
     private final NavigableSet<Long> numbers = new TreeSet<>();
@@ -34,8 +35,9 @@ final class LogRecovery {
     private boolean wasUnchecked;
     private Trust trust = Trust.PROVEN;
 
-    LogRecovery(Disk disk, DiskRecord record, IntFunction<GroupStore> groups) {
+    LogRecovery(Disk disk, SyncNote note, DiskRecord record, IntFunction<GroupStore> groups) {
         this.disk = disk;
+        this.note = note;
         this.record = record;
         this.groups = groups;
     }
@@ -131,9 +133,10 @@ final class LogRecovery {
 
     /** Only the note can prove a disk: a snapshot looks just like the disk of a machine that lost power at that moment. */
     private void checkAge() {
-        switch (SyncNote.judge(disk, chain)) {
+        switch (note.judge(chain)) {
             case WHOLE -> trust = wasUnchecked ? Trust.UNPROVEN : Trust.PROVEN;
             case CUT_SHORT -> outOfDate("The log ends before the point that this machine last synced it to");
+            case REPLACED -> outOfDate("This node has since run on other data at this path");
             case UNKNOWN -> {
                 trust = Trust.UNPROVEN;
                 if (isLastFrameDamaged) {

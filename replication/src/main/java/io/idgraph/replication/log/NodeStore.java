@@ -38,11 +38,12 @@ public final class NodeStore {
     private final Loop loop;
     private final Disk disk;
     private final ReplicationSettings settings;
+    private final SyncNote note;
     private final SharedLog log;
     private final DiskRecord record;
     private final Map<Integer, GroupStore> groups = new TreeMap<>();
 
-    private Trust trustAtStart = Trust.PROVEN;
+    private Trust trustInNewGroups = Trust.UNPROVEN;
     private boolean hasDamagedFiles;
     private long freeBytes;
     private boolean isFull;
@@ -51,9 +52,10 @@ public final class NodeStore {
         this.loop = platform.loop();
         this.disk = platform.disk();
         this.settings = settings;
-        this.log = new SharedLog(platform, settings, this::writeAllStates);
+        this.note = new SyncNote(disk, platform.network().localNode());
+        this.log = new SharedLog(platform, settings, note, this::writeAllStates);
         // Stands unless recovery finds a record.
-        this.record = new DiskRecord(loop.random().nextLong(Member.FOUNDER + 1, Long.MAX_VALUE));
+        this.record = new DiskRecord(newIncarnation());
     }
 
     public static CompletableFuture<Void> format(Disk disk, Predicate<String> isOtherFile) {
@@ -63,6 +65,7 @@ public final class NodeStore {
                     throw new IOException("the data directory is already in use: it holds " + name);
                 }
             }
+            SyncNote.erase(disk);
             ByteWriter frame = FrameFile.newFrame();
             new DiskRecord(Member.FOUNDER).write(frame);
             Segment first = Segment.draft(disk, 0, FORMAT_SALT, Segment.NO_NUMBER, 0);
@@ -86,7 +89,7 @@ public final class NodeStore {
      * read at all stops the node.
      */
     public void recover(OtherFiles others, Runnable whenDone) {
-        LogRecovery recovery = new LogRecovery(disk, record, this::group);
+        LogRecovery recovery = new LogRecovery(disk, note, record, this::group);
         try {
             recovery.open();
         } catch (IOException e) {
@@ -107,9 +110,9 @@ public final class NodeStore {
         return record.incarnation;
     }
 
-    /** A disk that has gone back may have held the group before, and no disk can be sure that it has not. */
+    /** No disk can be sure that it has not held the group before. */
     public Trust trustInNewGroups() {
-        return trustAtStart.isForgetful() ? Trust.OLD : Trust.UNPROVEN;
+        return trustInNewGroups;
     }
 
     public GroupStore group(int id) {
@@ -190,17 +193,37 @@ public final class NodeStore {
                     : recovery.chain().getFirst().number;
             groups.values().forEach(GroupStore::recovered);
             hasDamagedFiles = disk.list().stream().anyMatch(name -> name.startsWith(DAMAGED_PREFIX));
-            others.recover(!recovery.trust().isForgetful());
+            others.recover(!recovery.trust().isForgetful() && !recovery.chain().isEmpty());
         } catch (IOException e) {
             throw unreadable(e);
         }
         // This shares the run's first frame, so it is durable before a new note can vouch for the disk.
-        trustAtStart = recovery.trust();
-        groups.values().forEach(group -> group.distrust(trustAtStart));
-        record.write(log.record());
+        distrust(recovery.trust());
         log.afterSync(() -> recovery.strays().forEach(name -> setAside(name, recovery.trust() == Trust.LOST)));
         measureFreeSpace();
         log.afterSync(whenDone);
+    }
+
+    /**
+     * A disk that has gone back is a new member from then on, so that it founds no group that was meant for the old
+     * one. Only a copy of a directory that was just formatted stays a founder.
+     */
+    private void distrust(Trust level) {
+        groups.values().forEach(group -> group.distrust(level));
+        if (level.isForgetful()) {
+            if (record.incarnation == Member.FOUNDER
+                    && level == Trust.OLD
+                    && groups.values().stream().noneMatch(GroupStore::isSaved)) {
+                trustInNewGroups = Trust.OLD;
+            } else {
+                record.incarnation = newIncarnation();
+            }
+        }
+        record.write(log.record());
+    }
+
+    private long newIncarnation() {
+        return loop.random().nextLong(Member.FOUNDER + 1, Long.MAX_VALUE);
     }
 
     private void measureFreeSpace() {

@@ -93,7 +93,6 @@ final class Segment {
 
     /** A copy of the directory has another. It is that of an empty file, since some systems change it on a write. */
     static long directoryIdentity(Disk disk) throws IOException {
-        disk.open(IDENTITY_NAME).close();
         return disk.identity(IDENTITY_NAME);
     }
 

@@ -42,6 +42,7 @@ public final class SharedLog {
     private final Beat beat;
     private final ReplicationSettings settings;
     private final Consumer<ByteWriter> writeAllStates;
+    private final SyncNote note;
     private final EntryCache cache;
     private final SyncTimes syncTimes = new SyncTimes();
     private final List<Segment> segments = new ArrayList<>();
@@ -58,11 +59,12 @@ public final class SharedLog {
     private long flushedAtMillis;
 
     /** The callback writes every state record into each new segment, so that older segments can be deleted. */
-    SharedLog(Platform platform, ReplicationSettings settings, Consumer<ByteWriter> writeAllStates) {
+    SharedLog(Platform platform, ReplicationSettings settings, SyncNote note, Consumer<ByteWriter> writeAllStates) {
         this.loop = platform.loop();
         this.disk = platform.disk();
         this.beat = platform.beat();
         this.settings = settings;
+        this.note = note;
         this.writeAllStates = writeAllStates;
         this.cache = new EntryCache(settings.cacheBytes());
     }
@@ -237,7 +239,7 @@ public final class SharedLog {
             cache.add(entry);
         }
         segment.length += batch.frame.size();
-        SyncNote.write(disk, segment);
+        note.write(segment);
         if (batch.frame.array().length <= KEPT_BUFFER_BYTES) {
             batch.frame.resize(FrameFile.FRAME_HEADER_BYTES);
             spareFrame = batch.frame;

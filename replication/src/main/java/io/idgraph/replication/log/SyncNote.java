@@ -13,43 +13,60 @@ final class SyncNote {
     enum Verdict {
         WHOLE,
         CUT_SHORT,
+        /** The node last wrote to another directory at this path, as when a volume was not mounted. */
+        REPLACED,
         /** The directory has no note, or has since been written to by a node that kept its note elsewhere. */
         UNKNOWN
     }
 
-    private SyncNote() {}
+    private final Disk disk;
 
-    static void write(Disk disk, Segment newest) {
+    /** Never zero, which is what releases up to 0.3.0 left in its place. */
+    private final int writer;
+
+    SyncNote(Disk disk, String node) {
+        this.disk = disk;
+        this.writer = node.hashCode() << 1 | 1;
+    }
+
+    static void erase(Disk disk) {
+        disk.note(new byte[Disk.NOTE_BYTES]);
+    }
+
+    void write(Segment newest) {
         disk.note(new ByteWriter(Disk.NOTE_BYTES)
                 .i64(newest.link.identity())
-                .i64(newest.number)
+                .i32(Math.toIntExact(newest.number))
+                .i32(writer)
                 .i64(newest.file.salt())
                 .i64(newest.length)
                 .array());
     }
 
-    static Verdict judge(Disk disk, List<Segment> chain) {
+    Verdict judge(List<Segment> chain) {
         ByteReader note = new ByteReader(disk.lastNote());
         long identity = note.i64();
-        long number = note.i64();
+        long number = note.i32();
+        boolean isOwn = note.i32() == writer;
         long salt = note.i64();
         long length = note.i64();
-        if (length == 0 || identity != chain.getLast().link.identity() || number < chain.getFirst().number) {
+        if (identity != chain.getLast().link.identity()) {
+            return isOwn ? Verdict.REPLACED : Verdict.UNKNOWN;
+        }
+        if (length == 0 || number < chain.getFirst().number) {
             return Verdict.UNKNOWN;
         }
         if (chain.stream().noneMatch(segment -> segment.file.salt() == salt && segment.length >= length)) {
             return Verdict.CUT_SHORT;
         }
-        return hasAtMostOneFrameAfter(chain.getLast(), number, length) ? Verdict.WHOLE : Verdict.UNKNOWN;
+        return chain.stream().allMatch(segment -> hasAtMostOneFrameAfter(segment, number, length))
+                ? Verdict.WHOLE
+                : Verdict.UNKNOWN;
     }
 
-    /** A node can be killed between writing a frame and noting it. */
-    private static boolean hasAtMostOneFrameAfter(Segment newest, long number, long length) {
-        if (newest.number == number) {
-            return newest.lastFrameOffset <= length;
-        }
-        return newest.lastFrameOffset == Segment.RECORDS_OFFSET
-                && newest.link.previousNumber() == number
-                && newest.link.previousLength() == length;
+    /** A node can be killed between writing a frame and noting it, and again at the first frame of each later start. */
+    private static boolean hasAtMostOneFrameAfter(Segment segment, long number, long length) {
+        return segment.number < number
+                || segment.lastFrameOffset <= (segment.number == number ? length : Segment.RECORDS_OFFSET);
     }
 }

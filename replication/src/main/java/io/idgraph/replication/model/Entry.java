@@ -9,7 +9,7 @@ import java.util.List;
 public record Entry(int term, Kind kind, byte[] payload) {
     private static final Kind[] KINDS = Kind.values();
 
-    /** Only proposals reach the state machine. */
+    /** Only proposals reach the state machine, and the {@link Doubt} that a new term may carry. */
     public enum Kind {
         PROPOSAL,
         NEW_TERM,
@@ -47,6 +47,9 @@ public record Entry(int term, Kind kind, byte[] payload) {
         Entry entry = new Entry(in.smallVarint(), in.constant(KINDS), in.blob());
         if (entry.kind == Kind.MEMBERS && entry.members().voters().isEmpty()) {
             throw new MalformedException("a group needs a voter");
+        }
+        if (entry.kind == Kind.NEW_TERM && entry.payload.length != 0 && entry.payload.length != Doubt.BYTES) {
+            throw new MalformedException("a new term carries a doubt or nothing");
         }
         return entry;
     }

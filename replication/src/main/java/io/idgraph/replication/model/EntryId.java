@@ -9,10 +9,19 @@ public record EntryId(int term, long index) implements Comparable<EntryId> {
     public static final EntryId NONE = new EntryId(0, 0);
 
     /** A reopening moves the index on by whole generations. */
-    public static final long INDEXES_PER_GENERATION = 1L << 24;
+    private static final long INDEXES_PER_GENERATION = 1L << 24;
 
     public long generation() {
         return index / INDEXES_PER_GENERATION;
+    }
+
+    /** Where a group that is reopened at this time goes on from. */
+    public static EntryId ofReopening(int seconds) {
+        return new EntryId(seconds, seconds * INDEXES_PER_GENERATION);
+    }
+
+    public boolean isReopening() {
+        return term > 0 && equals(ofReopening(term));
     }
 
     /** Raft's test of which log is more up to date. */
@@ -20,8 +29,20 @@ public record EntryId(int term, long index) implements Comparable<EntryId> {
         return compareTo(other) < 0;
     }
 
+    /** Whether one index lies further behind another than any uncommitted tail is long. */
+    public static boolean isFarBehind(long index, long other) {
+        return other - index > INDEXES_PER_GENERATION;
+    }
+
+    /**
+     * Within one history, a log that is far behind never has the later term. Between two, the index tells which was
+     * reopened later, whatever terms the other has been through since.
+     */
     @Override
     public int compareTo(EntryId other) {
+        if (isFarBehind(index, other.index) || isFarBehind(other.index, index)) {
+            return Long.compare(index, other.index);
+        }
         return term != other.term ? Integer.compare(term, other.term) : Long.compare(index, other.index);
     }
 

@@ -1,5 +1,6 @@
 package io.idgraph.replication.model;
 
+import io.idgraph.replication.Hint;
 import io.idgraph.replication.model.Message.Answer;
 import io.idgraph.replication.model.Message.Append;
 import io.idgraph.replication.model.Message.Appended;
@@ -80,7 +81,7 @@ public record Envelope(int group, Message message) {
                         .i64(m.startId());
             case TakeOver m -> m.last().write(out.constant(Kind.TAKE_OVER).varint(m.term()));
             case Probe m -> {
-                out.constant(Kind.PROBE).varint(m.term()).varint(m.round());
+                out.constant(Kind.PROBE).varint(m.term()).varint(m.round()).varint(m.commitIndex());
                 write(m.freshAt(), out).varint(m.freshIndex()).bool(m.isDraining());
             }
             case ProbeAck m -> {
@@ -94,7 +95,7 @@ public record Envelope(int group, Message message) {
             case Call m -> m.caller().write(out.constant(Kind.CALL).i64(m.nonce()));
             case Answer m -> {
                 m.state().write(out.constant(Kind.ANSWER).i64(m.nonce()));
-                out.bool(m.releases());
+                m.hint().write(out.bool(m.releases()));
             }
             case Pull m -> writePull(m, out.constant(Kind.PULL));
             case Pulled m -> {
@@ -136,7 +137,7 @@ public record Envelope(int group, Message message) {
                 new VoteRequest(in.smallVarint(), in.constant(Ballot.values()), EntryId.read(in), in.i64());
             case VOTE -> new Vote(in.smallVarint(), in.bool(), in.bool(), in.i64());
             case TAKE_OVER -> new TakeOver(in.smallVarint(), EntryId.read(in));
-            case PROBE -> new Probe(in.smallVarint(), in.varint(), readStamp(in), index(in), in.bool());
+            case PROBE -> new Probe(in.smallVarint(), in.varint(), index(in), readStamp(in), index(in), in.bool());
             case PROBE_ACK ->
                 new ProbeAck(
                         in.smallVarint(),
@@ -148,7 +149,7 @@ public record Envelope(int group, Message message) {
                         Fitness.read(in));
             case HURRY -> new Hurry();
             case CALL -> new Call(in.i64(), ReplicaState.read(in));
-            case ANSWER -> new Answer(in.i64(), ReplicaState.read(in), in.bool());
+            case ANSWER -> new Answer(in.i64(), ReplicaState.read(in), in.bool(), Hint.read(in));
             case PULL -> readPull(in);
             case PULLED -> new Pulled(readPull(in), EntryId.read(in), index(in), in.list(Entry::read));
             case FETCH -> new FetchCheckpoint(index(in), in.i64(), index(in));

@@ -1,5 +1,6 @@
 package io.idgraph.replication.model;
 
+import io.idgraph.replication.Hint;
 import java.util.List;
 
 /** Everything that nodes say to one another about a group. {@link Envelope} has the encoding. */
@@ -58,7 +59,8 @@ public sealed interface Message {
      *
      * @param isDraining too few disks have room, so it starts no new work, and followers finish the old from reserve
      */
-    record Probe(int term, long round, Stamp freshAt, long freshIndex, boolean isDraining) implements Message {}
+    record Probe(int term, long round, long commitIndex, Stamp freshAt, long freshIndex, boolean isDraining)
+            implements Message {}
 
     /**
      * The answer to a probe, sent without waiting for the disk.
@@ -79,8 +81,9 @@ public sealed interface Message {
      * The answer to a roll call.
      *
      * @param releases the group was reopened here after this roll call began, so the caller's old promises are void
+     * @param hint that of the node which answers
      */
-    record Answer(long nonce, ReplicaState state, boolean releases) implements Message {}
+    record Answer(long nonce, ReplicaState state, boolean releases, Hint hint) implements Message {}
 
     /** Asks a replica that need not lead for its next entries, if its log reaches the target. */
     record Pull(EntryId target, long afterIndex) implements Message {}

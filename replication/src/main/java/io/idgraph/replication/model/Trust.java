@@ -7,8 +7,10 @@ public enum Trust {
     UNPROVEN,
     /** The disk is a copy, or has gone back. What it does hold is sound. */
     OLD,
-    /** The disk is damaged, or has no log of the group. */
-    LOST;
+    /** The disk is damaged, or has given up its log of the group. */
+    LOST,
+    /** It has never counted on this disk. An earlier disk of the node may have held it, unless this one is a founder. */
+    NEW;
 
     public boolean isWorseThan(Trust other) {
         return compareTo(other) > 0;

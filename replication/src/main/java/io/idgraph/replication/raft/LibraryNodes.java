@@ -22,7 +22,8 @@ final class LibraryNodes {
 
     private LibraryNodes() {}
 
-    static RaftNodeImpl restore(RaftNode.RaftNodeBuilder builder, GroupStore store, String self, int window) {
+    static RaftNodeImpl restore(
+            RaftNode.RaftNodeBuilder builder, GroupStore store, RaftOwner owner, String self, int window) {
         CommitPoint settled = store.settled();
         // Two snapshots close together move MicroRaft's head backwards, and it takes one at each multiple of the
         // window. So it restarts from such a multiple, with stand-ins for the committed entries after it.
@@ -37,7 +38,7 @@ final class LibraryNodes {
                 .setAppendEntriesRequestBatchSize(1)
                 .setTransferSnapshotsFromFollowersEnabled(false)
                 .build();
-        LibraryStore libraryStore = new LibraryStore(store);
+        LibraryStore libraryStore = new LibraryStore(store, owner::newDoubt);
         RaftNodeImpl node = (RaftNodeImpl) builder.setGroupId(store.id())
                 .setConfig(config)
                 .setStore(libraryStore)

@@ -2,6 +2,7 @@ package io.idgraph.replication.raft;
 
 import io.idgraph.replication.log.GroupStore;
 import io.idgraph.replication.log.StoredEntry;
+import io.idgraph.replication.model.Doubt;
 import io.idgraph.replication.model.Entry;
 import io.microraft.RaftEndpoint;
 import io.microraft.model.log.LogEntry;
@@ -13,6 +14,7 @@ import io.microraft.persistence.RaftStore;
 import io.microraft.statemachine.StateMachine;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /**
  * Where MicroRaft puts votes and entries. Nothing here waits for the disk: {@link RaftCore} holds back what depends on
@@ -20,9 +22,11 @@ import java.util.function.Consumer;
  */
 final class LibraryStore implements RaftStore, StateMachine {
     private final GroupStore store;
+    private final Supplier<Doubt> doubts;
 
-    LibraryStore(GroupStore store) {
+    LibraryStore(GroupStore store, Supplier<Doubt> doubts) {
         this.store = store;
+        this.doubts = doubts;
     }
 
     @Override
@@ -38,7 +42,9 @@ final class LibraryStore implements RaftStore, StateMachine {
 
     @Override
     public Object getNewTermOperation() {
-        return new StoredEntry(store.log().lastIndex() + 1, new Entry(store.term(), Entry.Kind.NEW_TERM, new byte[0]));
+        boolean isInDoubt = store.term() - store.log().last().term() >= Doubt.SKIPPED_TERMS;
+        byte[] payload = isInDoubt ? doubts.get().toBytes() : new byte[0];
+        return new StoredEntry(store.log().lastIndex() + 1, new Entry(store.term(), Entry.Kind.NEW_TERM, payload));
     }
 
     @Override

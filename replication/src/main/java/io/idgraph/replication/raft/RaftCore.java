@@ -88,7 +88,7 @@ public final class RaftCore {
                 .setClock(clock)
                 .setRandom(new Random(loop.random().nextLong()))
                 .setTransport(new Outbound());
-        this.node = LibraryNodes.restore(builder, store, self, window);
+        this.node = LibraryNodes.restore(builder, store, owner, self, window);
         this.state = node.state();
     }
 

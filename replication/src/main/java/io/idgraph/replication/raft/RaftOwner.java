@@ -1,5 +1,6 @@
 package io.idgraph.replication.raft;
 
+import io.idgraph.replication.model.Doubt;
 import io.idgraph.replication.model.Entry;
 import io.idgraph.replication.model.Message;
 import java.util.List;
@@ -11,6 +12,8 @@ public interface RaftOwner {
 
     /** Whether this replica could do a leader's work if it won. */
     boolean isFitToLead();
+
+    Doubt newDoubt();
 
     /** Whether the disk has room for the leader's proposals. */
     boolean takesProposals();

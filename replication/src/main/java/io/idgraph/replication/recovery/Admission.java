@@ -1,7 +1,9 @@
 package io.idgraph.replication.recovery;
 
+import io.idgraph.replication.Hint;
 import io.idgraph.replication.log.GroupStore;
 import io.idgraph.replication.model.CommitPoint;
+import io.idgraph.replication.model.Doubt;
 import io.idgraph.replication.model.EntryId;
 import io.idgraph.replication.model.Message.Answer;
 import io.idgraph.replication.model.Message.Call;
@@ -23,7 +25,8 @@ import org.slf4j.LoggerFactory;
  * the highest term, and it has synced the best log. No timeout ends that. Meanwhile it answers roll calls and serves
  * copies, so replicas that all rebooted reopen together.
  *
- * <p>A proven replica calls the roll only when no leader speaks to it, to learn whether it was removed.
+ * <p>A proven replica calls the roll only when no leader speaks to it, to learn whether it was removed. Any roll call
+ * also goes to where the nodes' {@linkplain Hint hints} have the group, since its old members may all be gone.
  */
 public final class Admission {
     private static final Logger LOG = LoggerFactory.getLogger(Admission.class);
@@ -42,6 +45,7 @@ public final class Admission {
 
     private RollCall rollCall;
     private @Nullable LogCopy copy;
+    private int termAfterCopy;
     private int waitedHeartbeats;
 
     public Admission(NodeContext context, GroupStore store, RecoveryOwner owner) {
@@ -65,7 +69,8 @@ public final class Admission {
 
     /** Takes an operator's word that the disk has not gone back, unless there is evidence that it has. */
     public void vouch() {
-        if (store.trust() == Trust.UNPROVEN) {
+        if (store.trust() == Trust.UNPROVEN
+                && rollCall.roster(state()).members().contains(context.self())) {
             LOG.warn("Group {} takes this node in on an operator's word", store.id());
             admit();
         }
@@ -117,7 +122,8 @@ public final class Admission {
         if (releases && caller.trust() != Trust.PROVEN && contact.recentLeader() == null) {
             contact.expectLeader();
         }
-        context.store().log().afterSync(() -> context.send(node, store.id(), new Answer(call.nonce(), own, releases)));
+        Answer answer = new Answer(call.nonce(), own, releases, context.guide().hintFor(store.id()));
+        context.store().log().afterSync(() -> context.send(node, store.id(), answer));
         if (caller.members().contains(context.self())
                 && !caller.last().isBefore(own.committed().entry())) {
             invitedBy(node);
@@ -155,6 +161,11 @@ public final class Admission {
     /** The replicas that have answered lately, and this one. */
     Roster presentSince(long millis) {
         return rollCall.rosterSince(millis, state());
+    }
+
+    /** Whether no leader speaks, and no reopening has released this replica or any that is still calling. */
+    boolean isStuck() {
+        return isLonely() && !rollCall.isReleased();
     }
 
     void reset() {
@@ -198,6 +209,10 @@ public final class Admission {
     private void advance() {
         EntryId target = copy == null && !isProven() && isWanted() ? rollCall.target(state()) : null;
         if (target != null) {
+            boolean isInDoubt = !rollCall.isReleased()
+                    && target.term() > 0
+                    && rollCall.roster(state()).isInDoubt();
+            termAfterCopy = isInDoubt ? target.term() + Doubt.SKIPPED_TERMS : 0;
             copy = new LogCopy(context, store, owner, target, () -> sourceOf(target));
             copy.pull();
             fetchIfStranded();
@@ -206,6 +221,7 @@ public final class Admission {
         if (current != null && current.isDone()) {
             context.store().log().afterSync(() -> {
                 if (current.equals(copy)) {
+                    store.learnTerm(termAfterCopy);
                     admit();
                 }
             });

@@ -14,11 +14,6 @@ import io.idgraph.replication.node.NodeContext;
  * with the lost entries, that is just a checkpoint which it lacks. Nothing is on disk until the checkpoint is.
  */
 final class Reopening {
-    private static final int TERM_LEAP = 1 << 16;
-    private static final long INDEX_LEAP = 1L << 40;
-
-    private static final long INDEXES_PER_SECOND = 1L << 24;
-
     private final GroupStore store;
     private final AppliedState applier;
     private final Checkpoints checkpoints;
@@ -30,10 +25,13 @@ final class Reopening {
         this.store = store;
         this.applier = applier;
         this.checkpoints = checkpoints;
-        seconds = Counters.secondsSince2025(context.loop().wallMillis());
-        int term = Math.toIntExact(Counters.leap(survivors.present().highestTerm(), seconds, TERM_LEAP));
-        long index = Counters.leap(store.log().lastIndex(), seconds * INDEXES_PER_SECOND, INDEX_LEAP);
-        position = new CommitPoint(new EntryId(term, index), survivors.reopenedMembers());
+        Roster present = survivors.present();
+        long generation =
+                Math.max(present.bestLog().generation(), present.hint().generation());
+        // One generation is left out, so that the old history is far behind wherever in its own it ends.
+        long earlier = Math.max(present.highestTerm(), generation + 1);
+        seconds = Math.toIntExact(Counters.secondsPast(earlier, context.secondsOfLoss()));
+        position = new CommitPoint(EntryId.ofReopening(seconds), survivors.reopenedMembers());
         checkpoints.cancelWriting();
         checkpoints.cancelFetching();
         applier.applyUncommitted();

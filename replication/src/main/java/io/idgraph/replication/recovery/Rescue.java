@@ -32,9 +32,9 @@ public final class Rescue {
         this.admission = admission;
     }
 
-    /** Null unless the group is stalled and its best log is here, so that it is reported once. */
+    /** Null unless the group is stalled and its best log is here, so that it is reported once. A restore is no stall. */
     public @Nullable Stall stall() {
-        return reopening != null || !admission.isLonely() ? accepted : stallOf(survivors());
+        return reopening != null || !admission.isLonely() || isRestored() ? accepted : stallOf(survivors());
     }
 
     public void acceptLoss(Collection<String> gone) {
@@ -49,10 +49,7 @@ public final class Rescue {
 
     public void heartbeat() {
         if (reopening == null) {
-            if (store.trust() == Trust.OLD
-                    && context.guide().mayReopen(store.id())
-                    && survivors().areAllCopies()
-                    && stallOf(survivors()) != null) {
+            if (isRestored() && stallOf(survivors()) != null && context.guide().mayReopen(store.id())) {
                 reopen(survivors());
             }
         } else if (reopening.isDone()) {
@@ -68,6 +65,13 @@ public final class Rescue {
         }
     }
 
+    private boolean isRestored() {
+        return (store.trust() == Trust.OLD && survivors().areAllCopies())
+                || (store.log().last().isReopening()
+                        && admission.isStuck()
+                        && survivors().areHalfRestored());
+    }
+
     private Survivors survivors() {
         return new Survivors(admission.presentSince(
                 context.now() - PRESENT_SILENCES * context.settings().silenceMillis()));
@@ -75,7 +79,7 @@ public final class Rescue {
 
     private @Nullable Stall stallOf(Survivors survivors) {
         boolean isHeir = !owner.applied().isStranded() && context.self().equals(survivors.heir());
-        Stall.Cause cause = isHeir ? survivors.stallCause() : null;
+        Stall.Cause cause = isHeir && context.guide().hasAskedAround() ? survivors.stallCause() : null;
         return cause == null ? null : survivors.stall(store.id(), context.self(), cause);
     }
 

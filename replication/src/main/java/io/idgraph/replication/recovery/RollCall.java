@@ -1,10 +1,13 @@
 package io.idgraph.replication.recovery;
 
+import io.idgraph.replication.Hint;
 import io.idgraph.replication.model.EntryId;
 import io.idgraph.replication.model.Message.Answer;
 import io.idgraph.replication.model.Message.Call;
 import io.idgraph.replication.model.ReplicaState;
 import io.idgraph.replication.node.NodeContext;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -15,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One replica's questions to its peers, and their answers. Those count only if given since it may last have forgotten. */
 final class RollCall {
-    private record Heard(ReplicaState state, long atMillis) {}
+    private record Heard(ReplicaState state, Hint hint, long atMillis) {}
 
     private final NodeContext context;
     private final int group;
@@ -41,7 +44,12 @@ final class RollCall {
 
     private List<String> nodesToAsk(ReplicaState own) {
         Set<String> nodes = new TreeSet<>(contacts);
-        nodes.addAll(roster(own).members());
+        Roster roster = roster(own);
+        nodes.addAll(roster.members());
+        for (Hint hint : List.of(roster.hint(), context.guide().hintFor(group))) {
+            nodes.addAll(hint.voters());
+            nodes.addAll(hint.others());
+        }
         nodes.remove(context.self());
         return List.copyOf(nodes);
     }
@@ -51,7 +59,7 @@ final class RollCall {
         if (answer.nonce() != nonce) {
             return false;
         }
-        answers.put(node, new Heard(answer.state(), context.now()));
+        answers.put(node, new Heard(answer.state(), answer.hint(), context.now()));
         isReleased |= answer.releases();
         return true;
     }
@@ -60,8 +68,13 @@ final class RollCall {
     @Nullable
     EntryId target(ReplicaState own) {
         Roster roster = roster(own);
-        boolean isComplete = isReleased || roster.coversPromisesOf(context.self());
+        boolean knowsWhomToAsk = context.guide().hasAskedAround() || !roster.mayHaveMoved();
+        boolean isComplete = isReleased || (knowsWhomToAsk && roster.coversPromisesOf(context.self()));
         return isComplete && roster.members().contains(context.self()) ? roster.bestLog() : null;
+    }
+
+    boolean isReleased() {
+        return isReleased;
     }
 
     /** The peers that last said that their logs reach this entry. */
@@ -87,12 +100,14 @@ final class RollCall {
 
     Roster rosterSince(long millis, ReplicaState own) {
         NavigableMap<String, ReplicaState> states = new TreeMap<>();
+        List<Hint> hints = new ArrayList<>(List.of(context.guide().hintFor(group)));
         answers.forEach((node, heard) -> {
             if (heard.atMillis() >= millis) {
                 states.put(node, heard.state());
+                hints.add(heard.hint());
             }
         });
         states.put(context.self(), own);
-        return new Roster(states);
+        return new Roster(states, Collections.max(hints, Hint.OLDEST_FIRST));
     }
 }

@@ -1,5 +1,6 @@
 package io.idgraph.replication.recovery;
 
+import io.idgraph.replication.Hint;
 import io.idgraph.replication.model.CommitPoint;
 import io.idgraph.replication.model.EntryId;
 import io.idgraph.replication.model.Membership;
@@ -15,8 +16,10 @@ import java.util.stream.Stream;
 /**
  * What some of a group's replicas have said of themselves, and what follows from it. The members are those of two
  * lists, since a leader may be elected under either: the last in the best log, and the last known to be committed.
+ *
+ * @param hint the newest that any of them has. They may all be leftovers of a group that has long moved there
  */
-record Roster(NavigableMap<String, ReplicaState> states) {
+record Roster(NavigableMap<String, ReplicaState> states, Hint hint) {
     EntryId bestLog() {
         return best().last();
     }
@@ -41,8 +44,30 @@ record Roster(NavigableMap<String, ReplicaState> states) {
                 .toList();
     }
 
+    /** Most of the hinted voters must answer too. Not all, since a hint that is one move behind may name a dead node. */
     List<String> absent() {
-        return members().stream().filter(node -> !states.containsKey(node)).toList();
+        boolean needsHinted = !hasLeader()
+                && 2 * hint.voters().stream().filter(states::containsKey).count()
+                        <= hint.voters().size();
+        return Stream.concat(members().stream(), needsHinted ? hint.voters().stream() : Stream.empty())
+                .distinct()
+                .filter(node -> !states.containsKey(node))
+                .toList();
+    }
+
+    boolean mayHaveMoved() {
+        return highestTerm() > 0 && !hasLeader();
+    }
+
+    /** Whether the group is known to have been reopened since any of these logs was written. */
+    boolean isSuperseded() {
+        return hint.supersedes(bestLog().generation());
+    }
+
+    /** Whether those without proof could have committed entries among themselves, and all have forgotten them. */
+    boolean isInDoubt() {
+        return lists().stream()
+                .anyMatch(list -> those(list.voters(), Roster::mayHaveForgotten).count() >= list.majority());
     }
 
     List<String> membersThatAre(Predicate<Trust> test) {
@@ -65,11 +90,17 @@ record Roster(NavigableMap<String, ReplicaState> states) {
 
     /** Whether every member is here, and every acknowledged write is still on one of them. */
     boolean isWhole() {
-        return absent().isEmpty() && lists().stream().allMatch(this::hasLostNothing);
+        return absent().isEmpty() && !isSuperseded() && lists().stream().allMatch(this::hasLostNothing);
     }
 
     boolean hasMajorities(Predicate<ReplicaState> test) {
         return lists().stream().allMatch(list -> those(list.voters(), test).count() >= list.majority());
+    }
+
+    /** A founder is unproven until it has first met the others, which raises no doubt. */
+    private static boolean mayHaveForgotten(ReplicaState state) {
+        return state.trust().isForgetful()
+                || (state.trust() == Trust.UNPROVEN && state.last().term() > 0);
     }
 
     private boolean hasLeader() {

@@ -9,6 +9,7 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +23,9 @@ record Survivors(Roster present) {
 
     /** Why the group cannot go on, or null if it will. */
     Stall.@Nullable Cause stallCause() {
+        if (present.isSuperseded()) {
+            return Stall.Cause.LOST_DISKS;
+        }
         if (present.hasMajorities(state -> state.trust() == Trust.PROVEN && isHeld(state.last()))
                 || (present.isWhole() && isHeld(present.bestLog()))) {
             return null;
@@ -39,9 +43,15 @@ record Survivors(Roster present) {
 
     /** No accident does this: somebody has restored the whole group, or moved it. */
     boolean areAllCopies() {
-        return present.absent().isEmpty()
-                && present.membersThatAre(Trust.OLD::equals)
-                        .containsAll(present.newestMembers().voters());
+        return allVotersAre(state -> state.trust() == Trust.OLD);
+    }
+
+    /** The same, but one was reopened and has logged nothing since: a restart came before the others had its copy. */
+    boolean areHalfRestored() {
+        return !present.isSuperseded()
+                && !present.membersThatAre(Trust.OLD::equals).isEmpty()
+                && allVotersAre(
+                        state -> state.trust() == Trust.OLD || state.held().isReopening());
     }
 
     /** The reopened group needs a majority too, so that no write is ever acknowledged from one copy. */
@@ -60,7 +70,14 @@ record Survivors(Roster present) {
     }
 
     private List<String> forgetful() {
-        return present.membersThatAre(Trust::isForgetful);
+        return present.membersThatAre(trust -> trust.isForgetful() || present.isSuperseded());
+    }
+
+    private boolean allVotersAre(Predicate<ReplicaState> test) {
+        return present.absent().isEmpty()
+                && present.newestMembers().voters().stream()
+                        .map(present.states()::get)
+                        .allMatch(test);
     }
 
     private Stream<String> bestFirst() {

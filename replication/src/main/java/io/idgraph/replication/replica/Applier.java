@@ -6,6 +6,7 @@ import io.idgraph.replication.log.CorruptFileException;
 import io.idgraph.replication.log.GroupStore;
 import io.idgraph.replication.log.StoredEntry;
 import io.idgraph.replication.model.CommitPoint;
+import io.idgraph.replication.model.Doubt;
 import io.idgraph.replication.model.Entry;
 import io.idgraph.replication.model.EntryId;
 import io.idgraph.replication.model.Membership;
@@ -231,6 +232,9 @@ final class Applier implements AppliedState {
             members = Objects.requireNonNullElse(stored.members(), members);
             if (entry.kind() == Entry.Kind.PROPOSAL) {
                 replica.entryApplied(index, target.apply(entry.payload()));
+            } else if (entry.kind() == Entry.Kind.NEW_TERM && entry.payload().length > 0) {
+                Doubt doubt = Doubt.read(entry.payload());
+                target.resumeAfterDoubt(doubt.seconds(), doubt.random());
             }
         }
         readAhead(target);

@@ -170,7 +170,9 @@ final class ProbeRounds {
         if (!closed && !node.equals(context.self())) {
             Follower follower = follower(node);
             context.send(
-                    node, store.id(), new Probe(term, lastRound, follower.freshAt, follower.freshIndex, !hasRoom()));
+                    node,
+                    store.id(),
+                    new Probe(term, lastRound, store.commitIndex(), follower.freshAt, follower.freshIndex, !hasRoom()));
         }
     }
 

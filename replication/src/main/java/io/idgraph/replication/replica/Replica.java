@@ -7,6 +7,7 @@ import io.idgraph.replication.checkpoint.CheckpointOwner;
 import io.idgraph.replication.checkpoint.Checkpoints;
 import io.idgraph.replication.log.GroupStore;
 import io.idgraph.replication.model.CommitPoint;
+import io.idgraph.replication.model.Doubt;
 import io.idgraph.replication.model.Entry;
 import io.idgraph.replication.model.EntryId;
 import io.idgraph.replication.model.Membership;
@@ -90,6 +91,11 @@ final class Replica implements RaftOwner, CheckpointOwner, RecoveryOwner {
         start();
     }
 
+    /** For a founder that had begun to fetch a copy before it heard that it is one. */
+    void recogniseAsFounder() {
+        store.recogniseAsFounder(context.store().trustInNewGroups());
+    }
+
     /** Takes part at once if proven, and otherwise once a new roll call allows it. */
     void start() {
         stopRaft();
@@ -135,6 +141,10 @@ final class Replica implements RaftOwner, CheckpointOwner, RecoveryOwner {
         admission.heartbeat();
         checkpoints.heartbeat();
         applier.wake();
+        if (raft != null && raft.isLeader() && isSuperseded()) {
+            LOG.warn("Group {} was reopened without this node, which stops leading it", store.id());
+            raft.stepDown(store.term());
+        }
         if (leadership != null) {
             leadership.heartbeat();
         }
@@ -147,7 +157,7 @@ final class Replica implements RaftOwner, CheckpointOwner, RecoveryOwner {
     }
 
     void receive(String from, Message message) {
-        if (rescue.isReopening()) {
+        if (rescue.isReopening() || isFromEarlierHistory(message)) {
             return;
         }
         switch (message) {
@@ -195,9 +205,15 @@ final class Replica implements RaftOwner, CheckpointOwner, RecoveryOwner {
     @Override
     public boolean isFitToLead() {
         return !checkpoints.isFetching()
+                && !isSuperseded()
                 && !context.availability().isRetiring()
                 && applier.appliedIndex()
                         >= Math.max(store.settled().index(), Math.min(answerFromIndex, store.commitIndex()));
+    }
+
+    @Override
+    public Doubt newDoubt() {
+        return new Doubt(context.secondsOfLoss(), context.loop().random().nextLong());
     }
 
     @Override
@@ -334,6 +350,21 @@ final class Replica implements RaftOwner, CheckpointOwner, RecoveryOwner {
         if (raft != null && raft.isLeader()) {
             raft.stepDown(store.term());
         }
+    }
+
+    private boolean isSuperseded() {
+        return context.guide().hintFor(store.id()).supersedes(store.log().last().generation());
+    }
+
+    /** An answer would teach it this history's term, with which it could then depose this history's leader. */
+    private boolean isFromEarlierHistory(Message message) {
+        long index = switch (message) {
+            case Message.Append m -> m.commitIndex();
+            case Message.Probe m -> m.commitIndex();
+            case Message.VoteRequest m -> m.last().index();
+            default -> store.commitIndex();
+        };
+        return EntryId.isFarBehind(index, store.commitIndex());
     }
 
     private void probed(String leader, Message.Probe probe) {

@@ -93,7 +93,12 @@ public final class ReplicaHost implements Replicas {
         if (nodes.isEmpty() || nodes.size() > 3 || nodes.size() != founders.size()) {
             throw new IllegalArgumentException("a group needs one to three different founders, not " + founders);
         }
-        if (self != null && founders.contains(self) && !store.group(id).isSaved()) {
+        if (self == null || !founders.contains(self)) {
+            return;
+        }
+        if (store.group(id).isSaved()) {
+            replica(id).recogniseAsFounder();
+        } else {
             replica(id).found(new Membership(nodes, List.of()));
         }
     }

@@ -70,7 +70,7 @@ class LogRecordFuzzTest {
         world.await(segment.publish(disk, FrameFile.newFrame().raw(records)), 1000);
 
         var store = new NodeStore(platform, ReplicationSettings.tiny());
-        var recovery = new LogRecovery(disk, new DiskRecord(1), store::group);
+        var recovery = new LogRecovery(disk, new SyncNote(disk, "a"), new DiskRecord(1), store::group);
         recovery.open();
         while (recovery.step()) {}
         store.groups().forEach(GroupStore::recovered);

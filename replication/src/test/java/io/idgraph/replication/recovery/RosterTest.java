@@ -2,6 +2,7 @@ package io.idgraph.replication.recovery;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.idgraph.replication.Hint;
 import io.idgraph.replication.model.CommitPoint;
 import io.idgraph.replication.model.EntryId;
 import io.idgraph.replication.model.Membership;
@@ -20,7 +21,7 @@ class RosterTest {
             new ReplicaState(0, EntryId.NONE, Membership.NONE, CommitPoint.NONE, Trust.LOST, false, false);
 
     private final NavigableMap<String, ReplicaState> states = new TreeMap<>();
-    private final Roster roster = new Roster(states);
+    private final Roster roster = new Roster(states, Hint.NONE);
 
     @Test
     void aVoterWaitsForTheLearnerAndTakesItsLongerLog() {

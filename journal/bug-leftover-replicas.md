@@ -1,0 +1,23 @@
+# Leftover replicas were judged by their own old member lists
+
+This is replication's part of `restore-after-growth-splits-shard`, `returning-node-reopens-live-shard`, `leftover-replica-reopens`,
+`snapshot-revives-old-group` and `leftover-replica-fills-disk`.
+
+**Found by** two models, one testing disks and one the operator's tools. A node that had been away, a snapshot, or a restored backup ran a
+shard beside its live group, by itself or after the `accept-loss` that `status` advised. Both acknowledged writes. A leftover that did not
+revive kept its node's log from being deleted.
+
+**Cause.** A roll call asked only the members in the replicas' own logs, which may all be gone, empty or just as old.
+
+**Fix.** Each answer carries its node's hint of where the directory has the group. The roll call goes there too, and no replica is admitted,
+stalled or reopened before most of those nodes have answered. Their logs then dismiss it. Obeying the directory was rejected: a restored one
+names the leftovers, so a hint deletes nothing.
+
+Where two histories exist all the same, the one reopened later wins. A reopening moves the index on by the clock, so the index gives each
+history a generation. A replica below its node's hint stops leading. Logs that are a generation apart are ordered by index, not by term, and
+the later history ignores the earlier one's elections. The first design compared only terms, and there the old history learned the new term
+from a shared member and deposed the new leader.
+
+**Cost.** A group whose nodes all rebooted waits for its nodes to ask their seeds, and for most of the nodes that the directory names.
+
+**Test.** `LeftoverReplicaTest`.

@@ -1,0 +1,167 @@
+package io.idgraph.replication;
+
+import static io.idgraph.replication.TestCluster.ABC;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.idgraph.platform.Disk;
+import io.idgraph.replication.model.Message;
+import io.idgraph.simulated.Drive;
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** What shows that a disk went back is kept and used, and what does not is not held against it. */
+class DiskEvidenceTest {
+    private static final ReplicationSettings TRUSTING =
+            ReplicationSettings.tiny().withTrustedDisk();
+
+    private TestCluster cluster = TestCluster.ofThree(TRUSTING);
+
+    @Test
+    void aCopyThatIsStartedTwiceFoundsNoGroupThatItOnceHeld() {
+        Drive.Image old = cluster.drive("b").copy();
+        int id = cluster.addGroup();
+        cluster.write(id, 1, 0);
+        cluster.awaitAgreement();
+        writeWithoutCAndStop(id);
+        cluster.drive("b").restore(old, false);
+        cluster.unawareOfGroups.add("b");
+        cluster.start("b");
+        cluster.world.runFor(1000);
+        cluster.machine("b").kill();
+        cluster.unawareOfGroups.clear();
+
+        cluster.start("b");
+        cluster.start("c");
+
+        assertThat(cluster.world.runUntil(() -> !cluster.leaders(id).isEmpty(), 10_000))
+                .isFalse();
+        cluster.start("a");
+        cluster.awaitAgreement();
+    }
+
+    @Test
+    void aDirectoryIsOldIfItsNodeHasSinceRunOnAnotherAtThatPath() {
+        cluster.machine("b").kill();
+        Drive.Image volume = cluster.drive("b").copy();
+        cluster.drive("b").wipe();
+        cluster.machine("c").kill();
+        Drive.Image laggard = cluster.drive("c").copy();
+        byte[] noteOfC = noteOf("c");
+        cluster.start("b");
+        cluster.start("c");
+        cluster.awaitAgreement();
+        writeWithoutCAndStop(0);
+
+        cluster.drive("b").restore(volume, true);
+        // So that only b's note knows of the other directory.
+        cluster.drive("c").restore(laggard, true);
+        setNote("c", noteOfC);
+
+        cluster.start("b");
+        cluster.start("c");
+        cluster.assertWaitsForAAndLosesNothing();
+    }
+
+    @Test
+    void butNotIfAnotherNodeHas() {
+        ABC.forEach(node -> cluster.machine(node).kill());
+        byte[] noteOfB = noteOf("b");
+        setNote("b", noteOf("c"));
+        setNote("c", noteOfB);
+
+        cluster.start("b");
+        cluster.start("c");
+
+        cluster.write(1);
+    }
+
+    @Test
+    void checkpointsOutliveAMissingLog() throws IOException {
+        cluster.write(0, 100, 1000);
+        cluster.world.runFor(6000);
+        for (String node : ABC) {
+            cluster.machine(node).kill();
+            Disk disk = cluster.machine(node).start().disk();
+            for (String name : disk.list()) {
+                if (name.startsWith("log-")) {
+                    disk.delete(name);
+                }
+            }
+            cluster.machine(node).kill();
+        }
+        ABC.forEach(cluster::start);
+        cluster.await("a stall", () -> !cluster.stalls().isEmpty());
+
+        cluster.acceptLoss(List.of());
+
+        assertThat(cluster.ledger(cluster.awaitLeader(0), 0).size()).isGreaterThan(50);
+    }
+
+    @Test
+    void killsWhileStartingAreNoReboot() {
+        cluster = TestCluster.ofThree(ReplicationSettings.tiny());
+        cluster.machine("c").kill();
+        cluster.machine("b").kill();
+        for (int i = 0; i < 3; i++) {
+            String newest = newestSegmentOfB();
+            cluster.start("b");
+            cluster.await("a new segment", () -> !newestSegmentOfB().equals(newest));
+            cluster.machine("b").kill();
+        }
+
+        cluster.start("b");
+
+        cluster.write(1);
+    }
+
+    @Test
+    void aFounderThatWasStillGettingItsCopyHasForgottenNothing() {
+        cluster = TestCluster.ofThree(ReplicationSettings.tiny());
+        cluster.unawareOfGroups.add("c");
+        int id = cluster.addGroup();
+        cluster.drop((to, message) -> to.equals("c") && message instanceof Message.CheckpointChunk);
+        cluster.write(id, 3, 0);
+        cluster.drop((to, message) -> to.equals("c") && message instanceof Message.Pulled);
+        cluster.await(
+                "a fetched checkpoint", () -> cluster.drive("c").fileNames().contains("checkpoint-" + id));
+        cluster.drive("c").setSyncMicros(100_000, 100_000);
+        cluster.await("its record", () -> cluster.ledger("c", id) != null);
+        cluster.machine("c").losePower();
+        cluster.drive("c").mend();
+        cluster.machine("b").kill();
+        cluster.drive("b").wipe();
+        cluster.drop((_, _) -> false);
+        cluster.unawareOfGroups.clear();
+
+        cluster.start("b");
+        cluster.start("c");
+
+        cluster.awaitAgreement();
+    }
+
+    private String newestSegmentOfB() {
+        return cluster.drive("b").fileNames().stream()
+                .filter(name -> name.startsWith("log-"))
+                .toList()
+                .getLast();
+    }
+
+    private void writeWithoutCAndStop(int id) {
+        cluster.machine("c").kill();
+        cluster.write(id, 3, 0);
+        cluster.machine("a").kill();
+        cluster.machine("b").kill();
+    }
+
+    private byte[] noteOf(String node) {
+        byte[] note = cluster.machine(node).start().disk().lastNote();
+        cluster.machine(node).kill();
+        return note;
+    }
+
+    private void setNote(String node, byte[] note) {
+        cluster.machine(node).start().disk().note(note);
+        cluster.machine(node).kill();
+    }
+}

@@ -1,0 +1,130 @@
+package io.idgraph.replication;
+
+import static io.idgraph.replication.TestCluster.ABC;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.idgraph.replication.model.Message;
+import io.idgraph.simulated.Drive;
+import io.idgraph.simulated.Machine;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What a state machine is told, so that it gives nothing out twice. */
+class DoubtTest {
+    private static final long DAY_MILLIS = 86_400_000;
+
+    private TestCluster cluster = TestCluster.ofThree(ReplicationSettings.tiny());
+
+    static LongStream seeds() {
+        return LongStream.range(0, Long.getLong("seeds", 20));
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void aPowerLossOfTwoOrThreeIsToldBeforeTheNextWriteWhoeverLeads(long seed) {
+        cluster = TestCluster.ofThree(seed, ReplicationSettings.tiny());
+        assertThat(cluster.history(0).doubts).isEmpty();
+        List<String> rebooted = ABC.subList((int) seed % 2, 3);
+        rebooted.forEach(node -> cluster.machine(node).losePower());
+        rebooted.forEach(cluster::start);
+        for (int i = 0; i < 3; i++) {
+            cluster.world.runFor(cluster.world.random().nextInt(200));
+            String node = cluster.world.pick(ABC);
+            cluster.machine(node).kill();
+            cluster.start(node);
+        }
+
+        cluster.write(1);
+        cluster.awaitAgreement();
+
+        assertThat(cluster.history(0).doubts.values()).isNotEmpty().containsOnly(5);
+        assertThat(cluster.group("a", 0).generation()).isZero();
+    }
+
+    @Test
+    void restartsAndRebootsOfOneAtATimeRaiseNoDoubt() {
+        for (String node : ABC) {
+            cluster.machine(node).losePower();
+            cluster.start(node);
+            cluster.awaitAgreement();
+            cluster.write(1);
+        }
+        ABC.forEach(node -> cluster.machine(node).kill());
+        ABC.forEach(cluster::start);
+        cluster.write(1);
+
+        assertThat(cluster.history(0).doubts).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {DAY_MILLIS, -20_000 * DAY_MILLIS})
+    void restoresOfOneBackupLeapToDifferentPlacesWhateverTheClockSaid(long error) {
+        ABC.forEach(node -> cluster.machine(node).jumpWallClock(error));
+        restore(backUp());
+        int first = cluster.history(0).secondsOfLoss;
+        ABC.forEach(node -> cluster.machine(node).jumpWallClock(Math.min(0, -error)));
+        List<Drive.Image> backups = backUp();
+        Set<Integer> leaps = new HashSet<>();
+
+        for (int i = 0; i < 3; i++) {
+            restore(backups);
+            leaps.add(cluster.history(0).secondsOfLoss);
+        }
+
+        assertThat(leaps).hasSize(3).allMatch(seconds -> seconds > first);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRestoreThatIsInterruptedNeedsNoOperator(boolean reboots) {
+        cluster.drop((_, message) -> message instanceof Message.CheckpointChunk);
+        startOn(backUp());
+        cluster.await("the reopening", () -> cluster.group("a", 0) != null);
+        cluster.world.runFor(300);
+
+        ABC.stream().map(cluster::machine).forEach(reboots ? Machine::losePower : Machine::kill);
+        cluster.drop((_, _) -> false);
+        ABC.forEach(cluster::start);
+
+        cluster.write(1);
+        cluster.awaitAgreement();
+    }
+
+    @Test
+    void aRestoreThatIsSlowToCopyReopensOnce() {
+        cluster.drop((_, message) -> message instanceof Message.CheckpointChunk);
+        startOn(backUp());
+        cluster.await("the reopening", () -> cluster.group("a", 0) != null);
+        int seconds = cluster.history(0).secondsOfLoss;
+
+        cluster.world.runFor(10_000);
+        cluster.drop((_, _) -> false);
+
+        cluster.write(1);
+        assertThat(cluster.history(0).secondsOfLoss).isEqualTo(seconds);
+    }
+
+    private List<Drive.Image> backUp() {
+        return ABC.stream().map(node -> cluster.drive(node).copy()).toList();
+    }
+
+    private void restore(List<Drive.Image> backups) {
+        startOn(backups);
+        cluster.awaitAgreement();
+        cluster.world.runFor(2000);
+    }
+
+    private void startOn(List<Drive.Image> backups) {
+        for (int i = 0; i < 3; i++) {
+            cluster.machine(ABC.get(i)).kill();
+            cluster.drive(ABC.get(i)).restore(backups.get(i), false);
+        }
+        ABC.forEach(cluster::start);
+    }
+}
