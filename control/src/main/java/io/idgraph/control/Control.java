@@ -3,6 +3,7 @@ package io.idgraph.control;
 import io.idgraph.control.api.Administration;
 import io.idgraph.control.api.ControlSettings;
 import io.idgraph.control.api.Directory;
+import io.idgraph.control.api.KeyHash;
 import io.idgraph.control.api.NodeHealth;
 import io.idgraph.control.api.NodeInfo;
 import io.idgraph.control.api.ShardLoad;
@@ -14,6 +15,7 @@ import io.idgraph.control.leader.LeaderRequests;
 import io.idgraph.control.message.Ask;
 import io.idgraph.control.node.CatalogCopy;
 import io.idgraph.control.node.CatalogFile;
+import io.idgraph.control.node.CatalogGuide;
 import io.idgraph.control.node.ClusterClock;
 import io.idgraph.control.node.ControlLink;
 import io.idgraph.control.node.Heartbeats;
@@ -21,6 +23,7 @@ import io.idgraph.control.node.LoadMeter;
 import io.idgraph.control.node.LocalAdministration;
 import io.idgraph.control.node.LocalDirectory;
 import io.idgraph.control.node.LocalReplicas;
+import io.idgraph.control.node.PeerNews;
 import io.idgraph.control.node.PeerWatch;
 import io.idgraph.control.node.Problems;
 import io.idgraph.control.node.Readiness;
@@ -59,6 +62,7 @@ public final class Control {
     private final ControlSettings settings;
     private final CatalogCopy copy;
     private final ControlLink link;
+    private final PeerNews news;
     private final LocalDirectory directory;
     private final Problems problems = new Problems();
     private final Heartbeats heartbeats;
@@ -85,11 +89,12 @@ public final class Control {
         link = new ControlLink(loop, calls, copy, this.seeds);
         var meter = new LoadMeter(loop);
         clock = new ClusterClock(loop);
-        directory = new LocalDirectory(loop, clock, meter, copy, link, this.seeds);
-        heartbeats = new Heartbeats(loop, settings, copy, link, problems, meter);
+        news = new PeerNews(loop, copy, link);
+        directory = new LocalDirectory(loop, clock, meter, copy, link, news);
+        heartbeats = new Heartbeats(loop, settings, copy, link, news, problems, meter);
         administration = new LocalAdministration(loop, copy, link, directory, heartbeats);
 
-        peers = new PeerWatch(platform, calls, copy, link, clock);
+        peers = new PeerWatch(platform, calls, copy, link, news, clock);
         readiness = new Readiness(loop, heartbeats, peers, clock);
         problems.addSource(clock::problems);
         problems.addSource(() -> coordinator == null ? List.of() : coordinator.problems());
@@ -105,7 +110,9 @@ public final class Control {
     public void start(Replicas replicas, GroupCalls groupCalls, Supplier<List<ShardLoad>> loads) {
         this.replicas = replicas;
         link.start(groupCalls);
-        reportProblems(() -> StallSurvey.problems(replicas));
+        replicas.consult(new CatalogGuide(loop, copy, news, heartbeats, clock));
+        news.start();
+        reportProblems(() -> StallSurvey.problems(replicas, copy.catalog(), heartbeats::isKnownToBeLed));
         var local = new LocalReplicas(self, seeds, copy, replicas, loads);
         heartbeats.start(local, readiness::isSteady);
         groupCalls.giveUpWhile(peers::isCutOff);
@@ -152,17 +159,27 @@ public final class Control {
     private CompletableFuture<ByteWriter> answer(String from, ByteReader in) {
         Ask ask = in.constant(Ask.values());
         long knownVersion = in.varint();
+        if (ask == Ask.CLOCK || ask == Ask.FETCH) {
+            news.heardOf(from, knownVersion);
+        }
         return switch (ask) {
-            case CLOCK -> CompletableFuture.completedFuture(clock.reading());
+            case CLOCK ->
+                CompletableFuture.completedFuture(
+                        clock.reading(new ByteWriter().varint(copy.catalog().version())));
             case FETCH -> CompletableFuture.completedFuture(Update.write(copy.catalog(), knownVersion));
             case CATCH_UP ->
                 link.catchUpWith(from, knownVersion).thenApply(_ -> Update.write(copy.catalog(), knownVersion));
+            case DROP_KEY ->
+                link.dropKey(from, knownVersion, KeyHash.read(in))
+                        .thenApply(_ -> Update.write(copy.catalog(), knownVersion));
             case PROBLEMS ->
                 CompletableFuture.completedFuture(
                         Update.write(copy.catalog(), knownVersion).list(problems.reported(), Problem::writeTo));
-            case STALLS, ACCEPT_LOSS, VOUCH ->
-                CompletableFuture.completedFuture(StallSurvey.answer(
-                        ask, in, Objects.requireNonNull(replicas), Update.write(copy.catalog(), knownVersion)));
+            case STALLS, ACCEPT_LOSS, VOUCH -> {
+                ByteWriter out = Update.write(copy.catalog(), knownVersion);
+                StallSurvey.answer(ask, in, Objects.requireNonNull(replicas), copy.catalog(), loop.millis(), out);
+                yield CompletableFuture.completedFuture(out);
+            }
             default -> new LeaderRequests(loop, requireLeading()).answer(ask, knownVersion, in);
         };
     }

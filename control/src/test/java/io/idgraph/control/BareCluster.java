@@ -20,6 +20,7 @@ import io.idgraph.rpc.Calls;
 import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.GroupCalls;
 import io.idgraph.rpc.ServiceException;
+import io.idgraph.simulated.Drive;
 import io.idgraph.simulated.Machine;
 import io.idgraph.simulated.World;
 import java.util.ArrayList;
@@ -88,11 +89,25 @@ final class BareCluster {
                 platform,
                 ReplicationSettings.tiny(),
                 group -> group == ShardEntry.CONTROL_GROUP ? control.newMachine() : new EmptyMachine());
-        host.start();
         control.start(host, new GroupCalls(platform.loop(), calls, host, control.directory()::nodesOf), () -> loads);
+        host.start();
         controls.put(node, control);
         hosts.put(node, host);
         loops.put(node, platform.loop());
+    }
+
+    /** Stops the nodes, and gives what puts copies of their disks back. */
+    Runnable backUp(List<String> nodes, boolean asSnapshots) {
+        nodes.forEach(node -> world.machine(node).kill());
+        List<Drive.Image> images =
+                nodes.stream().map(node -> world.machine(node).drive().copy()).toList();
+        return () -> {
+            for (int i = 0; i < nodes.size(); i++) {
+                Machine machine = world.machine(nodes.get(i));
+                machine.losePower();
+                machine.drive().restore(images.get(i), asSnapshots);
+            }
+        };
     }
 
     Control control(String node) {

@@ -39,8 +39,8 @@ public interface Administration {
     /** Oldest first. */
     CompletableFuture<List<KeyEntry>> keys(String tenant);
 
-    /** Completes once every node that can be reached has dropped the key. Fails with {@code NOT_FOUND}. */
-    CompletableFuture<Void> revokeKey(String tenant, String keyId);
+    /** Gives the nodes that have not confirmed dropping the key. Fails with {@code NOT_FOUND}. */
+    CompletableFuture<List<String>> revokeKey(String tenant, String keyId);
 
     /** In order of name. */
     CompletableFuture<List<TenantEntry>> tenants();

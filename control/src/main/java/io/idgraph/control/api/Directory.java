@@ -15,6 +15,9 @@ public interface Directory {
     /** When the control group last lost changes, and so perhaps tenants: in seconds since 2025, or 0. */
     int lossSeconds();
 
+    /** Rises soon after the group is reopened, and now and then besides. */
+    long generationOf(int group);
+
     /** Whether the control group confirms that it has no such shard. One that has a leader is soon listed again. */
     CompletableFuture<Boolean> isShardLost(int shard, long deadline);
 

@@ -147,6 +147,17 @@ public final class Catalog {
         return Collections.unmodifiableCollection(nodes.values());
     }
 
+    public boolean isRetired(String id) {
+        NodeEntry node = nodes.get(id);
+        return node != null && node.isRetired();
+    }
+
+    /** 0 for a group that is unknown. */
+    public long generationOf(int group) {
+        ShardEntry entry = groups.get(group);
+        return entry == null ? 0 : entry.generation();
+    }
+
     public int activeNodeCount() {
         return (int) nodes.values().stream().filter(NodeEntry::isActive).count();
     }
@@ -162,6 +173,12 @@ public final class Catalog {
     /** The control group and all shards, in order of ID. */
     public Collection<ShardEntry> groups() {
         return Collections.unmodifiableCollection(groups.values());
+    }
+
+    /** Whether it is a shard that has never had a leader. */
+    public boolean isUnborn(int group) {
+        ShardEntry entry = groups.get(group);
+        return group != ShardEntry.CONTROL_GROUP && entry != null && !entry.open();
     }
 
     /** The shards that may be given tenants. */
@@ -233,8 +250,8 @@ public final class Catalog {
             case Change.TenantAsked asked -> ask(asked);
             case Change.HomeSeen(int id, int home, int moves) -> {
                 TenantRecord old = tenant(id);
-                if (old != null && moves > old.homeMoves()) {
-                    put(old.withHome(home, moves));
+                if (old != null) {
+                    put(old.withHome(home, Math.max(moves, old.homeMoves())));
                 }
             }
             case Change.PlacementWanted(int id, int home, var shards) -> {
@@ -356,7 +373,7 @@ public final class Catalog {
     private void recall(Change.TenantRecalled recalled) {
         if (hasPlaceFor(recalled)) {
             tenants.remove(recalled.inPlaceOf());
-            put(recalled.tenant());
+            put(recalled.tenant().wishingOnlyFor(groups.keySet()));
         }
     }
 

@@ -51,7 +51,12 @@ public sealed interface Change {
     record KeyRevoked(KeyHash hash) implements Change {}
 
     /** A tenant that the control group had lost, as a node's copy still had it. Its name must belong to {@code inPlaceOf}, or be free if that is 0. */
-    record TenantRecalled(TenantRecord tenant, int inPlaceOf) implements Change {}
+    record TenantRecalled(TenantRecord tenant, int inPlaceOf) implements Change {
+        /** Whether the catalog has the tenant, and has lost only a move of its home. */
+        public boolean isMove() {
+            return inPlaceOf == tenant.entry().id();
+        }
+    }
 
     /** Moves the version forward, and the counters of IDs elsewhere. A number that is 0 changes nothing. */
     record Leapt(long version, int nextTenantId, int nextShardId, int lossSeconds) implements Change {}

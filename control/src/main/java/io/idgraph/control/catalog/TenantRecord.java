@@ -1,15 +1,17 @@
 package io.idgraph.control.catalog;
 
+import io.idgraph.control.api.ShardLoad;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import java.util.List;
+import java.util.Set;
 
 /**
  * A tenant's entry, with what only placement needs.
  *
  * @param partitions the most shards that its policy has ever asked for
- * @param homeMoves how often the home had moved when it came to the entry's {@code home}
+ * @param homeMoves the most moves that a home of the tenant has been seen to have made
  */
 public record TenantRecord(TenantEntry entry, int partitions, int homeMoves) {
     static TenantRecord read(ByteReader in) {
@@ -23,6 +25,19 @@ public record TenantRecord(TenantEntry entry, int partitions, int homeMoves) {
         out.varint(entry.home()).varint(entry.wantedHome());
         Lists.writeShards(entry.wantedShards(), out);
         out.varint(partitions).varint(homeMoves);
+    }
+
+    /** Placed where its home says that it is. */
+    public TenantRecord foundAt(int home, ShardLoad.TenantLoad load) {
+        return new TenantRecord(placed(home, home, load.slices()), partitions, load.homeMoves());
+    }
+
+    /** Without wishes for shards that the catalog has lost. */
+    TenantRecord wishingOnlyFor(Set<Integer> shards) {
+        int home = shards.contains(entry.wantedHome()) ? entry.wantedHome() : entry.home();
+        List<Integer> slices =
+                entry.wantedShards().stream().filter(shards::contains).toList();
+        return withWish(home, slices.isEmpty() ? List.of(home) : slices);
     }
 
     TenantRecord withHome(int home, int moves) {

@@ -15,8 +15,8 @@ import io.idgraph.control.placement.Plan;
 import io.idgraph.control.placement.Planner;
 import io.idgraph.platform.Loop;
 import io.idgraph.platform.Problem;
+import io.idgraph.replication.Counters;
 import io.idgraph.replication.Group;
-import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.Futures;
 import io.idgraph.rpc.ServiceException;
 import java.util.ArrayList;
@@ -24,7 +24,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -38,8 +37,8 @@ public final class Coordinator {
     private static final Logger LOG = LoggerFactory.getLogger(Coordinator.class);
     private static final long HURRY_MILLIS = 20;
 
-    /** With more waiting than this, their answers would come too late to be of use. */
-    private static final int REQUESTS_MAX = 1_024;
+    /** How long requests wait, after a loss, for the nodes to tell what it took. */
+    private static final long RECALL_MILLIS = 2_500;
 
     private final Loop loop;
     private final ControlSettings settings;
@@ -58,7 +57,10 @@ public final class Coordinator {
     private boolean stopped;
     private long nextBalance;
     private List<Problem> problems = List.of();
-    private int requests;
+    private final WaitingRequests requests = new WaitingRequests();
+    private CompletableFuture<Void> recalled = CompletableFuture.completedFuture(null);
+    private @Nullable CompletableFuture<Void> overtaking;
+    private boolean accountedFor;
     private Roster roster = Roster.NONE;
     private long nextRoster = Long.MIN_VALUE;
 
@@ -98,7 +100,38 @@ public final class Coordinator {
 
     /** Completes once the catalog has everything that earlier leaders committed. Free after the first time. */
     CompletableFuture<Void> whenCaughtUp() {
-        return caughtUp ? CompletableFuture.completedFuture(null) : barrier().thenRun(() -> caughtUp = true);
+        return caughtUp ? CompletableFuture.completedFuture(null) : barrier().thenRun(this::noteCaughtUp);
+    }
+
+    /** Completes once the nodes have had a fair chance to bring back what a loss has just taken from the catalog. */
+    CompletableFuture<Void> whenRecalled() {
+        return whenCaughtUp().thenCompose(_ -> recalled);
+    }
+
+    /**
+     * A copy that is ahead of a catalog which lacks nothing committed has lost changes. The catalog leaps past it, or the
+     * node would never take another update.
+     */
+    CompletableFuture<Void> overtake(long copyVersion, long copyGeneration) {
+        if (copyVersion <= catalog.version()) {
+            return CompletableFuture.completedFuture(null);
+        }
+        if (copyGeneration > group.generation()) {
+            throw ServiceException.tryOtherNode();
+        }
+        return barrier().thenCompose(_ -> {
+            if (copyVersion > catalog.version() && (overtaking == null || overtaking.isDone())) {
+                LOG.warn("A node knows of changes that the control group has lost, and will bring back what it can");
+                int seconds = Counters.secondsOfLoss(loop.wallMillis(), loop.random());
+                overtaking = commit(List.of(Leaps.pastLoss(copyVersion, seconds, loop.random())));
+            }
+            return overtaking == null || overtaking.isDone() ? CompletableFuture.completedFuture(null) : overtaking;
+        });
+    }
+
+    /** Whether every node has been heard or given up on, and the catalog has all that they told. */
+    boolean isEveryNodeAccountedFor() {
+        return accountedFor;
     }
 
     CompletableFuture<Void> commit(List<Change> changes) {
@@ -112,9 +145,13 @@ public final class Coordinator {
     }
 
     /** Takes a heartbeat, and gives the handovers that its sender is to make. */
-    List<LeaderTransfer> hear(Report report) {
-        reports.take(report, loop.millis());
+    List<LeaderTransfer> hear(Report report, long copyVersion) {
+        boolean isInStep =
+                copyVersion == 0 || (copyVersion <= catalog.version() && catalog.changesAfter(copyVersion) != null);
+        reports.take(report, isInStep, loop.millis());
+        accountedFor &= isInStep;
         if (reports.isNews(report)) {
+            accountedFor = false;
             hurry();
         }
         List<LeaderTransfer> orders = new ArrayList<>();
@@ -128,12 +165,8 @@ public final class Coordinator {
     }
 
     /** Heartbeats do not pass through here, so that a flood of requests makes no node look dead. */
-    <T> CompletableFuture<T> unlessBusy(Supplier<CompletableFuture<T>> request) {
-        if (requests >= REQUESTS_MAX) {
-            throw new ServiceException(Failure.OVERLOADED, "the control group is busy; nothing was changed");
-        }
-        requests++;
-        return Futures.attempt(request).whenComplete((_, _) -> requests--);
+    WaitingRequests requests() {
+        return requests;
     }
 
     /** Made afresh less often in a large cluster, where it costs more and more nodes ask. */
@@ -166,6 +199,13 @@ public final class Coordinator {
         }
     }
 
+    private void noteCaughtUp() {
+        if (!caughtUp && catalog.isJustResumed()) {
+            recalled = Futures.sleep(loop, RECALL_MILLIS);
+        }
+        caughtUp = true;
+    }
+
     private void scheduleRound(long delayMillis) {
         timer.cancel();
         timer = loop.schedule(delayMillis, this::round);
@@ -181,6 +221,10 @@ public final class Coordinator {
             await(whenCaughtUp());
         } else {
             List<Change> news = reports.unrecorded(loop.millis());
+            accountedFor = news.isEmpty() && reports.hasHeardAll(loop.millis());
+            if (accountedFor) {
+                recalled.complete(null);
+            }
             record(news.isEmpty() ? plan() : news);
         }
     }

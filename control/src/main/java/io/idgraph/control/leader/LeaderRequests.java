@@ -20,7 +20,6 @@ import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 
 /** Answers the calls that only the control leader can. */
 public final class LeaderRequests {
@@ -38,20 +37,39 @@ public final class LeaderRequests {
     }
 
     public CompletableFuture<ByteWriter> answer(Ask ask, long knownVersion, ByteReader in) {
-        Supplier<ByteWriter> update = () -> Update.write(catalog, knownVersion);
         if (ask == Ask.HEARTBEAT) {
-            List<LeaderTransfer> handovers = coordinator.hear(Report.read(in));
-            int knownRoster = in.i32();
-            return coordinator
-                    .whenCaughtUp()
-                    .thenApply(_ -> coordinator
-                            .roster()
-                            .writeUnlessKnown(knownRoster, update.get().list(handovers, LeaderTransfer::writeTo)));
+            return answerHeartbeat(Report.read(in), in.i32(), knownVersion);
         }
-        return coordinator.unlessBusy(() -> coordinator
-                .barrier()
-                .thenCompose(_ -> perform(ask, in))
-                .thenApply(_ -> ask == Ask.VIEW ? ClusterViews.write(coordinator.view(), update.get()) : update.get()));
+        String account =
+                ask == Ask.CREATE_KEY || ask == Ask.REVOKE_KEY ? ask + " " + in.string() : WaitingRequests.SHARED;
+        return coordinator
+                .requests()
+                .unlessBusy(
+                        account,
+                        () -> (ask == Ask.VIEW ? coordinator.whenCaughtUp() : coordinator.whenRecalled())
+                                .thenCompose(_ -> coordinator.barrier())
+                                .thenCompose(_ -> {
+                                    // Such a copy would take no update. The node's next heartbeat mends that.
+                                    if (knownVersion > catalog.version()) {
+                                        throw ServiceException.tryOtherNode();
+                                    }
+                                    return perform(ask, in);
+                                })
+                                .thenApply(_ -> Update.write(catalog, knownVersion))
+                                .thenApply(out -> ask == Ask.VIEW ? ClusterViews.write(coordinator.view(), out) : out));
+    }
+
+    private CompletableFuture<ByteWriter> answerHeartbeat(Report report, int knownRoster, long knownVersion) {
+        return coordinator
+                .whenCaughtUp()
+                .thenCompose(_ -> coordinator.overtake(knownVersion, report.controlGeneration()))
+                .thenApply(_ -> {
+                    List<LeaderTransfer> handovers = coordinator.hear(report, knownVersion);
+                    ByteWriter out = Update.write(catalog, knownVersion)
+                            .list(handovers, LeaderTransfer::writeTo)
+                            .bool(coordinator.isEveryNodeAccountedFor());
+                    return coordinator.roster().writeUnlessKnown(knownRoster, out);
+                });
     }
 
     private CompletableFuture<Void> perform(Ask ask, ByteReader in) {

@@ -8,6 +8,7 @@ import io.idgraph.control.catalog.TenantRecord;
 import io.idgraph.control.message.NodeLoad;
 import io.idgraph.control.placement.Observations.Usage;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,6 +16,8 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
 
 /** Turns the shards' load reports into each tenant's size, rate and whereabouts. */
 final class Loads {
@@ -23,12 +26,24 @@ final class Loads {
 
     private static final long LOOKUPS_LAST_MILLIS = 15_000;
 
+    /** No tenant takes this many events a second, so a position that rises faster has leapt. */
+    private static final double EVENTS_PER_SECOND_MAX = 1 << 20;
+
+    private static final Comparator<TenantLoad> LATER_HOME_LAST =
+            Comparator.comparingLong(TenantLoad::events).thenComparingInt(TenantLoad::homeMoves);
+
+    private final Catalog catalog;
+    private final Map<Integer, Set<Integer>> homesByShard = new HashMap<>();
     private final Map<Integer, ShardLoad> shards = new TreeMap<>();
     private final Map<Integer, HomeSample> homes = new HashMap<>();
     private final Map<String, LookupSample> lookups = new HashMap<>();
 
     /** The tenants whose homes may be elsewhere than the catalog says. */
     private final Set<Integer> moved = new TreeSet<>();
+
+    Loads(Catalog catalog) {
+        this.catalog = catalog;
+    }
 
     void take(String node, NodeLoad load, long now) {
         load.shards().forEach(shard -> take(node, shard, now));
@@ -37,30 +52,51 @@ final class Loads {
 
     private void take(String node, ShardLoad load, long now) {
         shards.put(load.shard(), load);
-        for (TenantLoad tenant : load.tenants()) {
+        List<TenantLoad> claims =
+                load.tenants().stream().filter(part -> part.homeMoves() >= 0).toList();
+        homesByShard.put(load.shard(), claims.stream().map(TenantLoad::tenant).collect(Collectors.toSet()));
+        for (TenantLoad tenant : claims) {
             HomeSample last = homes.get(tenant.tenant());
-            if (tenant.homeMoves() >= (last == null ? 0 : last.load().homeMoves())) {
+            if (last == null
+                    || last.shard() == load.shard()
+                    || !isHomeOf(last.shard(), tenant.tenant())
+                    || LATER_HOME_LAST.compare(tenant, last.load()) >= 0) {
                 double rate = last == null ? 0 : last.rateWith(node, tenant, now);
                 homes.put(tenant.tenant(), new HomeSample(node, load.shard(), tenant, now, rate));
-                if (tenant.homeMoves() > 0) {
+                if (isNews(tenant.tenant())) {
                     moved.add(tenant.tenant());
                 }
             }
         }
     }
 
-    List<Change> movedHomes(Catalog catalog) {
+    /** By the shard's last report. */
+    boolean isHomeOf(int shard, int tenant) {
+        return homesByShard.getOrDefault(shard, Set.of()).contains(tenant);
+    }
+
+    /** After a loss two shards may each have a home, so the listed one is heard first, unless it is silent and has made fewer moves. */
+    List<Change> movedHomes(IntPredicate isSilent) {
+        moved.removeIf(id -> !isNews(id));
         List<Change> changes = new ArrayList<>();
-        moved.removeIf(id -> {
-            TenantRecord known = catalog.tenant(id);
+        for (int id : moved) {
+            TenantRecord known = Objects.requireNonNull(catalog.tenant(id));
             HomeSample home = Objects.requireNonNull(homes.get(id));
-            boolean isNews = known != null && known.homeMoves() < home.load().homeMoves();
-            if (isNews) {
+            int listed = known.entry().home();
+            if (shards.containsKey(listed) || (home.load().homeMoves() > known.homeMoves() && isSilent.test(listed))) {
                 changes.add(new Change.HomeSeen(id, home.shard(), home.load().homeMoves()));
             }
-            return !isNews;
-        });
+        }
         return changes;
+    }
+
+    private boolean isNews(int tenant) {
+        TenantRecord known = catalog.tenant(tenant);
+        HomeSample home = Objects.requireNonNull(homes.get(tenant));
+        return known != null
+                && isHomeOf(home.shard(), tenant)
+                && (known.entry().home() != home.shard()
+                        || known.homeMoves() < home.load().homeMoves());
     }
 
     Map<Integer, Long> shardBytes() {
@@ -99,7 +135,7 @@ final class Loads {
                 return rate;
             }
             double sample = (next.events() - load.events()) * 1000.0 / (now - millis);
-            return rate + SMOOTHING * (sample - rate);
+            return sample > EVENTS_PER_SECOND_MAX ? rate : rate + SMOOTHING * (sample - rate);
         }
     }
 }

@@ -2,10 +2,13 @@ package io.idgraph.control.leader;
 
 import io.idgraph.control.api.ClusterView;
 import io.idgraph.control.api.ControlSettings;
+import io.idgraph.control.api.TenantEntry;
 import io.idgraph.control.catalog.Catalog;
 import io.idgraph.control.catalog.Change;
+import io.idgraph.control.catalog.LostChanges;
 import io.idgraph.control.catalog.NodeEntry;
 import io.idgraph.control.catalog.ShardEntry;
+import io.idgraph.control.catalog.TenantRecord;
 import io.idgraph.control.message.Report;
 import io.idgraph.control.placement.Efforts;
 import io.idgraph.control.placement.Health;
@@ -20,6 +23,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /** The newest heartbeat of each node, and so the failure detector. It is never logged: a new leader starts afresh. */
 final class Reports {
@@ -28,7 +32,7 @@ final class Reports {
 
     private final ControlSettings settings;
     private final Catalog catalog;
-    private final Loads loads = new Loads();
+    private final Loads loads;
     private final Efforts efforts = new Efforts();
 
     /** Oldest first, so that of two nodes that claim a shard the later has the last word. */
@@ -40,12 +44,14 @@ final class Reports {
     Reports(ControlSettings settings, Catalog catalog, long now) {
         this.settings = settings;
         this.catalog = catalog;
+        loads = new Loads(catalog);
         listeningSince = now;
         lastAwake = now;
     }
 
-    void take(Report report, long now) {
-        heard.putLast(report.info().id(), new Heard(report.withLoad(null), now));
+    /** @param isInStep whether the node's copy of the catalog is from this history, so that it has nothing untold */
+    void take(Report report, boolean isInStep, long now) {
+        heard.putLast(report.info().id(), new Heard(report.withLoad(null), isInStep, now));
         if (report.load() != null) {
             loads.take(report.info().id(), report.load(), now);
             efforts.take(report.info().id(), report.load().busyPercent() / 100.0, now);
@@ -66,7 +72,15 @@ final class Reports {
 
     boolean isNews(Report report) {
         return joining(report).isPresent()
-                || report.leads().stream().anyMatch(lead -> moved(lead).isPresent());
+                || recalled(report).findAny().isPresent()
+                || leadsOf(report).anyMatch(lead -> moved(lead).isPresent());
+    }
+
+    /** Whether every node has said all that it knows, or has been silent for too long. */
+    boolean hasHeardAll(long now) {
+        return catalog.nodes().stream()
+                        .noneMatch(node -> !node.isRetired() && healthOf(node.id(), now) == Health.UNHEARD)
+                && heard.values().stream().noneMatch(last -> isRecent(last, now) && !last.isInStep());
     }
 
     /** The facts that the reports show and the catalog lacks. */
@@ -75,11 +89,21 @@ final class Reports {
         Map<Integer, Report.Lead> leads = new TreeMap<>();
         for (Report report : recent(now)) {
             joining(report).ifPresent(changes::add);
-            report.leads().forEach(lead -> leads.put(lead.group(), lead));
+            leadsOf(report)
+                    .forEach(lead -> leads.merge(
+                            lead.group(), lead, (one, next) -> one.generation() > next.generation() ? one : next));
         }
         leads.values().forEach(lead -> moved(lead).ifPresent(changes::add));
-        changes.addAll(loads.movedHomes(catalog));
-        return changes;
+        changes.addAll(loads.movedHomes(shard -> !leads.containsKey(shard) && hasHeardAll(now)));
+        if (!changes.isEmpty()) {
+            return changes;
+        }
+        // One node's at a time, so that each is checked against a catalog that has the others'.
+        return recent(now).stream()
+                .map(report -> recalled(report).toList())
+                .filter(missing -> !missing.isEmpty())
+                .findFirst()
+                .orElse(List.of());
     }
 
     Observations observe(long now) {
@@ -105,7 +129,7 @@ final class Reports {
         }
         Map<Integer, Leadership> leaders = new HashMap<>();
         for (Report report : recent(now)) {
-            report.leads()
+            leadsOf(report)
                     .forEach(lead -> leaders.put(
                             lead.group(), new Leadership(report.info().id(), lead.settled())));
         }
@@ -163,14 +187,49 @@ final class Reports {
         return same ? Optional.empty() : Optional.of(new Change.NodeJoined(report.info(), incarnation));
     }
 
-    /** A move passes through two or four voters, which is not worth recording. */
-    private Optional<Change> moved(Report.Lead lead) {
-        ShardEntry known = catalog.group(lead.group());
-        boolean differs = known != null && !(known.open() && known.replicas().equals(lead.voters()));
-        return differs && lead.voters().size() == ShardEntry.REPLICAS
-                ? Optional.of(new Change.ReplicasSeen(lead.group(), lead.voters()))
-                : Optional.empty();
+    private Stream<Change> recalled(Report report) {
+        return report.recalled().stream()
+                .filter(change -> LostChanges.isMissingFrom(catalog, change))
+                .flatMap(change -> switch (change) {
+                    // Or it would be sent back to where the restored catalog wanted it.
+                    case Change.ReplicasSeen seen ->
+                        Stream.of(seen, new Change.ReplicasWanted(seen.shard(), seen.nodes()));
+                    case Change.TenantRecalled recalled -> recalled(recalled);
+                    default -> Stream.of(change);
+                });
     }
 
-    private record Heard(Report report, long millis) {}
+    /** A home that is in office stays, and the loads decide. Its count of moves tells the node to stop asking. */
+    private Stream<Change> recalled(Change.TenantRecalled recalled) {
+        TenantEntry tenant = recalled.tenant().entry();
+        TenantRecord known = catalog.tenant(tenant.id());
+        if (known != null && loads.isHomeOf(known.entry().home(), tenant.id())) {
+            return Stream.of(new Change.HomeSeen(
+                    tenant.id(), known.entry().home(), recalled.tenant().homeMoves()));
+        }
+        return catalog.group(tenant.home()) == null ? Stream.of() : Stream.of(recalled);
+    }
+
+    /** Without those of groups that have since been reopened elsewhere. */
+    private Stream<Report.Lead> leadsOf(Report report) {
+        return report.leads().stream().filter(lead -> lead.generation() >= catalog.generationOf(lead.group()));
+    }
+
+    /** A move passes through two or four voters, which is not worth recording. An unknown shard was lost from the catalog. */
+    private Optional<Change> moved(Report.Lead lead) {
+        List<String> voters = lead.voters();
+        ShardEntry known = catalog.group(lead.group());
+        if (voters.size() != ShardEntry.REPLICAS || (known == null && lead.group() == ShardEntry.CONTROL_GROUP)) {
+            return Optional.empty();
+        }
+        if (known == null) {
+            return Optional.of(new Change.ShardCreated(new ShardEntry(
+                    lead.group(), List.of(), true, voters, voters, lead.generation(), catalog.version())));
+        }
+        return known.open() && known.replicas().equals(voters) && known.generation() == lead.generation()
+                ? Optional.empty()
+                : Optional.of(new Change.ReplicasSeen(lead.group(), voters, lead.generation(), catalog.version()));
+    }
+
+    private record Heard(Report report, boolean isInStep, long millis) {}
 }

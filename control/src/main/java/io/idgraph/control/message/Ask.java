@@ -7,19 +7,21 @@ import io.idgraph.wire.ByteWriter;
  * every reply starts with the update that this copy lacks. The ordinal travels between nodes.
  */
 public enum Ask {
-    /** To any node: its time. This reply alone has no update. */
+    /** To any node: its time and its copy's version. This reply has no update. */
     CLOCK,
     /** To any node: only the update, from that node's copy. */
     FETCH,
     /** To any node: it answers once its copy is as new as the caller's, and saved. */
     CATCH_UP,
+    /** The same, and once it refuses the key named. */
+    DROP_KEY,
     /** To any node: its problems, for when there is no control leader to gather them. */
     PROBLEMS,
-    /** To any node: the stalled groups whose best log it has. */
+    /** To any node: the stalled groups whose best log it has, and the groups that it leads. */
     STALLS,
-    /** The same, after it has reopened those that it can. */
+    /** The same, after it has reopened what it can of the groups named. */
     ACCEPT_LOSS,
-    /** The same, after it has taken the word for its disk, if it is among the nodes named. */
+    /** The same, after it has taken the word for its disk. */
     VOUCH,
 
     /** To the control leader, like all below: an update that has everything committed before the call. */

@@ -1,6 +1,7 @@
 package io.idgraph.control.message;
 
 import io.idgraph.control.api.NodeInfo;
+import io.idgraph.control.catalog.Change;
 import io.idgraph.control.catalog.Lists;
 import io.idgraph.platform.Problem;
 import io.idgraph.wire.ByteReader;
@@ -14,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param incarnation absent while the node cannot trust its disk
  * @param healthy whether it can write, has every replica that it should, and is neither starting nor stopping
+ * @param controlGeneration the control group's, as the node's copy of the catalog has it
+ * @param recalled changes that the node knows of and the catalog has lost
  * @param load sent only now and then
  */
 public record Report(
@@ -22,18 +25,22 @@ public record Report(
         boolean healthy,
         List<Lead> leads,
         List<Problem> problems,
+        long controlGeneration,
+        List<Change> recalled,
         @Nullable NodeLoad load) {
 
     /** A group that the node leads. */
-    public record Lead(int group, List<String> voters, boolean settled) {}
+    public record Lead(int group, long generation, List<String> voters, boolean settled) {}
 
     public static Report read(ByteReader in) {
         return new Report(
                 NodeInfo.read(in),
                 in.bool() ? OptionalLong.of(in.i64()) : OptionalLong.empty(),
                 in.bool(),
-                in.list(lead -> new Lead(lead.smallVarint(), Lists.readNodes(lead), lead.bool())),
+                in.list(lead -> new Lead(lead.smallVarint(), lead.varint(), Lists.readNodes(lead), lead.bool())),
                 in.list(Problem::read),
+                in.varint(),
+                in.list(Change::read),
                 in.optional(NodeLoad::read));
     }
 
@@ -44,11 +51,15 @@ public record Report(
         out.bool(healthy);
         out.list(
                 leads,
-                (lead, item) -> item.varint(lead.group()).strings(lead.voters()).bool(lead.settled()));
-        out.list(problems, Problem::writeTo).optional(load, NodeLoad::writeTo);
+                (lead, item) -> item.varint(lead.group())
+                        .varint(lead.generation())
+                        .strings(lead.voters())
+                        .bool(lead.settled()));
+        out.list(problems, Problem::writeTo).varint(controlGeneration).list(recalled, Change::writeTo);
+        out.optional(load, NodeLoad::writeTo);
     }
 
     public Report withLoad(@Nullable NodeLoad measured) {
-        return new Report(info, incarnation, healthy, leads, problems, measured);
+        return new Report(info, incarnation, healthy, leads, problems, controlGeneration, recalled, measured);
     }
 }

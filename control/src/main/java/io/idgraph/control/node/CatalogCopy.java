@@ -1,8 +1,11 @@
 package io.idgraph.control.node;
 
+import io.idgraph.control.api.KeyEntry;
+import io.idgraph.control.api.KeyHash;
 import io.idgraph.control.api.NodeInfo;
 import io.idgraph.control.catalog.Catalog;
 import io.idgraph.control.catalog.Change;
+import io.idgraph.control.catalog.LostChanges;
 import io.idgraph.control.catalog.ShardEntry;
 import io.idgraph.control.catalog.Update;
 import io.idgraph.platform.Network;
@@ -10,12 +13,21 @@ import io.idgraph.platform.Platform;
 import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.Futures;
 import io.idgraph.rpc.ServiceException;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** This node's copy of the catalog. It only moves forward, is kept on disk, and tells the network where nodes are. */
+/**
+ * This node's copy of the catalog. It only moves forward, is kept on disk, and tells the network where nodes are. If it
+ * is replaced by one that lacks some of its changes, it keeps those until the control group has them again.
+ */
 public final class CatalogCopy {
     private static final Logger LOG = LoggerFactory.getLogger(CatalogCopy.class);
     private static final long SAVE_REST_MILLIS = 200;
@@ -27,14 +39,21 @@ public final class CatalogCopy {
     private volatile Catalog catalog;
     private List<ShardEntry> ownGroups = List.of();
     private long ownGroupsVersion;
-    private long savedVersion;
+    private List<Change> lost = List.of();
+    private final Map<Integer, Change.ReplicasSeen> lostWhereabouts = new HashMap<>();
+    private volatile Set<KeyHash> lostRevocations = Set.of();
+    private volatile boolean retired;
+    private long edits;
+    private long savedEdits;
     private boolean saveFailed;
 
     public CatalogCopy(Platform platform) {
         network = platform.network();
         file = new CatalogFile(platform.disk());
-        catalog = file.load();
-        savedVersion = catalog.version();
+        CatalogFile.Content saved = file.load();
+        catalog = saved.catalog();
+        keep(saved.lost().stream());
+        retired = catalog.isRetired(network.localNode());
         saves = new PacedJob(platform.loop(), this::saveRestMillis, this::writeFile);
         learnAllAddresses();
     }
@@ -42,6 +61,36 @@ public final class CatalogCopy {
     /** May be called from any thread. */
     public Catalog catalog() {
         return catalog;
+    }
+
+    /** May be called from any thread. */
+    @Nullable
+    KeyEntry key(KeyHash hash) {
+        KeyEntry key = catalog.keys().find(hash);
+        return lostRevocations.contains(hash) ? null : key;
+    }
+
+    /** Whether this node has left the cluster, so that news may pass it by. May be called from any thread. */
+    boolean isRetired() {
+        return retired;
+    }
+
+    /** What this node knows and the catalog lacks. */
+    List<Change> lost() {
+        return lost;
+    }
+
+    /** Where the shard was seen later than the catalog says, if it was. */
+    Change.@Nullable ReplicasSeen lostWhereabouts(int shard) {
+        return lostWhereabouts.get(shard);
+    }
+
+    /** Makes a committed revocation hold here, whichever history the copy follows. */
+    void revoke(KeyHash hash) {
+        if (key(hash) != null) {
+            keep(Stream.concat(lost.stream(), Stream.of(new Change.KeyRevoked(hash))));
+            edits++;
+        }
     }
 
     /** The groups that have a replica on this node. */
@@ -55,8 +104,14 @@ public final class CatalogCopy {
         return ownGroups;
     }
 
+    /** The nodes of those groups, some more than once. */
+    Stream<String> mates() {
+        return ownGroups().stream().flatMap(group -> group.replicas().stream());
+    }
+
     /** Updates may come late, twice, or from a node that is behind. */
     void take(Update update) {
+        long before = catalog.version();
         switch (update) {
             case Update.Delta(long after, List<Change> changes) -> {
                 long version = after;
@@ -69,17 +124,25 @@ public final class CatalogCopy {
             }
             case Update.Whole(Catalog whole) -> {
                 if (whole.version() > catalog.version()) {
+                    List<Change> missing = LostChanges.between(catalog, whole);
+                    // No thread may see the new catalog without the revocations that it lacks.
+                    keep(Stream.concat(lost.stream(), missing.stream()));
                     catalog = whole;
                     learnAllAddresses();
                 }
             }
+        }
+        if (catalog.version() != before) {
+            keep(lost.stream().filter(change -> LostChanges.isMissingFrom(catalog, change)));
+            retired = catalog.isRetired(network.localNode());
+            edits++;
         }
         Futures.detach(save());
     }
 
     /** Tells whether the copy as it is now reached the disk. */
     CompletableFuture<Boolean> save() {
-        return savedVersion == catalog.version() ? CompletableFuture.completedFuture(true) : saves.next();
+        return savedEdits == edits ? CompletableFuture.completedFuture(true) : saves.next();
     }
 
     /** The file is written whole, so a large one is written less often. */
@@ -87,6 +150,20 @@ public final class CatalogCopy {
         return Math.max(
                 SAVE_REST_MILLIS,
                 Math.min(SAVE_REST_MILLIS_MAX, catalog.tenants().size() / 20));
+    }
+
+    private void keep(Stream<Change> changes) {
+        lost = changes.distinct().toList();
+        Set<KeyHash> revocations = new HashSet<>();
+        lostWhereabouts.clear();
+        for (Change change : lost) {
+            if (change instanceof Change.KeyRevoked(var hash)) {
+                revocations.add(hash);
+            } else if (change instanceof Change.ReplicasSeen seen) {
+                lostWhereabouts.put(seen.shard(), seen);
+            }
+        }
+        lostRevocations = revocations;
     }
 
     private void apply(Change change) {
@@ -97,13 +174,13 @@ public final class CatalogCopy {
     }
 
     private CompletableFuture<?> writeFile() {
-        long version = catalog.version();
-        if (version == savedVersion) {
+        long written = edits;
+        if (written == savedEdits) {
             return CompletableFuture.completedFuture(null);
         }
-        return file.save(catalog).handle((_, thrown) -> {
+        return file.save(catalog, lost).handle((_, thrown) -> {
             if (thrown == null) {
-                savedVersion = version;
+                savedEdits = written;
             } else if (!saveFailed) {
                 LOG.warn("Could not save the directory, and will keep trying: {}", thrown.toString());
             }

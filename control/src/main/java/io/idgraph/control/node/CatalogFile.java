@@ -2,6 +2,7 @@ package io.idgraph.control.node;
 
 import io.idgraph.control.api.KeyHash;
 import io.idgraph.control.catalog.Catalog;
+import io.idgraph.control.catalog.Change;
 import io.idgraph.control.catalog.TenantRecord;
 import io.idgraph.platform.Disk;
 import io.idgraph.platform.DiskFile;
@@ -11,12 +12,13 @@ import io.idgraph.wire.Checksum;
 import io.idgraph.wire.MalformedException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A node's saved copy of the catalog: a CRC-32C, then the catalog, which starts with its format version. */
+/** A node's saved copy of the catalog: a CRC-32C, the catalog, which starts with its format version, and what that lacks. */
 public final class CatalogFile {
     private static final Logger LOG = LoggerFactory.getLogger(CatalogFile.class);
     private static final String NAME = "directory";
@@ -24,13 +26,20 @@ public final class CatalogFile {
 
     private final Disk disk;
 
+    /** @param lost the {@link LostChanges} that the control group has yet to take back */
+    record Content(Catalog catalog, List<Change> lost) {
+        static Content empty() {
+            return new Content(new Catalog(), List.of());
+        }
+    }
+
     CatalogFile(Disk disk) {
         this.disk = disk;
     }
 
     /** See {@code Control.upgradeMark}. */
     public static OptionalLong upgradeMark(Disk disk) {
-        Catalog catalog = new CatalogFile(disk).load();
+        Catalog catalog = new CatalogFile(disk).load().catalog();
         TenantRecord first = catalog.tenant(1);
         return catalog.storedFormat() > 1
                 ? OptionalLong.empty()
@@ -41,18 +50,19 @@ public final class CatalogFile {
     }
 
     /** A missing or damaged file gives an empty catalog, since any other node can supply a copy. */
-    Catalog load() {
+    Content load() {
         try {
-            return disk.list().contains(NAME) ? decode(readAll()) : new Catalog();
+            return disk.list().contains(NAME) ? decode(readAll()) : Content.empty();
         } catch (IOException | MalformedException e) {
             LOG.warn("The saved directory is unreadable and will be fetched again: {}", e.getMessage());
-            return new Catalog();
+            return Content.empty();
         }
     }
 
     /** One at a time. */
-    CompletableFuture<Void> save(Catalog catalog) {
-        byte[] body = catalog.writeTo(new ByteWriter()).toBytes();
+    CompletableFuture<Void> save(Catalog catalog, List<Change> lost) {
+        byte[] body =
+                catalog.writeTo(new ByteWriter()).list(lost, Change::writeTo).toBytes();
         ByteWriter content =
                 new ByteWriter().i32(Checksum.of(body, 0, body.length)).raw(body);
         try {
@@ -89,11 +99,12 @@ public final class CatalogFile {
         }
     }
 
-    private static Catalog decode(byte[] content) {
+    private static Content decode(byte[] content) {
         var in = new ByteReader(content);
         if (in.i32() != Checksum.of(content, in.position(), in.remaining())) {
             throw new MalformedException("its checksum is wrong");
         }
-        return Catalog.read(in);
+        Catalog catalog = Catalog.read(in);
+        return new Content(catalog, in.hasMore() ? in.list(Change::read) : List.of());
     }
 }

@@ -10,6 +10,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
@@ -45,9 +46,13 @@ public final class ClusterClock {
         return areNear(own, agreed) ? own : agreed;
     }
 
+    OptionalLong agreedMillis() {
+        return agreedOffset == UNKNOWN ? OptionalLong.empty() : OptionalLong.of(nowMillis());
+    }
+
     /** For a peer's {@link #take}. */
-    public ByteWriter reading() {
-        return new ByteWriter().i64(loop.wallMillis()).bool(hasMajority && isRight());
+    public ByteWriter reading(ByteWriter out) {
+        return out.i64(loop.wallMillis()).bool(hasMajority && isRight());
     }
 
     public List<Problem> problems() {

@@ -1,5 +1,6 @@
 package io.idgraph.control.node;
 
+import io.idgraph.control.api.KeyHash;
 import io.idgraph.control.catalog.NodeEntry;
 import io.idgraph.control.catalog.ShardEntry;
 import io.idgraph.control.catalog.Update;
@@ -13,6 +14,7 @@ import io.idgraph.rpc.Method;
 import io.idgraph.rpc.ServiceException;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -22,9 +24,11 @@ import org.jspecify.annotations.Nullable;
 
 /** This node's calls to the control leader and to its peers. Every reply brings the copy of the catalog forward. */
 public final class ControlLink {
+    /** How long news waits for a node that does not answer. */
+    static final long SPREAD_MILLIS = 3_000;
+
     private static final long ROUND_MILLIS = 1_000;
     private static final long REFRESH_REST_MILLIS_MIN = 10;
-    private static final int CATCH_UP_ATTEMPTS = 3;
 
     private final Loop loop;
     private final Calls calls;
@@ -52,6 +56,12 @@ public final class ControlLink {
     /** Answers a peer's {@link Ask#CATCH_UP}. A disk that cannot be written does not hold up the answer. */
     public CompletableFuture<?> catchUpWith(String peer, long version) {
         return copy.catalog().version() >= version ? copy.save() : fetch(peer).thenCompose(_ -> copy.save());
+    }
+
+    /** Answers a peer's {@link Ask#DROP_KEY}. */
+    public CompletableFuture<?> dropKey(String peer, long version, KeyHash hash) {
+        copy.revoke(hash);
+        return catchUpWith(peer, version);
     }
 
     /** Gives the part of the reply that follows the update. */
@@ -101,9 +111,14 @@ public final class ControlLink {
         }
     }
 
+    /** Without those that have left the cluster, whose addresses may be others' by now. */
+    List<String> seeds() {
+        return seeds.stream().filter(seed -> !copy.catalog().isRetired(seed)).toList();
+    }
+
     /** This one too, even if it has yet to join. */
     List<String> knownNodes() {
-        return Stream.of(seeds.stream(), memberIds(), Stream.of(calls.localNode()))
+        return Stream.of(seeds().stream(), members().stream(), Stream.of(calls.localNode()))
                 .flatMap(ids -> ids)
                 .distinct()
                 .toList();
@@ -111,25 +126,27 @@ public final class ControlLink {
 
     /** Gives the part of the reply that follows the update. */
     CompletableFuture<ByteReader> askPeer(String peer, Ask ask, Consumer<ByteWriter> body) {
+        return askPeer(peer, ask, body, ROUND_MILLIS);
+    }
+
+    private CompletableFuture<ByteReader> askPeer(String peer, Ask ask, Consumer<ByteWriter> body, long millis) {
         return calls.call(
                         peer,
                         Method.CONTROL,
                         ask.request(copy.catalog().version()).add(body),
-                        ROUND_MILLIS)
+                        millis)
                 .thenApply(this::takeUpdate);
     }
 
-    /** Completes once every node has saved a copy as new as this one, or has repeatedly failed to answer. */
-    CompletableFuture<Void> spreadToAll() {
-        return Futures.all(
-                memberIds().map(node -> spreadTo(node, CATCH_UP_ATTEMPTS)).toList());
-    }
-
-    private CompletableFuture<Boolean> spreadTo(String node, int attempts) {
-        return askPeer(node, Ask.CATCH_UP, _ -> {})
-                .thenApply(_ -> true)
-                .exceptionallyCompose(
-                        _ -> attempts > 1 ? spreadTo(node, attempts - 1) : CompletableFuture.completedFuture(false));
+    /** Has the nodes save a copy as new as this one, and gives those that did not confirm it. */
+    CompletableFuture<List<String>> spread(List<String> nodes, Ask ask, Consumer<ByteWriter> body, long deadline) {
+        List<String> unconfirmed = new ArrayList<>(nodes);
+        List<CompletableFuture<Boolean>> answers = nodes.stream()
+                .map(node -> new InsistentCall(loop, millis -> askPeer(node, ask, body, millis), deadline)
+                        .start()
+                        .thenApply(confirmed -> confirmed && unconfirmed.remove(node)))
+                .toList();
+        return Futures.all(answers).thenApply(_ -> unconfirmed);
     }
 
     private void joinRefresh(BooleanSupplier condition, CompletableFuture<Void> result) {
@@ -142,11 +159,14 @@ public final class ControlLink {
         });
     }
 
-    private Stream<String> memberIds() {
-        return copy.catalog().nodes().stream().filter(node -> !node.isRetired()).map(NodeEntry::id);
+    List<String> members() {
+        return copy.catalog().nodes().stream()
+                .filter(node -> !node.isRetired())
+                .map(NodeEntry::id)
+                .toList();
     }
 
-    private CompletableFuture<ByteReader> fetch(String peer) {
+    CompletableFuture<ByteReader> fetch(String peer) {
         return askPeer(peer, Ask.FETCH, _ -> {});
     }
 

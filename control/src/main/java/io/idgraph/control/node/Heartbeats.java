@@ -20,8 +20,10 @@ import org.jspecify.annotations.Nullable;
  * news and orders. Joining is nothing more than the first of them.
  */
 public final class Heartbeats {
-    private static final long FIRST_CONTACT_MILLIS = 3_000;
     private static final long CALL_MILLIS = 1_000;
+
+    /** How long after a missed beat the leader's last word is still believed. */
+    private static final long BELIEF_MILLIS = 1_000;
 
     /** How much faster a node beats until it has joined, as founding a cluster takes several exchanges. */
     private static final int STARTING_PACE = 5;
@@ -32,12 +34,13 @@ public final class Heartbeats {
     private final ControlLink link;
     private final Problems problems;
     private final LoadMeter meter;
-    private final CompletableFuture<Void> firstContact = new CompletableFuture<>();
+    private final PeerNews news;
     private BooleanSupplier steady = () -> false;
     private boolean joined;
     private long answeredMillis = Long.MIN_VALUE;
     private @Nullable Report lastHeard;
     private Roster roster = Roster.NONE;
+    private boolean accountedFor;
     private boolean calling;
     private long restEnd;
     private long nextBeat;
@@ -48,6 +51,7 @@ public final class Heartbeats {
             ControlSettings settings,
             CatalogCopy copy,
             ControlLink link,
+            PeerNews news,
             Problems problems,
             LoadMeter meter) {
         this.meter = meter;
@@ -55,6 +59,7 @@ public final class Heartbeats {
         this.settings = settings;
         this.copy = copy;
         this.link = link;
+        this.news = news;
         this.problems = problems;
         nextBeat = loop.millis();
         nextLoads = nextBeat;
@@ -63,20 +68,26 @@ public final class Heartbeats {
 
     public void start(LocalReplicas replicas, BooleanSupplier isSteady) {
         steady = isSteady;
-        loop.schedule(FIRST_CONTACT_MILLIS, () -> firstContact.complete(null));
-        if (copy.catalog().version() == 0) {
-            link.fetchFromSomePeer();
-        }
         tick(replicas);
     }
 
     /** Completes when the control leader first answers, or has had a fair chance to. */
     public CompletableFuture<Void> firstContact() {
-        return firstContact;
+        return news.informed();
     }
 
     Roster roster() {
         return roster;
+    }
+
+    /** Whether the control leader has heard, or given up on, every node, and the catalog has what they told it. */
+    boolean isEveryNodeAccountedFor() {
+        return accountedFor && wasAnsweredWithin(BELIEF_MILLIS);
+    }
+
+    public boolean isKnownToBeLed(int group) {
+        return wasAnsweredWithin(BELIEF_MILLIS)
+                && roster.observations(copy.catalog()).leaders().containsKey(group);
     }
 
     /** Whether this node knows enough of the cluster to take requests. */
@@ -94,13 +105,15 @@ public final class Heartbeats {
 
     private void tick(LocalReplicas replicas) {
         Catalog catalog = copy.catalog();
-        joined = joined || (firstContact.isDone() && catalog.openShards().size() >= Sizing.SHARDS_MIN);
+        joined = joined || (firstContact().isDone() && catalog.openShards().size() >= Sizing.SHARDS_MIN);
         int pace = joined ? 1 : STARTING_PACE;
         replicas.foundGroups(catalog);
         problems.poll();
         Report report = replicas.report(
                 // A cluster's first shards go to nodes that are up, and no node is steady before there are shards.
-                steady.getAsBoolean() || catalog.openShards().size() < Sizing.SHARDS_MIN, problems.reported());
+                steady.getAsBoolean() || catalog.openShards().size() < Sizing.SHARDS_MIN,
+                this::isKnownToBeLed,
+                problems.reported());
         // Looking costs nothing, and lets the end of a recovery be told at once.
         loop.schedule(settings.heartbeatMillis() / (report.healthy() ? pace : STARTING_PACE), () -> tick(replicas));
         if (!calling && loop.millis() >= restEnd && (loop.millis() >= nextBeat || !report.equals(lastHeard))) {
@@ -128,9 +141,10 @@ public final class Heartbeats {
             }
             lastHeard = report;
             answeredMillis = loop.millis();
-            firstContact.complete(null);
+            news.leaderAnswered();
             replicas.foundGroups(copy.catalog());
             replicas.obey(copy.catalog(), reply.list(LeaderTransfer::read));
+            accountedFor = reply.bool();
             roster = roster.updatedBy(reply);
         });
     }

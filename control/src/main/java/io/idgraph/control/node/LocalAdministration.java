@@ -12,6 +12,7 @@ import io.idgraph.control.catalog.NodeEntry;
 import io.idgraph.control.catalog.TenantRecord;
 import io.idgraph.control.message.Ask;
 import io.idgraph.control.message.ClusterViews;
+import io.idgraph.control.placement.Health;
 import io.idgraph.control.placement.Observations;
 import io.idgraph.platform.Loop;
 import io.idgraph.platform.Problem;
@@ -22,7 +23,10 @@ import io.idgraph.rpc.TimeLimit;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +34,9 @@ import org.jspecify.annotations.Nullable;
 public final class LocalAdministration implements Administration {
     /** Leaves time, within the 8 seconds promised, for the steps that come before or after a call. */
     private static final long CALL_MILLIS = 4_500;
+
+    /** Kept back from a request's time, so that it is answered with what is known by then. */
+    private static final long ANSWER_MILLIS = 200;
 
     private static final long VIEW_MILLIS = 2_500;
     private static final long VIEW_KEPT_MILLIS_PER_NODE = 5;
@@ -75,7 +82,7 @@ public final class LocalAdministration implements Administration {
 
     @Override
     public @Nullable KeyEntry cachedKey(KeyHash hash) {
-        return firstContact.isDone() ? copy.catalog().keys().find(hash) : null;
+        return firstContact.isDone() && !copy.isRetired() ? copy.key(hash) : null;
     }
 
     @Override
@@ -110,7 +117,8 @@ public final class LocalAdministration implements Administration {
     public CompletableFuture<KeyEntry> createKey(String tenant, KeyHash hash, KeyScope scope, String name) {
         return Futures.attempt(() -> {
             var key = new KeyEntry(hash, tenant, scope, directory.nowMillis(), name);
-            return link.askLeader(Ask.CREATE_KEY, key::writeTo, deadline()).thenApply(_ -> key);
+            return link.askLeader(Ask.CREATE_KEY, out -> key.writeTo(out.string(tenant)), deadline())
+                    .thenApply(_ -> key);
         });
     }
 
@@ -126,15 +134,33 @@ public final class LocalAdministration implements Administration {
     }
 
     @Override
-    public CompletableFuture<Void> revokeKey(String tenant, String keyId) {
+    public CompletableFuture<List<String>> revokeKey(String tenant, String keyId) {
         long deadline = deadline();
         return keys(tenant)
                 .thenApply(keys -> keys.stream()
                         .filter(key -> key.id().equals(keyId))
                         .findFirst()
                         .orElseThrow(LocalAdministration::noSuchKey))
-                .thenCompose(key -> link.askLeader(Ask.REVOKE_KEY, key.hash()::writeTo, deadline))
-                .thenCompose(_ -> link.spreadToAll());
+                .thenCompose(key -> link.askLeader(
+                                Ask.REVOKE_KEY, out -> key.hash().writeTo(out.string(tenant)), deadline)
+                        .thenCompose(_ -> spreadRevocation(key.hash())));
+    }
+
+    /** A node that has just been retired may not know it yet, and so still trusts its copy. */
+    private CompletableFuture<List<String>> spreadRevocation(KeyHash hash) {
+        Map<String, Health> health =
+                heartbeats.roster().observations(copy.catalog()).health();
+        List<String> nodes = copy.catalog().nodes().stream()
+                .filter(node -> !node.isRetired()
+                        || health.get(node.id()) == Health.UP
+                        || health.get(node.id()) == Health.RECOVERING)
+                .map(NodeEntry::id)
+                .toList();
+        long deadline = Math.min(loop.millis() + ControlLink.SPREAD_MILLIS, deadline() - ANSWER_MILLIS);
+        return link.spread(nodes, Ask.DROP_KEY, hash::writeTo, deadline)
+                .thenApply(missed -> missed.stream()
+                        .filter(Set.copyOf(link.members())::contains)
+                        .toList());
     }
 
     @Override
@@ -182,12 +208,12 @@ public final class LocalAdministration implements Administration {
 
     @Override
     public CompletableFuture<StallReport> stalls() {
-        return StallSurvey.run(link, Ask.STALLS, List.of());
+        return StallSurvey.of(link).thenApply(StallSurvey::report);
     }
 
     @Override
     public CompletableFuture<StallReport> acceptLoss(List<String> gone) {
-        return StallSurvey.run(link, Ask.ACCEPT_LOSS, gone);
+        return afterSurvey(survey -> survey.acceptLoss(gone));
     }
 
     @Override
@@ -196,7 +222,14 @@ public final class LocalAdministration implements Administration {
                 .filter(node -> !link.knownNodes().contains(node))
                 .findFirst()
                 .map(node -> ServiceException.<StallReport>failed(Failure.NOT_FOUND, "there is no node named " + node))
-                .orElseGet(() -> StallSurvey.run(link, Ask.VOUCH, nodes));
+                .orElseGet(() -> afterSurvey(survey -> survey.vouch(nodes)));
+    }
+
+    private CompletableFuture<StallReport> afterSurvey(Function<StallSurvey, CompletableFuture<StallSurvey>> order) {
+        return StallSurvey.of(link)
+                .thenCompose(survey ->
+                        limit.millisLeft() > 0 ? order.apply(survey) : CompletableFuture.completedFuture(survey))
+                .thenApply(StallSurvey::report);
     }
 
     private CompletableFuture<List<NodeProblem>> surveyProblems() {
@@ -230,7 +263,7 @@ public final class LocalAdministration implements Administration {
     }
 
     private KeyEntry require(KeyHash hash) {
-        KeyEntry key = cachedKey(hash);
+        KeyEntry key = copy.key(hash);
         if (key == null) {
             throw noSuchKey();
         }

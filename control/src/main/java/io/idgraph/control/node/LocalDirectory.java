@@ -18,18 +18,20 @@ import org.jspecify.annotations.Nullable;
 
 /** The directory, answered from this node's copy of the catalog wherever that will do. */
 public final class LocalDirectory implements Directory {
+    private final Loop loop;
     private final CatalogCopy copy;
     private final ControlLink link;
-    private final List<String> seeds;
+    private final CompletableFuture<Void> askedAround;
     private final ClusterClock clock;
     private final LoadMeter meter;
     private final TenantCreations creations;
 
     public LocalDirectory(
-            Loop loop, ClusterClock clock, LoadMeter meter, CatalogCopy copy, ControlLink link, List<String> seeds) {
+            Loop loop, ClusterClock clock, LoadMeter meter, CatalogCopy copy, ControlLink link, PeerNews news) {
+        this.loop = loop;
         this.copy = copy;
         this.link = link;
-        this.seeds = seeds;
+        askedAround = news.askedAround();
         this.clock = clock;
         this.meter = meter;
         creations = new TenantCreations(loop, link, copy);
@@ -51,6 +53,11 @@ public final class LocalDirectory implements Directory {
     }
 
     @Override
+    public long generationOf(int group) {
+        return copy.catalog().generationOf(group);
+    }
+
+    @Override
     public CompletableFuture<Boolean> isShardLost(int shard, long deadline) {
         BooleanSupplier isKnown = () -> copy.catalog().group(shard) != null;
         return isKnown.getAsBoolean()
@@ -65,7 +72,7 @@ public final class LocalDirectory implements Directory {
             return shard.nodes();
         }
         if (group == ShardEntry.CONTROL_GROUP) {
-            return seeds;
+            return link.seeds();
         }
         link.refreshSoon();
         return List.of();
@@ -76,13 +83,17 @@ public final class LocalDirectory implements Directory {
         return entryOf(copy.catalog().tenant(id));
     }
 
+    /** None at a start: the tenant's shards may have been reopened elsewhere since the copy was saved. */
     @Nullable
     TenantEntry cachedTenant(String name) {
-        return entryOf(copy.catalog().tenant(name));
+        return askedAround.isDone() ? entryOf(copy.catalog().tenant(name)) : null;
     }
 
     @Override
     public CompletableFuture<TenantEntry> tenant(String name, long deadline) {
+        if (!askedAround.isDone()) {
+            return askedAround.thenCompose(_ -> tenant(name, deadline));
+        }
         TenantEntry cached = cachedTenant(name);
         return cached != null
                 ? CompletableFuture.completedFuture(cached)
@@ -104,6 +115,9 @@ public final class LocalDirectory implements Directory {
 
     @Override
     public CompletableFuture<TenantEntry> ensureTenant(String name, int partitions, long deadline) {
+        if (!askedAround.isDone()) {
+            return askedAround.thenCompose(_ -> ensureTenant(name, partitions, deadline));
+        }
         TenantRecord cached = copy.catalog().tenant(name);
         if (cached != null && cached.partitions() >= partitions) {
             return CompletableFuture.completedFuture(cached.entry());
@@ -144,7 +158,8 @@ public final class LocalDirectory implements Directory {
                     if (require(tenant.name()).id() != standIn.id()) {
                         throw recoveredElsewhere();
                     }
-                    return link.spreadToAll();
+                    return link.spread(link.members(), Ask.CATCH_UP, _ -> {}, loop.millis() + ControlLink.SPREAD_MILLIS)
+                            .thenAccept(_ -> {});
                 });
     }
 
@@ -162,7 +177,7 @@ public final class LocalDirectory implements Directory {
     }
 
     TenantEntry require(String name) {
-        TenantEntry tenant = cachedTenant(name);
+        TenantEntry tenant = entryOf(copy.catalog().tenant(name));
         if (tenant == null) {
             throw new ServiceException(Failure.UNKNOWN_TENANT, "there is no tenant named " + name);
         }

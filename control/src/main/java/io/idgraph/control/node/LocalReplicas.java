@@ -3,6 +3,7 @@ package io.idgraph.control.node;
 import io.idgraph.control.api.NodeInfo;
 import io.idgraph.control.api.ShardLoad;
 import io.idgraph.control.catalog.Catalog;
+import io.idgraph.control.catalog.Change;
 import io.idgraph.control.catalog.ShardEntry;
 import io.idgraph.control.message.Report;
 import io.idgraph.control.placement.LeaderTransfer;
@@ -10,13 +11,22 @@ import io.idgraph.platform.Problem;
 import io.idgraph.replication.Group;
 import io.idgraph.replication.Member;
 import io.idgraph.replication.Replicas;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** Reports on this node's replicas, and makes them follow the catalog. */
 public final class LocalReplicas {
+    private static final int RECALLED_PER_REPORT_MAX = 4_096;
+
+    /** Longer than the control leader takes to notice that a shard's leader has died. */
+    private static final long BEHIND_MILLIS = 5_000;
+
     private final NodeInfo self;
     private final List<String> seeds;
     private final Replicas replicas;
@@ -52,18 +62,21 @@ public final class LocalReplicas {
     }
 
     /** @param steady whether the node has caught up since its start, and is not about to stop */
-    Report report(boolean steady, List<Problem> problems) {
+    Report report(boolean steady, IntPredicate isLed, List<Problem> problems) {
         Member member = replicas.self();
         boolean complete = copy.ownGroups().stream()
-                .allMatch(shard -> !shard.open() || !shard.staysOn(self.id()) || isCaughtUp(shard.id()));
+                .allMatch(shard -> !shard.open() || !shard.staysOn(self.id()) || isCaughtUp(shard.id(), isLed));
         return new Report(
                 self,
                 member == null ? OptionalLong.empty() : OptionalLong.of(member.incarnation()),
                 steady && member != null && complete && replicas.canWrite(),
                 led().stream()
-                        .map(group -> new Report.Lead(group.id(), sortedVoters(group), group.isSettled()))
+                        .map(group ->
+                                new Report.Lead(group.id(), group.generation(), sortedVoters(group), group.isSettled()))
                         .toList(),
                 problems,
+                copy.catalog().generationOf(ShardEntry.CONTROL_GROUP),
+                recalled(),
                 null);
     }
 
@@ -90,7 +103,9 @@ public final class LocalReplicas {
     void obey(Catalog catalog, List<LeaderTransfer> handovers) {
         for (Group group : led()) {
             ShardEntry shard = catalog.group(group.id());
-            if (shard != null && !(group.isSettled() && shard.wanted().equals(sortedVoters(group)))) {
+            if (shard != null
+                    && group.generation() >= shard.generation()
+                    && !(group.isSettled() && shard.wanted().equals(sortedVoters(group)))) {
                 group.moveTo(shard.wanted());
             }
         }
@@ -102,9 +117,35 @@ public final class LocalReplicas {
         }
     }
 
-    private boolean isCaughtUp(int id) {
+    /** A tenant is recalled only by its home's leader. If the home went back too, it would meet its own lost slices. */
+    private List<Change> recalled() {
+        List<Change> changes = new ArrayList<>();
+        Map<Integer, Change.TenantRecalled> tenants = new HashMap<>();
+        for (Change change : copy.lost()) {
+            if (change instanceof Change.TenantRecalled recalled && !recalled.isMove()) {
+                tenants.put(recalled.tenant().entry().id(), recalled);
+            } else {
+                changes.add(change);
+            }
+        }
+        for (ShardLoad shard : tenants.isEmpty() ? List.<ShardLoad>of() : loadsOfLedShards()) {
+            for (ShardLoad.TenantLoad part : shard.tenants()) {
+                Change.TenantRecalled lost = tenants.get(part.tenant());
+                if (lost != null && part.homeMoves() >= 0) {
+                    changes.add(
+                            new Change.TenantRecalled(lost.tenant().foundAt(shard.shard(), part), lost.inPlaceOf()));
+                }
+            }
+        }
+        return changes.stream().limit(RECALLED_PER_REPORT_MAX).toList();
+    }
+
+    /** A replica that hears no leader cannot tell an election from a broken link, but the control leader can. */
+    private boolean isCaughtUp(int id, IntPredicate isLed) {
         Group group = replicas.group(id);
-        return group != null && group.isCaughtUp();
+        return group != null
+                && group.isCaughtUp()
+                && (group.stalenessMillis() <= BEHIND_MILLIS || group.leader() != null || !isLed.test(id));
     }
 
     private Stream<ShardEntry> keptShards() {

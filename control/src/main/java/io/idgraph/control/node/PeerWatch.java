@@ -7,6 +7,7 @@ import io.idgraph.platform.Platform;
 import io.idgraph.rpc.Calls;
 import io.idgraph.rpc.Futures;
 import io.idgraph.rpc.Method;
+import io.idgraph.wire.ByteWriter;
 import java.util.List;
 import java.util.TreeSet;
 import java.util.stream.Stream;
@@ -31,18 +32,21 @@ public final class PeerWatch {
     private final Calls calls;
     private final CatalogCopy copy;
     private final ControlLink link;
+    private final PeerNews news;
     private final ClusterClock clock;
     private long messagesSeen;
     private int silentTicks;
     private int ticksSinceReading = TICKS_BETWEEN_READINGS;
     private volatile boolean cutOff;
 
-    public PeerWatch(Platform platform, Calls calls, CatalogCopy copy, ControlLink link, ClusterClock clock) {
+    public PeerWatch(
+            Platform platform, Calls calls, CatalogCopy copy, ControlLink link, PeerNews news, ClusterClock clock) {
         this.loop = platform.loop();
         this.network = platform.network();
         this.calls = calls;
         this.copy = copy;
         this.link = link;
+        this.news = news;
         this.clock = clock;
     }
 
@@ -87,7 +91,9 @@ public final class PeerWatch {
 
     private void readClock(String peer) {
         long asked = loop.millis();
-        Futures.onSuccess(calls.call(peer, Method.CONTROL, Ask.CLOCK.request(0), CALL_MILLIS), reading -> {
+        ByteWriter request = Ask.CLOCK.request(copy.catalog().version());
+        Futures.onSuccess(calls.call(peer, Method.CONTROL, request, CALL_MILLIS), reading -> {
+            news.heardOf(peer, reading.varint());
             if (loop.millis() - asked <= CALL_MILLIS) {
                 clock.take(peer, reading, asked);
             }
@@ -97,12 +103,11 @@ public final class PeerWatch {
     /** Nodes that this one talks to anyway, or else its neighbours by name. */
     private List<String> witnesses() {
         String self = calls.localNode();
-        Stream<String> mates = copy.ownGroups().stream().flatMap(group -> group.replicas().stream());
         Stream<String> neighbours = Stream.of(self).flatMap(_ -> {
             var known = new TreeSet<>(link.knownNodes());
             return Stream.concat(known.tailSet(self).stream(), known.headSet(self).stream());
         });
-        return Stream.concat(mates, neighbours)
+        return Stream.concat(copy.mates(), neighbours)
                 .filter(node -> !node.equals(self))
                 .distinct()
                 .limit(WITNESSES)

@@ -1,10 +1,12 @@
 package io.idgraph.control.node;
 
 import io.idgraph.control.api.StallReport;
+import io.idgraph.control.catalog.Catalog;
+import io.idgraph.control.catalog.Lists;
 import io.idgraph.control.catalog.ShardEntry;
 import io.idgraph.control.message.Ask;
 import io.idgraph.platform.Problem;
-import io.idgraph.replication.Member;
+import io.idgraph.replication.Group;
 import io.idgraph.replication.Replicas;
 import io.idgraph.replication.Stall;
 import io.idgraph.rpc.Failure;
@@ -14,26 +16,62 @@ import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.IntPredicate;
+import java.util.stream.Stream;
 
-/** Both ends of asking every node for its stalled groups. It needs no control group, which may be one of them. */
+/**
+ * Both ends of asking every node for its stalled groups. It needs no control group, which may be one of them. A group
+ * that some node leads is not stalled, whatever a leftover replica of it believes.
+ */
 public final class StallSurvey {
-    private StallSurvey() {}
+    /** An order that lay longer than this in a paused node's socket has been given up, and must not act. */
+    private static final long ORDER_LASTS_MILLIS = 2_500;
 
-    /** Answers {@link Ask#STALLS}, {@link Ask#ACCEPT_LOSS} or {@link Ask#VOUCH}. */
-    public static ByteWriter answer(Ask ask, ByteReader in, Replicas replicas, ByteWriter out) {
-        List<String> named = in.list(ByteReader::string);
-        if (ask == Ask.ACCEPT_LOSS) {
-            replicas.acceptLoss(replicas.stalls().stream().map(Stall::group).toList(), named);
-        } else if (ask == Ask.VOUCH && named.contains(selfOf(replicas))) {
-            replicas.vouch();
-        }
-        return out.list(replicas.stalls(), Stall::write);
+    private final ControlLink link;
+    private final List<Stall> stalls = new ArrayList<>();
+    private final Set<Integer> led = new HashSet<>();
+    private final List<String> silent;
+
+    /** When each node answered, by its own loop's clock. */
+    private final Map<String, Long> answerMillis = new HashMap<>();
+
+    private StallSurvey(ControlLink link) {
+        this.link = link;
+        silent = new ArrayList<>(link.knownNodes());
     }
 
-    public static List<Problem> problems(Replicas replicas) {
-        return replicas.stalls().stream()
+    /** Answers {@link Ask#STALLS}, {@link Ask#ACCEPT_LOSS} or {@link Ask#VOUCH}. */
+    public static void answer(
+            Ask ask, ByteReader in, Replicas replicas, Catalog catalog, long nowMillis, ByteWriter out) {
+        if (ask != Ask.STALLS && (replicas.self() == null || nowMillis > in.zigzag())) {
+            throw new ServiceException(
+                    Failure.UNAVAILABLE, "the order came too late, or the node is still reading its disk");
+        }
+        if (ask == Ask.ACCEPT_LOSS) {
+            replicas.acceptLoss(Lists.readShards(in), Lists.readNodes(in));
+        } else if (ask == Ask.VOUCH) {
+            replicas.vouch();
+        }
+        out.zigzag(nowMillis).list(stallsOf(replicas, catalog).toList(), Stall::write);
+        Lists.writeShards(
+                replicas.groups().stream()
+                        .filter(Group::isLeader)
+                        .map(Group::id)
+                        .toList(),
+                out);
+    }
+
+    public static List<Problem> problems(Replicas replicas, Catalog catalog, IntPredicate isLed) {
+        return stallsOf(replicas, catalog)
+                .filter(stall -> !isLed.test(stall.group()))
                 .map(stall -> new Problem(
                         "stalled_shard",
                         (stall.group() == ShardEntry.CONTROL_GROUP ? "The control group" : "Shard " + stall.group())
@@ -42,28 +80,64 @@ public final class StallSurvey {
                 .toList();
     }
 
-    private static String selfOf(Replicas replicas) {
-        Member self = replicas.self();
-        if (self == null) {
-            throw new ServiceException(Failure.UNAVAILABLE, "this node is still reading its disk");
-        }
-        return self.node();
+    /** A shard that never opened has no tenant, and another is made in its stead. */
+    private static Stream<Stall> stallsOf(Replicas replicas, Catalog catalog) {
+        return replicas.stalls().stream().filter(stall -> !catalog.isUnborn(stall.group()));
     }
 
-    static CompletableFuture<StallReport> run(ControlLink link, Ask ask, List<String> named) {
-        List<Stall> stalls = new ArrayList<>();
-        List<String> silent = new ArrayList<>(link.knownNodes());
-        List<CompletableFuture<Boolean>> answers = link.knownNodes().stream()
-                .map(node -> link.askPeer(node, ask, out -> out.strings(named))
+    static CompletableFuture<StallSurvey> of(ControlLink link) {
+        return new StallSurvey(link).gather(node -> link.askPeer(node, Ask.STALLS, _ -> {}));
+    }
+
+    StallReport report() {
+        return new StallReport(
+                stalls.stream()
+                        .filter(stall -> !led.contains(stall.group()))
+                        .sorted(Comparator.comparingInt(Stall::group))
+                        .toList(),
+                silent);
+    }
+
+    /** Only for the groups that this survey found stalled. */
+    CompletableFuture<StallSurvey> acceptLoss(List<String> gone) {
+        List<Integer> groups = report().stalls().stream().map(Stall::group).toList();
+        return order(Ask.ACCEPT_LOSS, link.knownNodes(), out -> {
+            Lists.writeShards(groups, out);
+            Lists.writeNodes(gone, out);
+        });
+    }
+
+    CompletableFuture<StallSurvey> vouch(List<String> nodes) {
+        return order(Ask.VOUCH, nodes, _ -> {});
+    }
+
+    /** Surveys again the nodes that have answered, and gives those named the order. */
+    private CompletableFuture<StallSurvey> order(Ask ask, List<String> nodes, Consumer<ByteWriter> body) {
+        return new StallSurvey(link).gather(node -> {
+            Long answered = answerMillis.get(node);
+            if (answered == null) {
+                return ServiceException.failed(Failure.UNAVAILABLE, "a node did not answer");
+            }
+            return nodes.contains(node)
+                    ? link.askPeer(
+                            node,
+                            ask,
+                            out -> out.zigzag(answered + ORDER_LASTS_MILLIS).add(body))
+                    : link.askPeer(node, Ask.STALLS, _ -> {});
+        });
+    }
+
+    private CompletableFuture<StallSurvey> gather(Function<String, CompletableFuture<ByteReader>> ask) {
+        List<CompletableFuture<Boolean>> answers = List.copyOf(silent).stream()
+                .map(node -> ask.apply(node)
                         .thenApply(reply -> {
+                            answerMillis.put(node, reply.zigzag());
                             stalls.addAll(reply.list(Stall::read));
+                            led.addAll(Lists.readShards(reply));
                             return silent.remove(node);
                         })
                         .exceptionally(Futures.fallingBackTo(() -> false)))
                 .toList();
-        return Futures.all(answers).thenApply(_ -> {
-            stalls.sort(Comparator.comparingInt(Stall::group));
-            return new StallReport(stalls, silent);
-        });
+        return Futures.all(answers).thenApply(_ -> this);
     }
 }

@@ -8,6 +8,7 @@ import io.idgraph.platform.Disk;
 import io.idgraph.simulated.Machine;
 import io.idgraph.simulated.World;
 import java.io.IOException;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class CatalogFileTest {
@@ -19,13 +20,13 @@ class CatalogFileTest {
     void aPowerLossWhileSavingLeavesTheOldCopyOrTheNew() {
         var file = new CatalogFile(machine.start().disk());
         for (int delay = 0; delay < 40; delay++) {
-            world.await(file.save(catalog), 1_000);
+            world.await(file.save(catalog, List.of()), 1_000);
             catalog.apply(new Change.TenantAsked("t" + delay, 1, 1, 1));
-            file.save(catalog);
+            file.save(catalog, List.of());
             world.runFor(delay / 8);
             machine.losePower();
             file = new CatalogFile(machine.start().disk());
-            assertThat(file.load().version()).isBetween(catalog.version() - 1, catalog.version());
+            assertThat(file.load().catalog().version()).isBetween(catalog.version() - 1, catalog.version());
         }
     }
 
@@ -33,9 +34,9 @@ class CatalogFileTest {
     void aDamagedCopyIsNotBelieved() throws IOException {
         Disk disk = machine.start().disk();
         catalog.apply(new Change.TenantAsked("shop", 1, 1, 1));
-        world.await(new CatalogFile(disk).save(catalog), 1_000);
+        world.await(new CatalogFile(disk).save(catalog, List.of()), 1_000);
         disk.open("directory").write(12, new byte[] {'x'}, 0, 1);
 
-        assertThat(new CatalogFile(disk).load().version()).isZero();
+        assertThat(new CatalogFile(disk).load().catalog().version()).isZero();
     }
 }
