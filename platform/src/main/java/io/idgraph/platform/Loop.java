@@ -14,7 +14,7 @@ public interface Loop extends Executor {
 
     Timer schedule(long delayMillis, Runnable task);
 
-    /** Never goes back, and keeps counting while the process is paused. Means nothing on another node. */
+    /** Never goes back, and keeps counting while the process is paused or the machine suspended. Means nothing on another node. */
     long nanoTime();
 
     /** Epoch milliseconds. May jump either way. */

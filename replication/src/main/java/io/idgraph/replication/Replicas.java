@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The Raft groups that have a replica on this node. A replica also appears when a group's leader invites this node. */
 public interface Replicas {
-    /** Who this node is, or null until its disk has been read. An empty disk has a new incarnation. */
+    /** Who this node is, or null until its disk has been read. A disk that is empty or has gone back has a new incarnation. */
     @Nullable
     Member self();
 

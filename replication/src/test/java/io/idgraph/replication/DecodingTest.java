@@ -157,6 +157,7 @@ class DecodingTest {
         cluster.move(0, List.of("b", "c", "d"));
         cluster.write(0, 5, 10);
         cluster.restartOnOldCopy("d");
+        cluster.restartTwiceUnheard("c");
         return samples;
     }
 }

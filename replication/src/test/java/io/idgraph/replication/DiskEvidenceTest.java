@@ -9,6 +9,9 @@ import io.idgraph.simulated.Drive;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What shows that a disk went back is kept and used, and what does not is not held against it. */
 class DiskEvidenceTest {
@@ -69,6 +72,66 @@ class DiskEvidenceTest {
         byte[] noteOfB = noteOf("b");
         setNote("b", noteOf("c"));
         setNote("c", noteOfB);
+
+        cluster.start("b");
+        cluster.start("c");
+
+        cluster.write(1);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, 1", "false, 1", "true, 3"})
+    void aDiskThatGoesBackWithItsNoteIsCaughtByAPeerThatKnewALaterRun(boolean hadMoved, int starts) {
+        cluster = TestCluster.ofThree(ReplicationSettings.tiny());
+        cluster.machine("b").kill();
+        Drive.Image leftBehind = cluster.drive("b").copy();
+        byte[] note = noteOf("b");
+        cluster.drive("b").restore(leftBehind, !hadMoved);
+        cluster.start("b");
+        cluster.awaitAgreement();
+        cluster.world.runFor(1000);
+        cluster.lead("b");
+        writeWithoutCAndStop(0);
+
+        cluster.drive("b").restore(leftBehind, true);
+        setNote("b", note);
+        for (int i = 0; i < starts; i++) {
+            cluster.machine("b").kill();
+            cluster.start("b");
+            cluster.world.runFor(100);
+        }
+        cluster.start("c");
+        cluster.world.runFor(1000);
+
+        cluster.assertWaitsForAAndLosesNothing();
+    }
+
+    @Test
+    @ExpectedToFail("No running node has seen anything that the snapshot lacks")
+    void soIsOneWhoseSnapshotWasTakenAfterThatPeerHadStopped() {
+        cluster = TestCluster.ofThree(ReplicationSettings.tiny());
+        cluster.machine("c").kill();
+        cluster.machine("b").kill();
+        Drive.Image snapshot = cluster.drive("b").copy();
+        byte[] note = noteOf("b");
+        cluster.start("b");
+        writeWithoutCAndStop(0);
+
+        cluster.drive("b").restore(snapshot, true);
+        setNote("b", note);
+        cluster.start("b");
+        cluster.start("c");
+
+        cluster.assertWaitsForAAndLosesNothing();
+    }
+
+    @Test
+    void runsThatAPeerMissedCostNoProof() {
+        cluster = TestCluster.ofThree(ReplicationSettings.tiny());
+        cluster.machine("c").kill();
+        cluster.restartTwiceUnheard("b");
+        cluster.machine("b").kill();
+        cluster.machine("a").kill();
 
         cluster.start("b");
         cluster.start("c");

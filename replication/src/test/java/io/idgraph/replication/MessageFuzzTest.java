@@ -21,7 +21,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  */
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class MessageFuzzTest {
-    private static final int HEADER_BYTES = 6;
+    private static final int HEADER_BYTES = 22;
 
     @ParameterizedTest
     @ValueSource(
@@ -38,6 +38,8 @@ class MessageFuzzTest {
                 "ProbeAck",
                 "Call",
                 "Answer",
+                "Recall",
+                "Recalled",
                 "Pull",
                 "Pulled",
                 "FetchCheckpoint",
@@ -86,6 +88,7 @@ class MessageFuzzTest {
         cluster.move(0, List.of("b", "c", "d"));
         cluster.write(0, 5, 10);
         cluster.restartOnOldCopy("d");
+        cluster.restartTwiceUnheard("c");
         cluster.awaitAgreement();
     }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.idgraph.platform.Network;
 import io.idgraph.replication.model.Envelope;
 import io.idgraph.replication.model.Message;
+import io.idgraph.replication.model.Run;
 import io.idgraph.replication.replica.ReplicaHost;
 import io.idgraph.simulated.Drive;
 import io.idgraph.simulated.Machine;
@@ -42,6 +43,7 @@ final class TestCluster {
     private final List<History> histories = new ArrayList<>();
     private final Map<String, ReplicaHost> hosts = new TreeMap<>();
     private final Map<String, Ledger> ledgers = new TreeMap<>();
+    private final Map<String, Run> runs = new TreeMap<>();
     private long lastValue;
 
     TestCluster(long seed, int nodeCount, int groups, ReplicationSettings settings) {
@@ -56,6 +58,7 @@ final class TestCluster {
             world.await(ReplicaHost.format(machine.start().disk()), 1000);
             machine.kill();
         }
+        drop((_, _) -> false);
         nodes.forEach(this::start);
     }
 
@@ -242,6 +245,16 @@ final class TestCluster {
         world.runFor(3000);
     }
 
+    /** Its peers miss a run, and have to ask about the one that they knew. */
+    void restartTwiceUnheard(String node) {
+        for (int i = 0; i < 2; i++) {
+            machine(node).kill();
+            start(node);
+            await("the disk being read", () -> host(node).self() != null);
+        }
+        world.runFor(1000);
+    }
+
     void vouch() {
         await(
                 "the disks being read",
@@ -302,14 +315,19 @@ final class TestCluster {
 
     /** Drops the messages that match, given their receiver. */
     void drop(BiPredicate<String, Message> unwanted) {
-        world.network()
-                .setFilter(sent ->
-                        !unwanted.test(sent.to(), Envelope.decode(sent.bytes()).message()));
+        world.network().setFilter(sent -> {
+            Envelope envelope = Envelope.decode(sent.bytes());
+            runs.put(sent.from(), envelope.run());
+            return !unwanted.test(sent.to(), envelope.message());
+        });
     }
 
     /** Plays the part of a node that is down, for one message about group 0. */
     void sendAs(String from, String to, Message message) {
-        machine(from).start().network().send(to, Network.Lane.REPLICATION, new Envelope(0, message).encode());
+        machine(from)
+                .start()
+                .network()
+                .send(to, Network.Lane.REPLICATION, new Envelope(0, runs.get(from), message).encode());
         machine(from).kill();
         world.runFor(100);
     }

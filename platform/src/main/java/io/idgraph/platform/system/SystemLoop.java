@@ -37,7 +37,7 @@ public final class SystemLoop implements Loop, AutoCloseable {
     private final AtomicBoolean turnDue = new AtomicBoolean();
     private final Runnable turn = this::takeTurn;
     private final RandomGenerator random = new SecureRandom();
-    private final long startNanos = System.nanoTime();
+    private final long startNanos = BootClock.nanos();
     private volatile boolean stopped;
 
     /** A loop that halts the process when a task throws, since the node's state can no longer be trusted. */
@@ -74,7 +74,7 @@ public final class SystemLoop implements Loop, AutoCloseable {
 
     @Override
     public long nanoTime() {
-        return System.nanoTime() - startNanos;
+        return BootClock.nanos() - startNanos;
     }
 
     @Override

@@ -5,6 +5,8 @@ import io.idgraph.wire.ByteWriter;
 
 /** What the log says of the disk as a whole. */
 final class DiskRecord {
+    final Runs runs = new Runs();
+
     long incarnation;
 
     /** Segments before this one were deleted on purpose. */

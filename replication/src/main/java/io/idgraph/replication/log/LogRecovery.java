@@ -171,6 +171,8 @@ final class LogRecovery {
                     record.read(in);
                     wasUnchecked = false;
                 }
+                case OWN_RUNS -> record.runs.readOwn(in);
+                case PEER_RUN -> record.runs.readPeer(in);
                 case OLD_GROUP -> OldRecords.readGroup(groups.apply(in.i32()), in);
                 case OLD_DISK -> OldRecords.readDisk(in, record);
                 case OLD_WITNESSES -> wasUnchecked = OldRecords.readWitnesses(in);

@@ -5,6 +5,7 @@ import io.idgraph.platform.Loop;
 import io.idgraph.platform.Platform;
 import io.idgraph.replication.Member;
 import io.idgraph.replication.ReplicationSettings;
+import io.idgraph.replication.model.Run;
 import io.idgraph.replication.model.Trust;
 import io.idgraph.wire.ByteWriter;
 import java.io.IOException;
@@ -44,6 +45,7 @@ public final class NodeStore {
     private final Map<Integer, GroupStore> groups = new TreeMap<>();
 
     private Trust trustInNewGroups = Trust.UNPROVEN;
+    private Run run = new Run(Run.NONE, Run.NONE);
     private boolean hasDamagedFiles;
     private long freeBytes;
     private boolean isFull;
@@ -108,6 +110,30 @@ public final class NodeStore {
 
     public long incarnation() {
         return record.incarnation;
+    }
+
+    public Run run() {
+        return run;
+    }
+
+    /** Whether this disk holds, or has made up for, all that its node promised in that run. */
+    public boolean accountsFor(long ownRun) {
+        return record.runs.accountsFor(ownRun);
+    }
+
+    /** The node has had this run on another disk, or on a later state of this one. Every replica must start again. */
+    public void wentBackFrom(long ownRun) {
+        beginRun(false, ownRun);
+        distrust(Trust.OLD);
+    }
+
+    /** The newest that this node has known of a peer, or {@link Run#NONE}. */
+    public long runOf(String peer) {
+        return record.runs.ofPeer(peer);
+    }
+
+    public void recordRunOf(String peer, long number) {
+        record.runs.recordPeer(peer, number, log.record());
     }
 
     /** No disk can be sure that it has not held the group before. */
@@ -199,6 +225,8 @@ public final class NodeStore {
         }
         // This shares the run's first frame, so it is durable before a new note can vouch for the disk.
         distrust(recovery.trust());
+        Trust worstTaken = settings.trustsDisk() ? Trust.UNPROVEN : Trust.PROVEN;
+        beginRun(!recovery.chain().isEmpty() && !recovery.trust().isWorseThan(worstTaken), Run.NONE);
         log.afterSync(() -> recovery.strays().forEach(name -> setAside(name, recovery.trust() == Trust.LOST)));
         measureFreeSpace();
         log.afterSync(whenDone);
@@ -220,6 +248,11 @@ public final class NodeStore {
             }
         }
         record.write(log.record());
+    }
+
+    private void beginRun(boolean isProven, long after) {
+        run = record.runs.begin(loop, isProven, after);
+        record.runs.writeOwn(log.record());
     }
 
     private long newIncarnation() {
@@ -292,6 +325,7 @@ public final class NodeStore {
 
     private void writeAllStates(ByteWriter out) {
         record.write(out);
+        record.runs.writeAll(out);
         groups.values().stream().filter(GroupStore::isSaved).forEach(group -> group.write(out));
     }
 }

@@ -13,5 +13,8 @@ enum RecordKind {
     /** The whole of a {@link GroupStore}'s state apart from entries. */
     GROUP,
     /** The {@link DiskRecord}. */
-    DISK
+    DISK,
+    /** The two parts of {@link Runs}. */
+    OWN_RUNS,
+    PEER_RUN
 }

@@ -15,6 +15,8 @@ import io.idgraph.replication.model.Message.Probe;
 import io.idgraph.replication.model.Message.ProbeAck;
 import io.idgraph.replication.model.Message.Pull;
 import io.idgraph.replication.model.Message.Pulled;
+import io.idgraph.replication.model.Message.Recall;
+import io.idgraph.replication.model.Message.Recalled;
 import io.idgraph.replication.model.Message.Refused;
 import io.idgraph.replication.model.Message.Stamp;
 import io.idgraph.replication.model.Message.TakeOver;
@@ -24,8 +26,8 @@ import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import io.idgraph.wire.MalformedException;
 
-/** A message and its group, as sent between nodes. */
-public record Envelope(int group, Message message) {
+/** A message, with its group and its sender's run, as sent between nodes. */
+public record Envelope(int group, Run run, Message message) {
     private static final int VERSION = 1;
     private static final Kind[] KINDS = Kind.values();
 
@@ -46,11 +48,14 @@ public record Envelope(int group, Message message) {
         CHUNK,
         HURRY,
         FORWARD,
-        FORWARDED
+        FORWARDED,
+        RECALL,
+        RECALLED
     }
 
     public byte[] encode() {
-        ByteWriter out = new ByteWriter().u8(VERSION).i32(group);
+        ByteWriter out =
+                new ByteWriter().u8(VERSION).i32(group).i64(run.number()).i64(run.previous());
         switch (message) {
             case Append m -> {
                 return endWith(m, out.constant(Kind.APPEND));
@@ -97,6 +102,8 @@ public record Envelope(int group, Message message) {
                 m.state().write(out.constant(Kind.ANSWER).i64(m.nonce()));
                 m.hint().write(out.bool(m.releases()));
             }
+            case Recall m -> out.constant(Kind.RECALL).i64(m.run());
+            case Recalled m -> out.constant(Kind.RECALLED).i64(m.run());
             case Pull m -> writePull(m, out.constant(Kind.PULL));
             case Pulled m -> {
                 m.previous().write(writePull(m.pull(), out.constant(Kind.PULLED)));
@@ -119,7 +126,7 @@ public record Envelope(int group, Message message) {
         if (in.u8() != VERSION) {
             throw new MalformedException("unknown version of the replication protocol");
         }
-        Envelope envelope = new Envelope(in.i32(), readMessage(in));
+        Envelope envelope = new Envelope(in.i32(), new Run(in.i64(), in.i64()), readMessage(in));
         if (in.hasMore()) {
             throw new MalformedException("bytes follow the message");
         }
@@ -150,6 +157,8 @@ public record Envelope(int group, Message message) {
             case HURRY -> new Hurry();
             case CALL -> new Call(in.i64(), ReplicaState.read(in));
             case ANSWER -> new Answer(in.i64(), ReplicaState.read(in), in.bool(), Hint.read(in));
+            case RECALL -> new Recall(in.i64());
+            case RECALLED -> new Recalled(in.i64());
             case PULL -> readPull(in);
             case PULLED -> new Pulled(readPull(in), EntryId.read(in), index(in), in.list(Entry::read));
             case FETCH -> new FetchCheckpoint(index(in), in.i64(), index(in));

@@ -60,7 +60,7 @@ public record NodeContext(
     }
 
     public void send(String node, int group, Message message) {
-        byte[] bytes = new Envelope(group, message).encode();
+        byte[] bytes = new Envelope(group, store.run(), message).encode();
         if (message instanceof Message.Append || message instanceof Message.Appended) {
             platform.beat().send(node, Network.Lane.REPLICATION, bytes);
         } else if (message instanceof Message.Probe || message instanceof Message.ProbeAck) {

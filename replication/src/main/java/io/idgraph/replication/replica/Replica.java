@@ -103,6 +103,13 @@ final class Replica implements RaftOwner, CheckpointOwner, RecoveryOwner {
         admission.start();
     }
 
+    /** The disk turned out to be old. A reopening goes on, since it makes all earlier promises void. */
+    void proofLost() {
+        if (!rescue.isReopening()) {
+            start();
+        }
+    }
+
     /** Whether the state machine has yet to take in what this disk knows to be committed. */
     boolean isLoading() {
         return !applier.isStranded() && applier.appliedIndex() < Math.min(answerFromIndex, store.commitIndex());
@@ -190,6 +197,7 @@ final class Replica implements RaftOwner, CheckpointOwner, RecoveryOwner {
                 admission.called(from, m);
             }
             case Message.Answer m -> admission.answered(from, m);
+            case Message.Recall _, Message.Recalled _ -> {} // These concern the whole node.
             case Message.Pull m -> LogCopy.serve(context, store, this, from, m);
             case Message.Pulled m -> admission.pulled(from, m);
             case Message.FetchCheckpoint m -> checkpoints.serve(from, m);

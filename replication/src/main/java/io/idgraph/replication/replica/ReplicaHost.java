@@ -17,6 +17,7 @@ import io.idgraph.replication.model.Envelope;
 import io.idgraph.replication.model.Membership;
 import io.idgraph.replication.model.Message;
 import io.idgraph.replication.node.NodeContext;
+import io.idgraph.replication.recovery.RunCheck;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -32,11 +33,16 @@ public final class ReplicaHost implements Replicas {
     private final NodeContext context;
     private final NodeStore store;
     private final Map<Integer, Replica> replicas = new TreeMap<>();
+    private final RunCheck runCheck;
     private @Nullable Member self;
 
     public ReplicaHost(Platform platform, ReplicationSettings settings, StateMachineFactory machines) {
         this.context = new NodeContext(platform, settings, machines);
         this.store = context.store();
+        this.runCheck = new RunCheck(context, () -> {
+            self = new Member(context.self(), store.incarnation());
+            all().forEach(Replica::proofLost);
+        });
     }
 
     /** Gives an empty disk the founder's incarnation. Fails on a disk that has been used. */
@@ -151,6 +157,9 @@ public final class ReplicaHost implements Replicas {
     }
 
     private void receive(String from, Envelope envelope) {
+        if (!runCheck.admits(from, envelope)) {
+            return;
+        }
         Message message = envelope.message();
         boolean invites = message instanceof Message.Probe || message instanceof Message.Call;
         Replica replica = invites ? replica(envelope.group()) : replicas.get(envelope.group());

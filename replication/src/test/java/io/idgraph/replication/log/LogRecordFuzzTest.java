@@ -41,6 +41,8 @@ class LogRecordFuzzTest {
     private static byte[] everyKindOfRecord() {
         var out = new ByteWriter();
         new DiskRecord(1).write(out);
+        new Runs().writeOwn(out);
+        new Runs().recordPeer("b", 7, out);
         out.constant(RecordKind.OLD_DISK)
                 .i64(1)
                 .zigzag(2)

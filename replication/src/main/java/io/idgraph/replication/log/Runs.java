@@ -1,0 +1,75 @@
+package io.idgraph.replication.log;
+
+import io.idgraph.platform.Loop;
+import io.idgraph.replication.model.Run;
+import io.idgraph.wire.ByteReader;
+import io.idgraph.wire.ByteWriter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** This node's {@linkplain Run runs} since it last started without proof, and the newest run of each peer. */
+final class Runs {
+    private static final int OWN_KEPT = 256;
+    private static final int RANDOM_BITS = 16;
+
+    /** Stands for the runs of a release that numbered none. */
+    private static final long UNNUMBERED = 1;
+
+    private final List<Long> own = new ArrayList<>(List.of(UNNUMBERED));
+    private final Map<String, Long> peers = new TreeMap<>();
+
+    /**
+     * @param isProven whether the new run holds all that the last one did
+     * @param after a number that the new run's must pass
+     */
+    Run begin(Loop loop, boolean isProven, long after) {
+        long last = own.getLast();
+        long least = Math.max(Math.max(last, after), loop.wallMillis() << RANDOM_BITS);
+        Run run = new Run(least + 1 + loop.random().nextInt(1 << RANDOM_BITS), isProven ? last : Run.NONE);
+        own.subList(0, isProven ? Math.max(0, own.size() - OWN_KEPT) : own.size())
+                .clear();
+        own.add(run.number());
+        return run;
+    }
+
+    /** A start without proof makes up for every run before it, whichever disk that had. */
+    boolean accountsFor(long run) {
+        return run < own.getFirst() || own.contains(run);
+    }
+
+    long ofPeer(String node) {
+        return peers.getOrDefault(node, Run.NONE);
+    }
+
+    void recordPeer(String node, long run, ByteWriter out) {
+        peers.put(node, run);
+        writePeer(node, run, out);
+    }
+
+    void writeOwn(ByteWriter out) {
+        out.constant(RecordKind.OWN_RUNS).list(own, (run, item) -> item.i64(run));
+    }
+
+    void writeAll(ByteWriter out) {
+        writeOwn(out);
+        peers.forEach((node, run) -> writePeer(node, run, out));
+    }
+
+    void readOwn(ByteReader in) {
+        List<Long> read = in.list(ByteReader::i64);
+        if (!read.isEmpty()) {
+            own.clear();
+            own.addAll(read);
+        }
+    }
+
+    void readPeer(ByteReader in) {
+        peers.put(in.string(), in.i64());
+    }
+
+    private static void writePeer(String node, long run, ByteWriter out) {
+        out.constant(RecordKind.PEER_RUN).string(node).i64(run);
+    }
+}
