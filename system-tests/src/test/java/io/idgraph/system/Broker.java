@@ -135,10 +135,9 @@ final class Broker implements AutoCloseable {
     }
 
     /** As if the source for the topic of this name had read so far. */
-    void commit(String topic, long offset) throws Exception {
+    void commit(String topic, OffsetAndMetadata offset) throws Exception {
         try (Admin admin = Admin.create(config())) {
-            admin.alterConsumerGroupOffsets(
-                            "idgraph-" + topic, Map.of(new TopicPartition(topic, 0), new OffsetAndMetadata(offset)))
+            admin.alterConsumerGroupOffsets("idgraph-" + topic, Map.of(new TopicPartition(topic, 0), offset))
                     .all()
                     .get();
         }

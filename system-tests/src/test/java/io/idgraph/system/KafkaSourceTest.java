@@ -258,7 +258,7 @@ class KafkaSourceTest {
                         "\ufeff" + link("marked"),
                         "\0\0\0\0\7" + link("registered"),
                         "\0\0\0\0\7\2avro"));
-        broker.commit("framed", 1);
+        broker.commit("framed", new OffsetAndMetadata(1));
         broker.deleteBefore("framed", 3);
 
         startSource(
@@ -279,6 +279,48 @@ class KafkaSourceTest {
                 .map(letter -> header(letter, "idgraph.reason"))
                 .containsExactly("not_json");
         assertThat(log("framed")).contains("Kafka deleted offsets 1 to 2 of framed-0", "Avro or Protobuf");
+    }
+
+    @Test
+    void saysWhatRetentionTookFromAGroupWithoutOffsets() throws Exception {
+        SharedCluster.newTenant("expired", Map.of());
+        broker.produce("expired", List.of(link("lost"), link("lost"), link("left")));
+        broker.deleteBefore("expired", 2);
+
+        startSource("expired", "native", broker.address());
+        await(() -> broker.committed("expired") == 3);
+
+        assertThat(log("expired")).contains("Kafka deleted offsets 0 to 1 of expired-0");
+    }
+
+    @Test
+    void aRefusedRecordTooLargeForItsDeadLetterIsCutAndTheSourceGoesOn() throws Exception {
+        Tenant tenant = SharedCluster.newTenant("large", Map.of());
+        String large = "not json ".repeat(116_490);
+        broker.produce("large", List.of(large, link("later")));
+
+        startSource("large", "native", broker.address());
+        await(() -> broker.committed("large") == 2);
+
+        assertThat(tenant.resolve("login:later")).isPresent();
+        assertThat(broker.consume("idgraph-large-refused")).singleElement().satisfies(letter -> {
+            assertThat(large).startsWith(letter.value());
+            assertThat(header(letter, "idgraph.cut"))
+                    .isEqualTo("" + letter.value().length());
+        });
+    }
+
+    @Test
+    void anOffsetOfAnEarlierTopicOfThatNameIsNotBelieved() throws Exception {
+        Tenant tenant = SharedCluster.newTenant("anew", Map.of());
+        broker.produce("anew", List.of(link("first"), link("second")));
+        broker.commit("anew", new OffsetAndMetadata(1, "topic-id=earlier"));
+
+        startSource("anew", "native", broker.address());
+        await(() -> broker.committed("anew") == 2);
+
+        assertThat(tenant.resolve("login:first")).isPresent();
+        assertThat(log("anew")).contains("anew-0 was made anew");
     }
 
     private static String link(String login) {

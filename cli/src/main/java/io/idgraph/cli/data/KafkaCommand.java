@@ -123,7 +123,7 @@ public final class KafkaCommand implements Callable<Integer> {
     /** The writer is never closed. That would wait for events whose offsets can no longer be committed. */
     private Destination destination() throws IOException {
         IdgraphClient client = connection.patientClient(ChronoUnit.FOREVER.getDuration(), terminal);
-        int bufferBytes = 4 * KafkaSource.BACKLOG_BYTES_MAX;
+        int bufferBytes = KafkaSource.WRITER_BUFFER_BYTES;
         return tenantFrom == null
                 ? Destination.oneTenant(
                         client.tenant(Objects.requireNonNull(tenant)).writer(format, bufferBytes))

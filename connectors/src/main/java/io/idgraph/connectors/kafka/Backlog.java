@@ -13,68 +13,126 @@ import java.util.function.BiConsumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
 
-/** The records that have been read, from each partition's first without a result. */
+/** The records that have been read, from each partition's first without a result, and the offsets before those. */
 final class Backlog {
+    /** Never passed, so a writer with a buffer of this size never blocks the thread that polls for all tenants. */
+    static final int BYTES_MAX = 128 << 20;
+
+    private static final int PAUSE_BYTES = BYTES_MAX / 4;
+
+    /** The last of the room is divided among the partitions, so that those in trouble cannot take the others'. */
+    private static final int DIVIDED_BYTES = BYTES_MAX / 2;
+
     private static final int RECORD_OVERHEAD_BYTES = 400;
 
-    private record Sent(ConsumerRecord<byte[], byte[]> record, CompletableFuture<Result> result) {
+    private record Sent(ConsumerRecord<byte[], byte[]> record, CompletableFuture<Result> result) {}
+
+    /** With nothing sent, it passes over offsets that hold no event. */
+    private record Step(@Nullable Sent sent, OffsetAndMetadata after) {
         long bytes() {
-            return (long) RECORD_OVERHEAD_BYTES + record.value().length;
+            return sent == null ? RECORD_OVERHEAD_BYTES : bytesOf(sent.record());
         }
     }
 
-    private final Map<TopicPartition, Deque<Sent>> waiting = new HashMap<>();
-    private long bytes;
-
-    void add(TopicPartition partition, ConsumerRecord<byte[], byte[]> record, CompletableFuture<Result> result) {
-        Sent sent = new Sent(record, result);
-        waiting.computeIfAbsent(partition, _ -> new ArrayDeque<>()).add(sent);
-        bytes += sent.bytes();
+    private static final class Line {
+        final Deque<Step> steps = new ArrayDeque<>();
+        long bytes;
+        /** This many of the first steps are another owner's to report and commit, but the writer still holds them. */
+        int revoked;
     }
 
-    /** Passes on the results that are next in their partitions, and returns the offsets after them. Throws a failure. */
-    Map<TopicPartition, OffsetAndMetadata> takeFinished(BiConsumer<ConsumerRecord<byte[], byte[]>, Result> listener) {
-        Map<TopicPartition, OffsetAndMetadata> reached = new HashMap<>();
-        waiting.forEach((partition, queue) -> {
-            Sent last = null;
-            while (!queue.isEmpty() && queue.getFirst().result().isDone()) {
-                last = queue.removeFirst();
-                bytes -= last.bytes();
-                if (last.result().state() == Future.State.FAILED
-                        && last.result().exceptionNow() instanceof RuntimeException e) {
-                    throw e;
+    private final Map<TopicPartition, Line> waiting = new HashMap<>();
+    private final Map<TopicPartition, OffsetAndMetadata> uncommitted = new HashMap<>();
+    private long bytes;
+
+    boolean hasRoom(TopicPartition partition, ConsumerRecord<byte[], byte[]> record, int partitions) {
+        Line line = waiting.get(partition);
+        return bytes + bytesOf(record) <= BYTES_MAX
+                && (bytes < BYTES_MAX - DIVIDED_BYTES || line == null || line.bytes < DIVIDED_BYTES / partitions);
+    }
+
+    void add(
+            TopicPartition partition,
+            ConsumerRecord<byte[], byte[]> record,
+            CompletableFuture<Result> result,
+            OffsetAndMetadata after) {
+        add(partition, new Step(new Sent(record, result), after));
+    }
+
+    /** Says that every event before this offset has been added. */
+    void readTo(TopicPartition partition, OffsetAndMetadata next) {
+        add(partition, new Step(null, next));
+    }
+
+    private void add(TopicPartition partition, Step step) {
+        Line line = waiting.computeIfAbsent(partition, _ -> new Line());
+        line.steps.add(step);
+        line.bytes += step.bytes();
+        bytes += step.bytes();
+    }
+
+    /** Passes on the results that are next in their partitions. Throws a failure. */
+    void takeFinished(BiConsumer<ConsumerRecord<byte[], byte[]>, Result> listener) {
+        waiting.forEach((partition, line) -> {
+            while (!line.steps.isEmpty() && isFinished(line.steps.getFirst())) {
+                Step step = line.steps.removeFirst();
+                line.bytes -= step.bytes();
+                bytes -= step.bytes();
+                if (line.revoked > 0) {
+                    line.revoked--;
+                    continue;
                 }
-                listener.accept(last.record(), last.result().join());
-            }
-            if (last != null) {
-                reached.put(
-                        partition,
-                        new OffsetAndMetadata(
-                                last.record().offset() + 1, last.record().leaderEpoch(), ""));
+                if (step.sent() instanceof Sent(var record, var result)) {
+                    listener.accept(record, resultOf(result));
+                }
+                uncommitted.put(partition, step.after());
             }
         });
-        waiting.values().removeIf(Deque::isEmpty);
-        return reached;
+        waiting.values().removeIf(line -> line.steps.isEmpty());
+    }
+
+    /** The only offsets that are safe to commit: every record before them has been taken. */
+    Map<TopicPartition, OffsetAndMetadata> uncommitted() {
+        return Map.copyOf(uncommitted);
+    }
+
+    void committed() {
+        uncommitted.clear();
     }
 
     /** Their next owner reads these records again. */
-    void forget(Collection<TopicPartition> partitions) {
+    void revoke(Collection<TopicPartition> partitions) {
         for (TopicPartition partition : partitions) {
-            Deque<Sent> queue = waiting.remove(partition);
-            bytes -= queue == null ? 0 : queue.stream().mapToLong(Sent::bytes).sum();
+            uncommitted.remove(partition);
+            Line line = waiting.get(partition);
+            if (line != null) {
+                line.revoked = line.steps.size();
+            }
         }
     }
 
-    Set<TopicPartition> partitions() {
-        return waiting.keySet();
+    Set<TopicPartition> partitionsToPause() {
+        return bytes > PAUSE_BYTES ? waiting.keySet() : Set.of();
     }
 
     boolean isEmpty() {
         return waiting.isEmpty();
     }
 
-    long bytes() {
-        return bytes;
+    private static boolean isFinished(Step step) {
+        return !(step.sent() instanceof Sent sent) || sent.result().isDone();
+    }
+
+    private static Result resultOf(CompletableFuture<Result> result) {
+        if (result.state() == Future.State.FAILED && result.exceptionNow() instanceof RuntimeException e) {
+            throw e;
+        }
+        return result.join();
+    }
+
+    private static long bytesOf(ConsumerRecord<byte[], byte[]> record) {
+        return (long) RECORD_OVERHEAD_BYTES + record.value().length;
     }
 }

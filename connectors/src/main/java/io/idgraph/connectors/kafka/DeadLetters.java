@@ -4,26 +4,47 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.idgraph.client.Result;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.Future;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
-import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.errors.RecordBatchTooLargeException;
+import org.apache.kafka.common.errors.RecordTooLargeException;
+import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.header.Headers;
-import org.apache.kafka.common.serialization.ByteArraySerializer;
+import org.jspecify.annotations.Nullable;
 
-/** Copies refused records to the dead-letter topic, unchanged but for headers that say why and from where. */
-final class DeadLetters implements AutoCloseable {
+/**
+ * Copies refused records to the dead-letter topic, with headers that say why and from where. One that is too large for
+ * that topic is cut until it fits.
+ */
+final class DeadLetters {
+    private static final int UNCUT = Integer.MAX_VALUE;
+
+    /** The key, the value and the record's own headers are each cut to {@code bytesMax}. */
+    private record Letter(ConsumerRecord<byte[], byte[]> refused, Result result, int bytesMax) {
+        Letter shorter() {
+            int longest = Math.max(lengthOf(refused.key()), lengthOf(refused.value()));
+            int headers = Arrays.stream(refused.headers().toArray())
+                    .mapToInt(DeadLetters::lengthOf)
+                    .sum();
+            return new Letter(refused, result, Math.min(bytesMax, Math.max(longest, headers)) / 2);
+        }
+    }
+
+    private record Sent(Letter letter, Future<RecordMetadata> answer) {}
+
     private final Producer<byte[], byte[]> producer;
     private final String topic;
-    private final List<Future<RecordMetadata>> unconfirmed = new ArrayList<>();
+    private final List<Sent> unconfirmed = new ArrayList<>();
 
-    DeadLetters(KafkaSettings settings) {
-        this.producer = new KafkaProducer<>(settings.producer(), new ByteArraySerializer(), new ByteArraySerializer());
-        this.topic = settings.deadLetterTopic();
+    DeadLetters(Producer<byte[], byte[]> producer, String topic) {
+        this.producer = producer;
+        this.topic = topic;
     }
 
     /** Fails now, and not at the first refusal, if the brokers or the topic are missing. */
@@ -36,34 +57,76 @@ final class DeadLetters implements AutoCloseable {
     }
 
     void add(ConsumerRecord<byte[], byte[]> refused, Result result) {
-        ProducerRecord<byte[], byte[]> letter = new ProducerRecord<>(
-                topic,
-                null,
-                refused.key(),
-                refused.value(),
-                List.of(refused.headers().toArray()));
-        Headers headers = letter.headers();
-        headers.add("idgraph.reason", String.valueOf(result.reason()).getBytes(UTF_8));
-        headers.add("idgraph.message", String.valueOf(result.message()).getBytes(UTF_8));
-        headers.add("idgraph.topic", refused.topic().getBytes(UTF_8));
-        headers.add("idgraph.partition", Integer.toString(refused.partition()).getBytes(UTF_8));
-        headers.add("idgraph.offset", Long.toString(refused.offset()).getBytes(UTF_8));
-        unconfirmed.add(producer.send(letter));
+        // Without its topic each send waits a minute and then fails, so the first failure must end the source.
+        if (send(new Letter(refused, result, UNCUT)).state() == Future.State.FAILED) {
+            confirm();
+        }
     }
 
     /** Returns once the brokers hold every letter. */
     void confirm() {
-        producer.flush();
-        for (Future<RecordMetadata> letter : unconfirmed) {
-            if (letter.state() != Future.State.SUCCESS) {
-                throw new KafkaException("cannot write to " + topic, letter.exceptionNow());
-            }
+        while (!unconfirmed.isEmpty()) {
+            producer.flush();
+            List<Sent> answered = List.copyOf(unconfirmed);
+            unconfirmed.clear();
+            answered.stream()
+                    .filter(sent -> sent.answer().state() != Future.State.SUCCESS)
+                    .forEach(this::sendShorter);
         }
-        unconfirmed.clear();
     }
 
-    @Override
-    public void close() {
-        producer.close();
+    private void sendShorter(Sent failed) {
+        Throwable failure = failed.answer().exceptionNow();
+        boolean isTooLarge =
+                failure instanceof RecordTooLargeException || failure instanceof RecordBatchTooLargeException;
+        if (!isTooLarge || failed.letter().bytesMax() == 0) {
+            throw new KafkaException("cannot write to " + topic, failure);
+        }
+        var _ = send(failed.letter().shorter());
+    }
+
+    private Future<RecordMetadata> send(Letter letter) {
+        Future<RecordMetadata> answer = producer.send(recordOf(letter));
+        unconfirmed.add(new Sent(letter, answer));
+        return answer;
+    }
+
+    private ProducerRecord<byte[], byte[]> recordOf(Letter letter) {
+        ConsumerRecord<byte[], byte[]> refused = letter.refused();
+        int bytesMax = letter.bytesMax();
+        var record = new ProducerRecord<>(topic, cut(refused.key(), bytesMax), cut(refused.value(), bytesMax));
+        Headers headers = record.headers();
+        int room = bytesMax;
+        for (Header header : refused.headers()) {
+            if (lengthOf(header) <= room) {
+                room -= lengthOf(header);
+                headers.add(header);
+            }
+        }
+        headers.add("idgraph.reason", textOf(letter.result().reason()));
+        headers.add("idgraph.message", textOf(letter.result().message()));
+        headers.add("idgraph.topic", textOf(refused.topic()));
+        headers.add("idgraph.partition", textOf(refused.partition()));
+        headers.add("idgraph.offset", textOf(refused.offset()));
+        if (bytesMax != UNCUT) {
+            headers.add("idgraph.cut", textOf(bytesMax));
+        }
+        return record;
+    }
+
+    private static byte[] textOf(@Nullable Object value) {
+        return String.valueOf(value).getBytes(UTF_8);
+    }
+
+    private static byte @Nullable [] cut(byte @Nullable [] bytes, int bytesMax) {
+        return bytes == null || bytes.length <= bytesMax ? bytes : Arrays.copyOf(bytes, bytesMax);
+    }
+
+    private static int lengthOf(Header header) {
+        return header.key().length() + lengthOf(header.value());
+    }
+
+    private static int lengthOf(byte @Nullable [] bytes) {
+        return bytes == null ? 0 : bytes.length;
     }
 }

@@ -1,5 +1,6 @@
 package io.idgraph.connectors.kafka;
 
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,6 +22,9 @@ public record KafkaSettings(
         String group,
         String deadLetterTopic,
         Map<String, String> properties) {
+    /** Kafka would repeat a call about one deleted topic for a minute, in which no other is read. */
+    static final Duration CALL_TIMEOUT = Duration.ofSeconds(5);
+
     private static final String OFFSET_RESET = ConsumerConfig.AUTO_OFFSET_RESET_CONFIG;
 
     public KafkaSettings {
@@ -42,7 +46,15 @@ public record KafkaSettings(
 
     /** Whether a partition with no usable offset is read from its oldest record, which the source sees to itself. */
     boolean startsAtOldest() {
-        return properties.getOrDefault(OFFSET_RESET, "earliest").strip().equals("earliest");
+        return offsetReset().equals("earliest");
+    }
+
+    boolean stopsWithoutOffset() {
+        return offsetReset().equals("none");
+    }
+
+    private String offsetReset() {
+        return properties.getOrDefault(OFFSET_RESET, "earliest").strip();
     }
 
     /**
@@ -70,6 +82,13 @@ public record KafkaSettings(
         // The promise that nothing is lost rests on these, so the user's settings cannot change them.
         config.put(ConsumerConfig.GROUP_ID_CONFIG, group);
         config.put(ConsumerConfig.ENABLE_AUTO_COMMIT_CONFIG, false);
+        return config;
+    }
+
+    Map<String, Object> admin() {
+        Map<String, Object> config = new HashMap<>(properties);
+        // Each call has its own, and this client alone refuses one that is below the timeout of a request.
+        config.remove(ConsumerConfig.DEFAULT_API_TIMEOUT_MS_CONFIG);
         return config;
     }
 

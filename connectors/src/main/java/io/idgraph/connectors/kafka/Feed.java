@@ -1,0 +1,188 @@
+package io.idgraph.connectors.kafka;
+
+import io.idgraph.client.Result;
+import io.idgraph.connectors.Tally;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.apache.kafka.clients.consumer.CommitFailedException;
+import org.apache.kafka.clients.consumer.Consumer;
+import org.apache.kafka.clients.consumer.ConsumerRebalanceListener;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.ConsumerRecords;
+import org.apache.kafka.clients.consumer.InvalidOffsetException;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.RebalanceInProgressException;
+import org.apache.kafka.common.errors.RetriableException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Passes a consumer's records on, one poll at a time, and commits the offsets of those that are finished. */
+final class Feed implements ConsumerRebalanceListener {
+    private static final Logger LOG = LoggerFactory.getLogger(Feed.class);
+    private static final Duration POLL_TIMEOUT = Duration.ofMillis(250);
+
+    /** How long a poll's results are awaited. Later ones hold back their partition's offset, but no other tenant. */
+    private static final long PATIENCE_MILLIS = 2_000;
+
+    private static final long PATIENCE_WITH_BACKLOG_MILLIS = 50;
+
+    private final Consumer<byte[], byte[]> consumer;
+    private final Positions positions;
+    private final Destination destination;
+    private final DeadLetters deadLetters;
+    private final Backlog backlog = new Backlog();
+    private final Tally tally = new Tally();
+    private final Set<String> reasonsLogged = new HashSet<>();
+    /** Those of which the last poll had no room for even one record. They sit the next one out. */
+    private final Set<TopicPartition> turnedAway = new HashSet<>();
+
+    Feed(Consumer<byte[], byte[]> consumer, Positions positions, Destination destination, DeadLetters deadLetters) {
+        this.consumer = consumer;
+        this.positions = positions;
+        this.destination = destination;
+        this.deadLetters = deadLetters;
+    }
+
+    Tally tally() {
+        return tally;
+    }
+
+    /** Says whether any offset moved. */
+    boolean step() {
+        positions.check();
+        pauseThoseThatMustWait();
+        send(poll());
+        backlog.takeFinished(this::finished);
+        deadLetters.confirm();
+        return commit();
+    }
+
+    @Override
+    public void onPartitionsAssigned(Collection<TopicPartition> partitions) {
+        positions.assigned(partitions);
+    }
+
+    @Override
+    public void onPartitionsRevoked(Collection<TopicPartition> partitions) {
+        backlog.revoke(partitions);
+        positions.revoked(partitions);
+    }
+
+    private void pauseThoseThatMustWait() {
+        Set<TopicPartition> waiting = new HashSet<>(backlog.partitionsToPause());
+        waiting.addAll(positions.unchecked());
+        waiting.addAll(turnedAway);
+        turnedAway.clear();
+        waiting.retainAll(consumer.assignment());
+        consumer.resume(
+                consumer.paused().stream().filter(it -> !waiting.contains(it)).toList());
+        consumer.pause(waiting);
+    }
+
+    private ConsumerRecords<byte[], byte[]> poll() {
+        try {
+            return consumer.poll(POLL_TIMEOUT);
+        } catch (InvalidOffsetException e) {
+            positions.reset(e);
+            return ConsumerRecords.empty();
+        }
+    }
+
+    private void send(ConsumerRecords<byte[], byte[]> records) {
+        long patience = backlog.isEmpty() ? PATIENCE_MILLIS : PATIENCE_WITH_BACKLOG_MILLIS;
+        List<CompletableFuture<Result>> results = new ArrayList<>(records.count());
+        int partitions = consumer.assignment().size();
+        // Offsets can advance without records, and an interceptor can pass on records without offsets.
+        Map<TopicPartition, OffsetAndMetadata> nextOffsets = records.nextOffsets();
+        Set<TopicPartition> cutShort = new HashSet<>();
+        for (TopicPartition partition : records.partitions()) {
+            if (!send(partition, records.records(partition), partitions, results)) {
+                cutShort.add(partition);
+            }
+        }
+        nextOffsets.forEach((partition, next) -> {
+            if (!cutShort.contains(partition)) {
+                backlog.readTo(partition, positions.offset(partition, next.offset(), next.leaderEpoch()));
+            }
+        });
+        CompletableFuture.allOf(results.toArray(CompletableFuture<?>[]::new))
+                .handle((_, _) -> true)
+                .completeOnTimeout(false, patience, TimeUnit.MILLISECONDS)
+                .join();
+    }
+
+    /** Says whether there was room for all. The rest are fetched again. */
+    private boolean send(
+            TopicPartition partition,
+            List<ConsumerRecord<byte[], byte[]>> records,
+            int partitions,
+            List<CompletableFuture<Result>> results) {
+        for (ConsumerRecord<byte[], byte[]> record : records) {
+            Optional<Integer> epoch = record.leaderEpoch();
+            OffsetAndMetadata after = positions.offset(partition, record.offset() + 1, epoch);
+            if (record.value() == null) {
+                // A compacted topic's tombstone, not an event.
+                backlog.readTo(partition, after);
+            } else if (backlog.hasRoom(partition, record, partitions)) {
+                byte[] event = Framing.unwrap(record.value());
+                results.add(
+                        event == null
+                                ? CompletableFuture.completedFuture(Framing.NOT_JSON)
+                                : destination.add(record, event));
+                backlog.add(partition, record, results.getLast(), after);
+            } else {
+                consumer.seek(partition, record.offset());
+                if (record.offset() == records.getFirst().offset()) {
+                    turnedAway.add(partition);
+                }
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private void finished(ConsumerRecord<byte[], byte[]> record, Result result) {
+        tally.add(result);
+        if (!result.isSaved()) {
+            deadLetters.add(record, result);
+            logFirst("record refused as " + result.reason(), record, ": " + result.message());
+        }
+        result.ignored().forEach(value -> logFirst("value ignored as " + value.reason(), record, ""));
+    }
+
+    private void logFirst(String what, ConsumerRecord<byte[], byte[]> record, String detail) {
+        if (reasonsLogged.add(what)) {
+            LOG.warn(
+                    "The first {} is at offset {} of {}-{}{}",
+                    what,
+                    record.offset(),
+                    record.topic(),
+                    record.partition(),
+                    detail);
+        }
+    }
+
+    /** It names its offsets: the consumer's own positions are past what waits, even in a partition just revoked. */
+    private boolean commit() {
+        Map<TopicPartition, OffsetAndMetadata> reached = backlog.uncommitted();
+        if (reached.isEmpty()) {
+            return false;
+        }
+        try {
+            consumer.commitSync(reached, KafkaSettings.CALL_TIMEOUT);
+            backlog.committed();
+        } catch (CommitFailedException | RebalanceInProgressException | RetriableException e) {
+            LOG.warn("Offsets are not committed yet, so some events may be sent again: {}", e.getMessage());
+        }
+        return true;
+    }
+}

@@ -1,0 +1,173 @@
+package io.idgraph.connectors.kafka;
+
+import java.time.Duration;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.apache.kafka.clients.consumer.Consumer;
+import org.apache.kafka.clients.consumer.InvalidOffsetException;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.TimeoutException;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Decides where each partition is read from, and passes over no record in silence. Every offset that is committed names
+ * the ID of its topic, so that it never counts for a later topic of that name.
+ */
+final class Positions {
+    static final Duration TOPIC_CHECK_INTERVAL = Duration.ofSeconds(5);
+
+    private static final Logger LOG = LoggerFactory.getLogger(Positions.class);
+    private static final String ID_PREFIX = "topic-id=";
+
+    private final Consumer<?, ?> consumer;
+    private final TopicIds topicIds;
+    private final KafkaSettings settings;
+    private final InstantSource clock;
+    private final Set<TopicPartition> unchecked = new HashSet<>();
+    /** For each partition that is being read, the metadata of its offsets. */
+    private final Map<TopicPartition, String> labels = new HashMap<>();
+
+    private Instant checkedAt = Instant.EPOCH;
+
+    Positions(Consumer<?, ?> consumer, TopicIds topicIds, KafkaSettings settings, InstantSource clock) {
+        this.consumer = consumer;
+        this.topicIds = topicIds;
+        this.settings = settings;
+        this.clock = clock;
+    }
+
+    void assigned(Collection<TopicPartition> partitions) {
+        unchecked.addAll(partitions);
+        consumer.pause(partitions);
+    }
+
+    void revoked(Collection<TopicPartition> partitions) {
+        partitions.forEach(unchecked::remove);
+        partitions.forEach(labels::remove);
+    }
+
+    /** These must stay paused. */
+    Set<TopicPartition> unchecked() {
+        return unchecked;
+    }
+
+    OffsetAndMetadata offset(TopicPartition partition, long offset, Optional<Integer> leaderEpoch) {
+        return new OffsetAndMetadata(offset, leaderEpoch, labels.getOrDefault(partition, ""));
+    }
+
+    /** Starts the partitions that are new here, and starts again those whose topics were made anew. */
+    void check() {
+        if (!unchecked.isEmpty()) {
+            startUnchecked();
+        }
+        Instant now = clock.instant();
+        if (!labels.isEmpty() && Duration.between(checkedAt, now).abs().compareTo(TOPIC_CHECK_INTERVAL) >= 0) {
+            labelsOf(labels.keySet()).forEach((partition, label) -> {
+                if (!label.equals(labels.put(partition, label))) {
+                    startAnew(partition);
+                }
+            });
+            checkedAt = clock.instant();
+        }
+    }
+
+    /** Kafka's own reset to the earliest offset would pass over deleted records in silence. */
+    void reset(InvalidOffsetException failure) {
+        if (!settings.startsAtOldest()) {
+            throw failure;
+        }
+        if (!(failure instanceof OffsetOutOfRangeException gap)) {
+            failure.partitions().forEach(this::startAtFirstOffset);
+            return;
+        }
+        try {
+            consumer.beginningOffsets(gap.partitions(), KafkaSettings.CALL_TIMEOUT)
+                    .forEach((partition, oldest) -> {
+                        warnOfGap(partition, gap.offsetOutOfRangePartitions().getOrDefault(partition, 0L), oldest);
+                        consumer.seek(partition, oldest);
+                    });
+        } catch (TimeoutException e) {
+            LOG.warn("The oldest offsets of {} are not known yet: {}", failure.partitions(), e.getMessage());
+        }
+    }
+
+    /** The offsets are asked for first: a topic that is made anew between the two calls then shows as such. */
+    private void startUnchecked() {
+        Map<TopicPartition, OffsetAndMetadata> committed;
+        try {
+            committed = consumer.committed(Set.copyOf(unchecked), KafkaSettings.CALL_TIMEOUT);
+        } catch (TimeoutException e) {
+            LOG.warn("The group's offsets are not known yet: {}", e.getMessage());
+            return;
+        }
+        labelsOf(unchecked).forEach((partition, label) -> {
+            unchecked.remove(partition);
+            labels.put(partition, label);
+            start(partition, label, committed.get(partition));
+        });
+    }
+
+    /** The consumer may have taken its own position from an offset that has since gone with its topic. */
+    private void start(TopicPartition partition, String label, @Nullable OffsetAndMetadata committed) {
+        if (committed == null) {
+            if (settings.startsAtOldest()) {
+                startAtFirstOffset(partition);
+            }
+        } else if (committed.metadata().startsWith(ID_PREFIX)
+                && !committed.metadata().equals(label)) {
+            startAnew(partition);
+        } else {
+            consumer.seek(partition, committed);
+        }
+    }
+
+    private Map<TopicPartition, String> labelsOf(Set<TopicPartition> partitions) {
+        Map<String, String> ids =
+                topicIds.of(partitions.stream().map(TopicPartition::topic).collect(Collectors.toSet()));
+        return partitions.stream()
+                .filter(partition -> ids.containsKey(partition.topic()))
+                .collect(Collectors.toMap(partition -> partition, partition -> ID_PREFIX + ids.get(partition.topic())));
+    }
+
+    private void startAnew(TopicPartition partition) {
+        if (settings.stopsWithoutOffset()) {
+            throw new KafkaException(partition + " was made anew, so the group's offset is not in it");
+        }
+        LOG.warn("{} was made anew. Reading it from its start", partition);
+        startAtFirstOffset(partition);
+    }
+
+    /** Not at the oldest that is left: if Kafka has deleted any, the next poll then says so. */
+    private void startAtFirstOffset(TopicPartition partition) {
+        consumer.seek(partition, 0);
+    }
+
+    private static void warnOfGap(TopicPartition partition, long next, long oldest) {
+        if (next == 0) {
+            LOG.warn(
+                    "Events were lost, unless they were read earlier: Kafka deleted offsets 0 to {} of {}, and the group has no offset past them",
+                    oldest - 1,
+                    partition);
+        } else if (next < oldest) {
+            LOG.warn(
+                    "Events were lost: Kafka deleted offsets {} to {} of {} before they were read",
+                    next,
+                    oldest - 1,
+                    partition);
+        } else {
+            LOG.warn("{} was cut short or made anew, and has no offset {}. Reading it from its start", partition, next);
+        }
+    }
+}

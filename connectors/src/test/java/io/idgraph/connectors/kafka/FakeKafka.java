@@ -1,0 +1,124 @@
+package io.idgraph.connectors.kafka;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.ConsumerRecords;
+import org.apache.kafka.clients.consumer.MockConsumer;
+import org.apache.kafka.clients.consumer.NoOffsetForPartitionException;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.TimeoutException;
+
+/** A consumer whose brokers keep their records, so that they can be read again. A fetch takes 4 MiB a partition. */
+final class FakeKafka extends MockConsumer<byte[], byte[]> implements TopicIds {
+    private static final int FETCH_BYTES = 4 << 20;
+
+    final Map<TopicPartition, OffsetAndMetadata> offsets = new HashMap<>();
+    int failedCommits;
+
+    private final Map<TopicPartition, List<byte[]>> logs = new HashMap<>();
+    private final Map<String, String> ids = new HashMap<>();
+    private int topicsMade;
+
+    FakeKafka() {
+        super("none");
+    }
+
+    TopicPartition create(String topic) {
+        TopicPartition partition = new TopicPartition(topic, 0);
+        ids.put(topic, "id" + topicsMade++);
+        logs.put(partition, new ArrayList<>());
+        return partition;
+    }
+
+    void delete(TopicPartition partition) {
+        ids.remove(partition.topic());
+        logs.remove(partition);
+        offsets.remove(partition);
+    }
+
+    void produce(TopicPartition partition, int count, String value) {
+        byte[] bytes = value.getBytes(UTF_8);
+        for (int i = 0; i < count; i++) {
+            logs.get(partition).add(bytes);
+        }
+    }
+
+    Set<String> topics() {
+        return ids.keySet();
+    }
+
+    long committed(TopicPartition partition) {
+        return offsets.containsKey(partition) ? offsets.get(partition).offset() : -1;
+    }
+
+    /** As the classic protocol does, it first takes every partition away. */
+    void rebalanceEagerly() {
+        rebalance(List.of());
+        rebalance(logs.keySet());
+    }
+
+    @Override
+    public Map<String, String> of(Set<String> topics) {
+        return topics.stream().filter(ids::containsKey).collect(Collectors.toMap(topic -> topic, ids::get));
+    }
+
+    @Override
+    public synchronized ConsumerRecords<byte[], byte[]> poll(Duration timeout) {
+        Map<TopicPartition, List<ConsumerRecord<byte[], byte[]>>> records = new HashMap<>();
+        Map<TopicPartition, OffsetAndMetadata> next = new HashMap<>();
+        for (TopicPartition partition : assignment()) {
+            List<ConsumerRecord<byte[], byte[]>> fetched = paused().contains(partition) ? List.of() : fetch(partition);
+            if (!fetched.isEmpty()) {
+                records.put(partition, fetched);
+                next.put(partition, new OffsetAndMetadata(fetched.getLast().offset() + 1));
+            }
+        }
+        next.forEach(this::seek);
+        return new ConsumerRecords<>(records, next);
+    }
+
+    @Override
+    public synchronized long position(TopicPartition partition) {
+        try {
+            return super.position(partition);
+        } catch (NoOffsetForPartitionException e) {
+            if (!offsets.containsKey(partition)) {
+                throw e;
+            }
+            return committed(partition);
+        }
+    }
+
+    @Override
+    public synchronized Map<TopicPartition, OffsetAndMetadata> committed(Set<TopicPartition> partitions) {
+        return Map.copyOf(offsets);
+    }
+
+    @Override
+    public synchronized void commitSync(Map<TopicPartition, OffsetAndMetadata> reached) {
+        if (!logs.keySet().containsAll(reached.keySet())) {
+            failedCommits++;
+            throw new TimeoutException("unknown topic");
+        }
+        offsets.putAll(reached);
+    }
+
+    private List<ConsumerRecord<byte[], byte[]>> fetch(TopicPartition partition) {
+        List<byte[]> log = logs.getOrDefault(partition, List.of());
+        List<ConsumerRecord<byte[], byte[]>> fetched = new ArrayList<>();
+        for (int at = (int) position(partition), bytes = 0; at < log.size() && bytes < FETCH_BYTES; at++) {
+            fetched.add(new ConsumerRecord<>(partition.topic(), 0, at, null, log.get(at)));
+            bytes += log.get(at).length;
+        }
+        return fetched;
+    }
+}

@@ -1,0 +1,176 @@
+package io.idgraph.connectors.kafka;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.idgraph.client.Result;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.producer.MockProducer;
+import org.apache.kafka.common.TopicPartition;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Events of the topics named "down…" wait, as those of a tenant that is unavailable. */
+class FeedTest {
+    private static final Result SAVED = new Result(Result.Status.SAVED, 1, null, null, List.of(), List.of(), false);
+    private static final String LARGE = "x".repeat(100_000);
+
+    private final FakeKafka kafka = new FakeKafka();
+    private final TopicPartition well = kafka.create("well");
+    private final TopicPartition down = kafka.create("down");
+    private final List<String> saved = new ArrayList<>();
+    private final List<CompletableFuture<Result>> waiting = new ArrayList<>();
+    private long waitingBytes;
+    private boolean isDown = true;
+    private Instant now = Instant.EPOCH;
+    private Feed feed;
+
+    @BeforeEach
+    void start() {
+        var settings = new KafkaSettings(List.of(), ".*", "group", "refused", Map.of());
+        var positions = new Positions(kafka, kafka, settings, () -> now);
+        feed = new Feed(kafka, positions, this::send, new DeadLetters(new MockProducer<>(), "refused"));
+        kafka.subscribe(List.of("well", "down", "other"), feed);
+        kafka.rebalanceEagerly();
+    }
+
+    @Test
+    void aRevokedPartitionThatIsStillAssignedIsNotCommitted() {
+        kafka.produce(down, 100, "waits");
+        steps(2);
+
+        // Kafka's newer protocol tells the listener in one poll, and takes the partition away in a later one.
+        feed.onPartitionsRevoked(List.of(down));
+        kafka.produce(well, 1, "flows");
+        steps(2);
+        waiting.forEach(result -> result.complete(SAVED));
+        steps(2);
+
+        assertThat(waiting).hasSize(100);
+        assertThat(List.of(kafka.committed(well), kafka.committed(down))).containsExactly(1L, -1L);
+    }
+
+    @Test
+    void aDeletedTopicThatWasIdleIsInNoCommit() {
+        TopicPartition other = kafka.create("other");
+        kafka.rebalanceEagerly();
+        kafka.produce(other, 1, "last");
+        steps(2);
+
+        kafka.delete(other);
+        kafka.produce(well, 1, "flows");
+        steps(2);
+
+        assertThat(kafka.failedCommits).isZero();
+        assertThat(kafka.committed(well)).isOne();
+    }
+
+    @Test
+    void aTopicMadeAnewUnnoticedIsReadFromItsStart() {
+        kafka.produce(well, 10, "old");
+        steps(2);
+
+        remakeWell();
+        steps(2);
+        now = now.plus(Positions.TOPIC_CHECK_INTERVAL);
+        steps(2);
+
+        assertThat(saved).contains("new0", "new24");
+    }
+
+    @Test
+    void anOffsetCommittedOnALaterTopicOfThatNameIsNotBelieved() {
+        kafka.produce(well, 10, "old");
+        steps(2);
+        remakeWell();
+        steps(2);
+        assertThat(kafka.committed(well)).isEqualTo(25);
+
+        kafka.rebalanceEagerly();
+        steps(2);
+
+        assertThat(saved).contains("new0");
+    }
+
+    @Test
+    void anOffsetThatNamesNoTopicIsBelieved() {
+        kafka.produce(well, 10, "old");
+        kafka.offsets.put(well, new OffsetAndMetadata(9));
+
+        steps(2);
+
+        assertThat(saved).containsExactly("old9");
+    }
+
+    @Test
+    void rebalancesDoNotFillTheWriterWithWhatItHoldsAlready() {
+        kafka.produce(down, 450, LARGE);
+        steps(10);
+        long held = waitingBytes;
+
+        for (int i = 1; i <= 5; i++) {
+            kafka.rebalanceEagerly();
+            kafka.produce(well, 1, "flows");
+            steps(2);
+            assertThat(kafka.committed(well)).isEqualTo(i);
+        }
+
+        assertThat(waitingBytes).isEqualTo(held);
+        drain();
+        assertThat(kafka.committed(down)).isEqualTo(450);
+    }
+
+    @Test
+    void manyPartitionsInTroubleLeaveRoomForTheOthers() {
+        List<TopicPartition> troubled = new ArrayList<>();
+        for (int i = 0; i < 40; i++) {
+            troubled.add(kafka.create("down" + i));
+            kafka.produce(troubled.getLast(), 45, LARGE);
+        }
+        kafka.subscribe(kafka.topics(), feed);
+        kafka.rebalanceEagerly();
+        steps(3);
+
+        kafka.produce(well, 45, LARGE);
+        steps(5);
+
+        assertThat(waitingBytes).isLessThan(KafkaSource.WRITER_BUFFER_BYTES);
+        assertThat(kafka.committed(well)).isEqualTo(45);
+        drain();
+        assertThat(waiting).hasSize(40 * 45);
+        assertThat(troubled).allMatch(partition -> kafka.committed(partition) == 45);
+    }
+
+    private void remakeWell() {
+        kafka.delete(well);
+        kafka.produce(kafka.create("well"), 25, "new");
+    }
+
+    private void steps(int count) {
+        for (int i = 0; i < count; i++) {
+            feed.step();
+        }
+    }
+
+    private void drain() {
+        isDown = false;
+        waiting.forEach(result -> result.complete(SAVED));
+        steps(20);
+    }
+
+    private CompletableFuture<Result> send(ConsumerRecord<byte[], byte[]> record, byte[] event) {
+        if (!record.topic().startsWith("down")) {
+            saved.add(new String(event, UTF_8) + record.offset());
+            return CompletableFuture.completedFuture(SAVED);
+        }
+        waitingBytes += event.length;
+        waiting.add(isDown ? new CompletableFuture<>() : CompletableFuture.completedFuture(SAVED));
+        return waiting.getLast();
+    }
+}
