@@ -1,16 +1,23 @@
 package io.idgraph.client;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.net.URI;
 import java.net.http.HttpResponse.BodyHandler;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.function.Supplier;
 
 /** Repeats a call, on other nodes if need be, until it succeeds, is rejected for good, or has taken too long. */
 final class Caller {
     private static final long FIRST_BACKOFF_MILLIS = 25;
     private static final long BACKOFF_MILLIS_MAX = 2_000;
+
+    private static final Request NODE_TIME = Request.get("v1", "key");
+
+    /** By then the node has given up a call that said when it was sent. */
+    private static final Duration EXPIRY = RoutedCall.NODE_WAIT.plusSeconds(1);
 
     private final Http http;
     private final Router router;
@@ -31,43 +38,76 @@ final class Caller {
     }
 
     <T> T call(Request request, Class<T> type) {
-        return Json.read(call(router::anyNode, request, Http.WHOLE, policy.deadline(null)), type);
+        return Json.read(call(request), type);
     }
 
-    <T> T call(Supplier<URI> nodes, Request request, BodyHandler<T> handler, Deadline deadline) {
+    byte[] call(Request request) {
+        return call(new RoutedCall<>(router.toAnyNode(), request, Http.WHOLE, policy.deadline(null), null));
+    }
+
+    <T> T call(RoutedCall<T> call) {
         IdgraphException last = null;
+        Set<URI> blamed = new HashSet<>();
         for (long backoff = FIRST_BACKOFF_MILLIS; ; backoff = Math.min(2 * backoff, BACKOFF_MILLIS_MAX)) {
-            URI node = nodes.get();
-            Deadline attemptEnd =
-                    Deadline.in(policy.timeout()).orSooner(deadline).plus(request.longPoll());
-            Http.Answer<T> answer = http.send(node, request, handler, attemptEnd);
+            URI node = call.way().pick(blamed);
+            if (blamed.contains(node)) {
+                blamed.clear();
+            }
+            Http.Answer<T> answer = attempt(node, call);
             IdgraphException failure = answer.failure();
-            router.heard(node, failure);
             if (failure == null) {
+                router.servedInPlaceOf(node, blamed);
                 return Objects.requireNonNull(answer.body());
             }
             if (!failure.isTemporary()) {
                 throw failure;
             }
+            if (failure.blamesNode()) {
+                blamed.add(node);
+            }
+            // What one node said tells more than another's silence, or an attempt that the deadline cut short.
+            if (last == null || failure.status() != IdgraphException.NO_ANSWER) {
+                last = failure;
+            }
             Duration pause =
                     answer.retryAfter().plusMillis(ThreadLocalRandom.current().nextLong(backoff));
-            if (!policy.allowsRetries() || pause.toNanos() >= deadline.nanosLeft()) {
-                // An attempt that the deadline cut short says less than the one before it.
-                throw last != null && failure.status() == IdgraphException.NO_ANSWER && deadline.hasPassed()
-                        ? last
-                        : failure;
+            if (!policy.allowsRetries() || pause.toNanos() >= call.deadline().nanosLeft()) {
+                throw last;
             }
-            last = failure;
             policy.onRetry().accept(failure);
-            sleep(pause);
+            Deadline.in(pause).await();
         }
     }
 
-    private static void sleep(Duration pause) {
-        try {
-            Thread.sleep(pause.toMillis());
-        } catch (InterruptedException e) {
-            throw IdgraphException.interrupted(e);
+    private <T> Http.Answer<T> attempt(URI node, RoutedCall<T> call) {
+        Deadline end = Deadline.in(policy.timeout())
+                .orSooner(call.deadline())
+                .plus(call.request().longPoll());
+        return call.request().isAdministrative()
+                ? attemptExpiring(node, call, end)
+                : send(node, call.requestUntil(end), call.handler(), end);
+    }
+
+    /**
+     * An attempt can lie in a paused node's socket, and would undo later calls when the node wakes. So it names the
+     * cluster's time, and nothing follows it until it has either been answered or expired.
+     */
+    private <T> Http.Answer<T> attemptExpiring(URI node, RoutedCall<T> call, Deadline end) {
+        Http.Answer<byte[]> time = send(node, NODE_TIME, Http.WHOLE, end);
+        if (time.failure() != null) {
+            return Http.Answer.failed(time.failure(), time.retryAfter());
         }
+        Deadline expiry = Deadline.in(EXPIRY);
+        JsonNode now =
+                Json.read(Objects.requireNonNull(time.body()), JsonNode.class).get("now");
+        Http.Answer<T> answer = send(node, call.request().with("sent_at", now), call.handler(), end);
+        if (answer.failure() != null && answer.failure().mayStillArrive()) {
+            expiry.await();
+        }
+        return answer;
+    }
+
+    private <T> Http.Answer<T> send(URI node, Request request, BodyHandler<T> handler, Deadline end) {
+        return router.heard(node, http.send(node, request, handler, end, late -> router.heard(node, late)));
     }
 }

@@ -1,6 +1,7 @@
 package io.idgraph.client;
 
 import java.time.Duration;
+import java.util.concurrent.TimeUnit;
 
 /** A moment on the clock of {@link System#nanoTime}. */
 record Deadline(long nanoTime) {
@@ -17,6 +18,18 @@ record Deadline(long nanoTime) {
 
     Deadline orSooner(Deadline other) {
         return nanoTime - other.nanoTime <= 0 ? this : other;
+    }
+
+    Deadline orLater(Deadline other) {
+        return orSooner(other).equals(this) ? other : this;
+    }
+
+    void await() {
+        try {
+            TimeUnit.NANOSECONDS.sleep(nanosLeft());
+        } catch (InterruptedException e) {
+            throw IdgraphException.interrupted(e);
+        }
     }
 
     long nanosLeft() {

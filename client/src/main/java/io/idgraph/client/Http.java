@@ -15,15 +15,18 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CancellationException;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLHandshakeException;
 import org.jspecify.annotations.Nullable;
@@ -34,15 +37,25 @@ import org.jspecify.annotations.Nullable;
  */
 final class Http {
     static final String UNREACHABLE = "unreachable";
+    static final String UNTRUSTED = "untrusted";
+
+    /** Begins the code of an error that is not in idgraph's form. */
+    static final String FOREIGN = "http_";
 
     static final BodyHandler<byte[]> WHOLE = HttpResponse.BodyHandlers.ofByteArray();
-    static final BodyHandler<InputStream> STREAMED = HttpResponse.BodyHandlers.ofInputStream();
+    static final BodyHandler<InputStream> STREAMED = StreamedBody.silentAtMost(Duration.ofMinutes(1));
 
     /** Just over the time in which nodes answer. */
     static final Duration ANSWER_TIME = Duration.ofSeconds(10);
 
     private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(3);
-    private static final int ABANDONED_PER_NODE_MAX = 8;
+    private static final int ABANDONED_PER_ACCOUNT_MAX = 8;
+
+    /** {@code sendAsync} answers through the common pool, which the program may have filled with our own callers. */
+    private static final ExecutorService THREADS = Executors.newCachedThreadPool(Timers.daemons("idgraph-request"));
+
+    /** Requests that a node holds for one tenant in trouble must not count against the others. */
+    private record Account(URI node, String tenant) {}
 
     /** Exactly one of {@code body} and {@code failure} is set. */
     record Answer<T>(@Nullable T body, @Nullable IdgraphException failure, Duration retryAfter) {
@@ -54,7 +67,7 @@ final class Http {
     private final HttpClient client;
     private final String authorization;
     private final Duration timeout;
-    private final Map<URI, AtomicInteger> abandoned = new ConcurrentHashMap<>();
+    private final Map<Account, AtomicInteger> abandoned = new ConcurrentHashMap<>();
 
     Http(String key, @Nullable SSLContext tls, Duration timeout) {
         HttpClient.Builder builder =
@@ -64,9 +77,12 @@ final class Http {
         this.timeout = Collections.max(List.of(timeout, ANSWER_TIME));
     }
 
-    <T> Answer<T> send(URI node, Request request, BodyHandler<T> onSuccess, Deadline deadline) {
-        AtomicInteger left = abandoned.computeIfAbsent(node, unused -> new AtomicInteger());
-        if (left.get() >= ABANDONED_PER_NODE_MAX) {
+    /** {@code onLate} learns how the request ended, if that was after the deadline. */
+    <T> Answer<T> send(
+            URI node, Request request, BodyHandler<T> onSuccess, Deadline deadline, Consumer<Answer<T>> onLate) {
+        AtomicInteger left =
+                abandoned.computeIfAbsent(new Account(node, request.tenant()), unused -> new AtomicInteger());
+        if (left.get() >= ABANDONED_PER_ACCOUNT_MAX) {
             return Answer.failed(
                     noAnswer(node, new IOException("earlier requests are still unanswered")), Duration.ZERO);
         }
@@ -75,6 +91,7 @@ final class Http {
             return answer.get(deadline.nanosLeft(), TimeUnit.NANOSECONDS);
         } catch (ExecutionException | TimeoutException e) {
             abandon(answer, left);
+            answer.thenAccept(onLate);
             return Answer.failed(noAnswer(node, e), Duration.ZERO);
         } catch (InterruptedException e) {
             if (request.longPoll().isZero()) {
@@ -93,45 +110,68 @@ final class Http {
                 .header("Content-Type", "application/json")
                 .method(request.method(), HttpRequest.BodyPublishers.ofByteArray(request.body()))
                 .build();
-        CompletableFuture<HttpResponse<Answer<T>>> response = client.sendAsync(
-                message,
-                head -> head.statusCode() / 100 == 2
-                        ? BodySubscribers.mapping(
-                                onSuccess.apply(head), body -> new Answer<>(body, null, Duration.ZERO))
-                        : BodySubscribers.mapping(BodySubscribers.ofByteArray(), body -> rejection(head, body)));
-        // HttpRequest's own timeout ends with the headers, and a node can be paused in the middle of a body.
-        Future<?> limit = Timers.at(Deadline.in(timeout).plus(request.longPoll()), () -> response.cancel(true));
-        return response.handle((answer, thrown) -> {
-            limit.cancel(false);
-            Throwable cause = thrown instanceof CompletionException ? thrown.getCause() : thrown;
-            return cause == null ? answer.body() : Answer.failed(noAnswer(node, cause), Duration.ZERO);
+        CompletableFuture<Answer<T>> answer = new CompletableFuture<>();
+        Future<?> exchange = THREADS.submit(() -> {
+            Answer<T> received = exchange(node, message, onSuccess);
+            if (!answer.complete(received)) {
+                discard(received.body());
+            }
         });
+        // HttpRequest's own timeout ends with the headers, and a node can be paused in the middle of a body.
+        Future<?> limit = Timers.at(Deadline.in(timeout).plus(request.longPoll()), () -> {
+            if (answer.complete(Answer.failed(noAnswer(node, new TimeoutException()), Duration.ZERO))) {
+                exchange.cancel(true);
+            }
+        });
+        answer.whenComplete((unused, cancelled) -> {
+            limit.cancel(false);
+            if (cancelled != null) {
+                exchange.cancel(true);
+            }
+        });
+        return answer;
+    }
+
+    /** Frees the connection of a body that is a stream. */
+    static void discard(@Nullable Object body) {
+        if (body instanceof InputStream stream) {
+            try {
+                stream.close();
+            } catch (IOException e) {
+                // Nobody wants the rest.
+            }
+        }
+    }
+
+    private <T> Answer<T> exchange(URI node, HttpRequest message, BodyHandler<T> onSuccess) {
+        BodyHandler<Answer<T>> handler = head -> head.statusCode() / 100 == 2
+                ? BodySubscribers.mapping(onSuccess.apply(head), body -> new Answer<>(body, null, Duration.ZERO))
+                : BodySubscribers.mapping(BodySubscribers.ofByteArray(), body -> rejection(head, body));
+        try {
+            return client.send(message, handler).body();
+        } catch (IOException | InterruptedException | RuntimeException e) {
+            return Answer.failed(noAnswer(node, e), Duration.ZERO);
+        }
     }
 
     private static <T> void abandon(CompletableFuture<Answer<T>> answer, AtomicInteger count) {
         count.incrementAndGet();
         answer.thenAccept(unwanted -> {
             count.decrementAndGet();
-            if (unwanted.body() instanceof InputStream stream) {
-                try {
-                    stream.close();
-                } catch (IOException e) {
-                    // Nobody is left to tell.
-                }
-            }
+            discard(unwanted.body());
         });
     }
 
-    private static IdgraphException noAnswer(URI node, Throwable cause) {
-        if (cause instanceof SSLHandshakeException && cause.getCause() instanceof CertificateException) {
+    static IdgraphException noAnswer(URI node, Throwable cause) {
+        if (cause instanceof SSLHandshakeException
+                && Stream.iterate(cause, Objects::nonNull, Throwable::getCause)
+                        .anyMatch(CertificateException.class::isInstance)) {
             String message = "the certificate of " + node + " is not trusted; is the CA file the cluster's?";
-            return new IdgraphException(IdgraphException.NO_ANSWER, "untrusted", message, cause);
+            return new IdgraphException(IdgraphException.NO_ANSWER, UNTRUSTED, message, cause);
         }
         String why = cause instanceof ConnectException
                 ? "cannot connect"
-                : cause instanceof TimeoutException || cause instanceof CancellationException
-                        ? "timed out"
-                        : String.valueOf(cause.getMessage());
+                : cause instanceof TimeoutException ? "timed out" : String.valueOf(cause.getMessage());
         return new IdgraphException(
                 IdgraphException.NO_ANSWER, UNREACHABLE, "no answer from " + node + ": " + why, cause);
     }
@@ -146,7 +186,7 @@ final class Http {
         int status = head.statusCode();
         IdgraphException failure = new IdgraphException(
                 status,
-                error.path("error").asText("http_" + status),
+                error.path("error").asText(FOREIGN + status),
                 error.path("message").asText("HTTP status " + status),
                 null);
         long seconds = head.headers()

@@ -49,10 +49,8 @@ public final class IdgraphClient {
 
     /** Fetches the routes now, and uses them. The client does so by itself, but its first calls do not wait for that. */
     public Routes routes() {
-        Router router = caller.router();
-        Routes routes = Routes.parse(caller.call(
-                router::anyNode, Router.ROUTES, Http.WHOLE, caller.policy().deadline(null)));
-        router.use(routes);
+        Routes routes = Routes.parse(caller.call(Router.ROUTES));
+        caller.router().use(routes);
         return routes;
     }
 

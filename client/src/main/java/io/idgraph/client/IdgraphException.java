@@ -1,5 +1,6 @@
 package io.idgraph.client;
 
+import java.net.ConnectException;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -53,6 +54,20 @@ public final class IdgraphException extends RuntimeException {
         return isTemporary() && status != 429 && !code.equals("set_aside");
     }
 
+    /** Whether the request may have left, and no node has said what became of it. */
+    boolean mayStillArrive() {
+        return code.equals(Http.UNREACHABLE)
+                ? !(getCause() instanceof ConnectException || getCause() instanceof IdgraphException)
+                : status >= 500 && code.startsWith(Http.FOREIGN);
+    }
+
+    /** Whether it is what another cluster's node, or another kind of server, would answer to a good call. */
+    boolean mayBeAStrangers() {
+        return status == 401
+                || code.equals(Http.UNTRUSTED)
+                || (code.startsWith(Http.FOREIGN) && status != 413 && !isTemporary());
+    }
+
     /** The HTTP status, or {@link #NO_ANSWER}. */
     public int status() {
         return status;
@@ -65,6 +80,6 @@ public final class IdgraphException extends RuntimeException {
 
     /** Whether the same call may succeed later. Sending an event again is always safe. */
     public boolean isTemporary() {
-        return code.equals(Http.UNREACHABLE) || status == 429 || (status >= 502 && status <= 504);
+        return code.equals(Http.UNREACHABLE) || status == 408 || status == 429 || (status >= 502 && status <= 504);
     }
 }

@@ -6,6 +6,13 @@ enum Lane {
     QUICK,
     /** The same, for {@code at_least} lookups of a tenant that was slow. Most of those need not wait for anything. */
     SUSPECT,
-    /** For lookups that may have to wait, as for an election. */
-    PATIENT
+    /** For lookups that were late once, as in a garbage collection. The node waits a little longer. */
+    PATIENT,
+    /** For lookups that may have to wait for seconds, as for an election. Each tenant has its own. */
+    ALONE;
+
+    /** Where a lookup goes that a node has given up in this lane. */
+    Lane slower() {
+        return compareTo(PATIENT) < 0 ? PATIENT : ALONE;
+    }
 }

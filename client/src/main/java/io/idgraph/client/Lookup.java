@@ -23,7 +23,7 @@ final class Lookup {
     private final List<LookupQueue> tried = new ArrayList<>(2);
     private final List<LookupQueue> unanswered = new ArrayList<>(2);
     private volatile boolean isRepeat;
-    private volatile boolean wasSlow;
+    private volatile Lane ownLane = Lane.QUICK;
     private Duration pause;
     private @Nullable Future<?> timer;
     private @Nullable IdgraphException lastFailure;
@@ -75,10 +75,9 @@ final class Lookup {
     }
 
     /** The node gave up only because this client told it to. */
-    void wasSlow(LookupQueue in, IdgraphException failure) {
-        wasSlow = true;
-        lookups.tenantWasSlow(tenant);
+    void wasSlow(LookupQueue in, Lane needed, IdgraphException failure) {
         synchronized (this) {
+            ownLane = Collections.max(List.of(ownLane, needed));
             unanswered.remove(in);
             lastFailure = failure;
         }
@@ -154,13 +153,11 @@ final class Lookup {
 
     /** A slow tenant's default lookups all wait for the same leader. With a position, each has its own fate. */
     private Lane lane() {
-        if (wasSlow) {
-            return Lane.PATIENT;
+        if (ownLane != Lane.QUICK) {
+            return ownLane;
         }
-        if (!lookups.isSlow(tenant)) {
-            return Lane.QUICK;
-        }
-        return asked().atLeast() == null ? Lane.PATIENT : Lane.SUSPECT;
+        Lane tenants = lookups.laneOf(tenant);
+        return tenants == Lane.QUICK || asked().atLeast() == null ? tenants : Lane.SUSPECT;
     }
 
     /**

@@ -79,8 +79,7 @@ final class LookupQueue {
 
     private void sendIfRoom() {
         List<Lookup> batch;
-        Duration lateAfter = lookups.lateAfter();
-        Deadline late = Deadline.in(lateAfter);
+        Deadline late = Deadline.in(lookups.lateAfter());
         synchronized (this) {
             batch = mayStart() ? takeBatch() : List.of();
             if (batch.isEmpty()) {
@@ -91,7 +90,8 @@ final class LookupQueue {
             inFlight.add(late);
         }
         List<Asked> asked = batch.stream().map(Lookup::asked).toList();
-        Request request = RESOLVE.with("timeout", lane == Lane.PATIENT ? null : Math.max(1, lateAfter.toMillis()))
+        Duration patience = lookups.patienceIn(lane);
+        Request request = RESOLVE.with("timeout", patience == null ? null : Math.max(1, patience.toMillis()))
                 .withJson(Map.of("lookups", asked));
         long began = System.nanoTime();
         lookups.send(node, request).thenAccept(answer -> {
@@ -171,14 +171,20 @@ final class LookupQueue {
     private void deliver(Lookup lookup, Asked asked, @Nullable Found found, @Nullable Long asOf) {
         if (found != null && found.error() != null) {
             IdgraphException failure = IdgraphException.ofPart(found.error(), found.message());
-            if (lane != Lane.PATIENT && failure.blamesNode()) {
-                lookup.wasSlow(this, failure);
+            if (failure.blamesNode()) {
+                lookups.tenantNeeds(asked.tenant(), lane.slower());
+            }
+            if (lane != Lane.ALONE && failure.blamesNode()) {
+                lookup.wasSlow(this, lane.slower(), failure);
             } else {
                 lookup.failed(this, failure, asked.atLeast(), Duration.ZERO);
             }
         } else if (asOf == null) {
             lookup.failed(this, IdgraphException.unreadable(new IOException("no as_of")), null, Duration.ZERO);
         } else {
+            if (lane == Lane.ALONE) {
+                lookups.tenantWasServedAlone(asked.tenant());
+            }
             lookup.answered(
                     this,
                     Optional.ofNullable(found)

@@ -3,11 +3,13 @@ package io.idgraph.client;
 import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /** What a client's single lookups share: a queue for each lane to each node, and a sense of how long an answer usually takes. */
 final class Lookups {
@@ -18,14 +20,18 @@ final class Lookups {
     private static final int ROUND_TRIPS_AVERAGED = 16;
     private static final Duration SLOW_TENANT_MEMORY = Duration.ofSeconds(1);
 
-    private record Way(URI node, Lane lane) {}
+    private static final Duration PATIENCE = Duration.ofMillis(500);
+
+    private record Way(URI node, Lane lane, String tenant) {}
+
+    private record Slowness(Lane lane, Deadline until) {}
 
     private final Http http;
     private final Router router;
     private final RetryPolicy policy;
     private final Duration hedgeAfter;
     private final Map<Way, LookupQueue> queues = new ConcurrentHashMap<>();
-    private final Map<String, Deadline> slowTenants = new ConcurrentHashMap<>();
+    private final Map<String, Slowness> slowTenants = new ConcurrentHashMap<>();
     private final AtomicLong usualNanos = new AtomicLong();
 
     Lookups(Http http, Router router, RetryPolicy policy, Duration hedgeAfter) {
@@ -49,10 +55,20 @@ final class Lookups {
         usualNanos.updateAndGet(usual -> usual + (sample - usual) / ROUND_TRIPS_AVERAGED);
     }
 
-    /** For a while after a node gave up on one of its lookups. */
-    boolean isSlow(String tenant) {
-        Deadline slowUntil = slowTenants.get(tenant);
-        return slowUntil != null && !slowUntil.hasPassed();
+    /** How long a node is told to wait, or null for as long as it will. */
+    @Nullable
+    Duration patienceIn(Lane lane) {
+        return switch (lane) {
+            case QUICK, SUSPECT -> lateAfter();
+            case PATIENT -> Collections.min(List.of(lateAfter().plus(PATIENCE), RoutedCall.NODE_WAIT));
+            case ALONE -> null;
+        };
+    }
+
+    /** A slower one for a while after a node gave up on one of the tenant's lookups. */
+    Lane laneOf(String tenant) {
+        Slowness slowness = slowTenants.get(tenant);
+        return slowness == null || slowness.until().hasPassed() ? Lane.QUICK : slowness.lane();
     }
 
     /** The best first. The last is another way to the first node, for a client that knows only one. */
@@ -60,26 +76,33 @@ final class Lookups {
         List<URI> nodes = router.nodesFor(tenant, identifier);
         List<LookupQueue> choices = new ArrayList<>();
         for (URI node : nodes) {
-            choices.add(queueOf(node, lane));
+            choices.add(queueOf(node, lane, tenant));
         }
-        if (lane != Lane.PATIENT && nodes.size() == 1) {
-            choices.add(queueOf(nodes.get(0), Lane.PATIENT));
+        if (lane.compareTo(Lane.PATIENT) < 0 && nodes.size() == 1) {
+            choices.add(queueOf(nodes.get(0), Lane.PATIENT, tenant));
         }
         return choices;
     }
 
-    void tenantWasSlow(String tenant) {
-        slowTenants.put(tenant, Deadline.in(SLOW_TENANT_MEMORY));
+    /** A tenant that is alone stays so until those lookups are over, or it would hold up the shared lanes again. */
+    void tenantNeeds(String tenant, Lane lane) {
+        Slowness slowness = new Slowness(lane, Deadline.in(lane == Lane.ALONE ? Http.ANSWER_TIME : SLOW_TENANT_MEMORY));
+        slowTenants.merge(
+                tenant,
+                slowness,
+                (old, next) -> old.lane().compareTo(lane) > 0 && !old.until().hasPassed() ? old : next);
+    }
+
+    void tenantWasServedAlone(String tenant) {
+        slowTenants.remove(tenant);
     }
 
     CompletableFuture<Http.Answer<byte[]>> send(URI node, Request request) {
-        return http.start(node, request, Http.WHOLE).thenApply(answer -> {
-            router.heard(node, answer.failure());
-            return answer;
-        });
+        return http.start(node, request, Http.WHOLE).thenApply(answer -> router.heard(node, answer));
     }
 
-    private LookupQueue queueOf(URI node, Lane lane) {
-        return queues.computeIfAbsent(new Way(node, lane), unused -> new LookupQueue(this, node, lane));
+    private LookupQueue queueOf(URI node, Lane lane, String tenant) {
+        return queues.computeIfAbsent(
+                new Way(node, lane, lane == Lane.ALONE ? tenant : ""), unused -> new LookupQueue(this, node, lane));
     }
 }

@@ -3,6 +3,7 @@ package io.idgraph.client;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -17,7 +18,7 @@ public final class MultiTenantWriter implements AutoCloseable {
     public static final int DEFAULT_BUFFER_BYTES = 32 << 20;
 
     /** How long healthy tenants wait for a late one in their request. Less would resend much of a busy cluster's work. */
-    private static final int FIRST_ATTEMPT_MILLIS = 1_000;
+    private static final Duration FIRST_ATTEMPT = Duration.ofSeconds(1);
 
     private record Cluster(IdgraphClient client, Caller caller, EventFormat format) implements WriteScheduler.Target {
         @Override
@@ -28,13 +29,13 @@ public final class MultiTenantWriter implements AutoCloseable {
         @Override
         public List<Result> send(WriteScheduler.Group group, List<byte[]> events) {
             boolean mayWait = group.retrying() || !caller.policy().allowsRetries();
-            Request request =
-                    format.request().under(Request.get("v1")).with("timeout", mayWait ? null : FIRST_ATTEMPT_MILLIS);
-            return new BatchSender(body -> caller.call(
-                            () -> caller.router().nodeIn(group.cell()),
+            Request request = format.request().under(Request.get("v1"));
+            return new BatchSender(body -> caller.call(new RoutedCall<>(
+                            caller.router().toCell(group.cell()),
                             request.withBody(body),
                             Http.WHOLE,
-                            caller.policy().deadline(null)))
+                            caller.policy().deadline(null),
+                            mayWait ? RoutedCall.NODE_WAIT : FIRST_ATTEMPT)))
                     .send(events);
         }
 

@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.net.URLEncoder;
 import java.time.Duration;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,6 +15,10 @@ import org.jspecify.annotations.Nullable;
  * @param longPoll how long the cluster has been asked to wait before it answers
  */
 public record Request(String method, String target, byte[] body, Duration longPoll) {
+    private static final Pattern TENANT = Pattern.compile("/v1/tenants/([^/?]+)");
+    private static final Pattern ADMINISTRATIVE =
+            Pattern.compile("/v1/(tenants/[^/?]+(/recover|/keys.*)?|(keys|cluster|nodes).*)(\\?.*)?");
+
     public static Request get(String... path) {
         return of("GET", path);
     }
@@ -52,6 +58,17 @@ public record Request(String method, String target, byte[] body, Duration longPo
     /** The same call, with its path after that of the parent. */
     public Request under(Request parent) {
         return new Request(method, parent.target + target, body, longPoll);
+    }
+
+    /** Whether it changes something, and is not events: only those carry what makes a late copy harmless. */
+    boolean isAdministrative() {
+        return !method.equals("GET") && ADMINISTRATIVE.matcher(target).matches();
+    }
+
+    /** Empty if the path names none. */
+    String tenant() {
+        Matcher path = TENANT.matcher(target);
+        return path.lookingAt() ? path.group(1) : "";
     }
 
     private static String encode(String text) {

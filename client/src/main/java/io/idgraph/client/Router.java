@@ -3,15 +3,14 @@ package io.idgraph.client;
 import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Picks nodes by the cluster's {@link Routes}, which it fetches in the background. Every node serves every call, so a
@@ -23,15 +22,26 @@ final class Router {
 
     private static final Duration REFRESH = Duration.ofSeconds(5);
     private static final Duration REFRESH_AFTER_FAILURE = Duration.ofMillis(500);
-    private static final Duration FIRST_AVOIDANCE = Duration.ofSeconds(1);
-    private static final int DOUBLINGS_MAX = 5;
 
-    private record Avoidance(Deadline until, int doublings) {}
+    /** Where the attempts of one call go. */
+    interface Way {
+        /** Gives one of those that have failed the call only if the others are worse. */
+        URI pick(Set<URI> blamed);
+    }
+
+    /** From best to worst. */
+    private enum Standing {
+        GOOD,
+        FAILED_ANOTHER_CALL,
+        FAILED_THIS_CALL,
+        SILENT,
+        SILENT_IN_THIS_CALL
+    }
 
     private final Http http;
     private final List<URI> seeds;
     private final boolean direct;
-    private final Map<URI, Avoidance> avoided = new ConcurrentHashMap<>();
+    private final AvoidedNodes avoided = new AvoidedNodes();
     private final AtomicInteger turn = new AtomicInteger();
     private final AtomicBoolean fetching = new AtomicBoolean();
     private volatile Deadline nextFetch = Deadline.in(Duration.ZERO);
@@ -45,33 +55,25 @@ final class Router {
         this.fallback = seeds.get(ThreadLocalRandom.current().nextInt(seeds.size()));
     }
 
-    URI anyNode() {
-        return fallback;
+    Way toAnyNode() {
+        return blamed -> best(List.of(fallback), blamed);
     }
 
     /** A spread tenant is limited by its home's leader, so other nodes should do its parsing. */
-    URI nodeFor(String tenant) {
-        Routes known = routes();
-        if (known.isSpread(tenant)) {
-            return nodeIn(cellOf(tenant));
-        }
-        return known.forWrites(tenant).stream()
-                .filter(this::isUsable)
-                .findFirst()
-                .orElse(fallback);
+    Way toTenant(String tenant) {
+        return blamed -> {
+            Routes known = routes();
+            return best(known.isSpread(tenant) ? nextIn(cellOf(tenant)) : known.forWrites(tenant), blamed);
+        };
+    }
+
+    /** To each of the cell's nodes in turn. */
+    Way toCell(int cell) {
+        return blamed -> best(nextIn(cell), blamed);
     }
 
     int cellOf(String tenant) {
         return routes().cellOf(tenant).orElse(NO_CELL);
-    }
-
-    /** Each of the cell's nodes in turn. */
-    URI nodeIn(int cell) {
-        List<URI> nodes = routes().endpoints().stream()
-                .filter(endpoint -> endpoint.cell() == cell && isUsable(endpoint.url()))
-                .map(Routes.Endpoint::url)
-                .toList();
-        return nodes.isEmpty() ? fallback : nodes.get(Math.floorMod(turn.getAndIncrement(), nodes.size()));
     }
 
     /** The best first, and never empty. */
@@ -89,27 +91,34 @@ final class Router {
         return nodes;
     }
 
-    /** Takes note of how an attempt ended. */
-    void heard(URI node, @Nullable IdgraphException failure) {
-        if (failure == null || !failure.blamesNode()) {
-            avoided.remove(node);
-            return;
+    /**
+     * Takes note of how an attempt ended, and gives the answer to go by. An old route's address may be another
+     * server's by now, so only one of the given URLs can say that the key or the call is unknown.
+     */
+    <T> Http.Answer<T> heard(URI node, Http.Answer<T> answer) {
+        IdgraphException failure = answer.failure();
+        if (failure != null && failure.mayBeAStrangers() && !isSeed(node)) {
+            return heard(node, Http.Answer.failed(Http.noAnswer(node, failure), Duration.ZERO));
         }
-        // An address that keeps silent may be out of this client's reach for good.
-        avoided.compute(node, (unused, last) -> {
-            if (last != null && !last.until().hasPassed()) {
-                return last;
-            }
-            boolean again = last != null && failure.status() == IdgraphException.NO_ANSWER;
-            int doublings = last != null && again ? Math.min(DOUBLINGS_MAX, last.doublings() + 1) : 0;
-            return new Avoidance(Deadline.in(FIRST_AVOIDANCE.multipliedBy(1L << doublings)), doublings);
-        });
+        if (failure == null || !failure.blamesNode()) {
+            avoided.forgive(node);
+            return answer;
+        }
+        avoided.failed(node, failure.status() == IdgraphException.NO_ANSWER);
         nextFetch = nextFetch.orSooner(Deadline.in(REFRESH_AFTER_FAILURE));
         if (node.equals(fallback)) {
-            fallback = Stream.concat(seeds.stream(), routes.endpoints().stream().map(Routes.Endpoint::url))
-                    .filter(this::isUsable)
-                    .findFirst()
-                    .orElseGet(() -> seeds.get(Math.floorMod(turn.getAndIncrement(), seeds.size())));
+            int next = seeds.indexOf(node) + 1;
+            fallback = bestOf(Stream.concat(seeds.stream().skip(next), everyNode()), Set.of(node));
+        }
+        return answer;
+    }
+
+    /** Those nodes were at fault, and not the tenant. If they are cut off, so may be the one that gave the routes. */
+    void servedInPlaceOf(URI node, Set<URI> blamed) {
+        if (!blamed.isEmpty()) {
+            blamed.forEach(failed -> avoided.avoidFor(failed, REFRESH));
+            fallback = node;
+            nextFetch = Deadline.in(Duration.ZERO);
         }
     }
 
@@ -120,11 +129,59 @@ final class Router {
         }
     }
 
-    /** An advertised address is never allowed to take the key from TLS to plain HTTP. */
+    private List<URI> nextIn(int cell) {
+        List<URI> nodes = routes().endpoints().stream()
+                .filter(endpoint -> endpoint.cell() == cell && isUsable(endpoint.url()))
+                .map(Routes.Endpoint::url)
+                .toList();
+        return nodes.isEmpty() ? nodes : List.of(nodes.get(Math.floorMod(turn.getAndIncrement(), nodes.size())));
+    }
+
+    private URI best(List<URI> preferred, Set<URI> blamed) {
+        return bestOf(Stream.concat(preferred.stream(), Stream.concat(Stream.of(fallback), everyNode())), blamed);
+    }
+
+    private Stream<URI> everyNode() {
+        return Stream.concat(seeds.stream(), routes.endpoints().stream().map(Routes.Endpoint::url));
+    }
+
+    /** The first of those that stand best. */
+    private URI bestOf(Stream<URI> nodes, Set<URI> blamed) {
+        URI best = seeds.get(0);
+        Standing bestStanding = null;
+        for (Iterator<URI> next = nodes.filter(this::isSafe).iterator();
+                bestStanding != Standing.GOOD && next.hasNext(); ) {
+            URI node = next.next();
+            Standing standing = standingOf(node, blamed.contains(node));
+            if (bestStanding == null || standing.compareTo(bestStanding) < 0) {
+                best = node;
+                bestStanding = standing;
+            }
+        }
+        return best;
+    }
+
+    private Standing standingOf(URI node, boolean isBlamed) {
+        if (avoided.isSilent(node) || routes.isAway(node)) {
+            return isBlamed ? Standing.SILENT_IN_THIS_CALL : Standing.SILENT;
+        }
+        if (isBlamed) {
+            return Standing.FAILED_THIS_CALL;
+        }
+        return avoided.isAvoided(node) ? Standing.FAILED_ANOTHER_CALL : Standing.GOOD;
+    }
+
     private boolean isUsable(URI node) {
-        Avoidance avoidance = avoided.get(node);
-        return (avoidance == null || avoidance.until().hasPassed())
-                && Objects.equals(node.getScheme(), seeds.get(0).getScheme());
+        return isSafe(node) && standingOf(node, false) == Standing.GOOD;
+    }
+
+    /** An advertised address is never allowed to take the key from TLS to plain HTTP. */
+    private boolean isSafe(URI node) {
+        return Objects.equals(node.getScheme(), seeds.get(0).getScheme()) || seeds.contains(node);
+    }
+
+    private boolean isSeed(URI node) {
+        return seeds.stream().anyMatch(seed -> seed.resolve("/").equals(node.resolve("/")));
     }
 
     private Routes routes() {
@@ -133,7 +190,7 @@ final class Router {
             URI node = fallback;
             http.start(node, ROUTES, Http.WHOLE).thenAccept(answer -> {
                 fetching.set(false);
-                heard(node, answer.failure());
+                heard(node, answer);
                 if (answer.body() != null) {
                     use(Routes.parse(answer.body())); // If it is unreadable, the old routes still serve.
                 }

@@ -7,18 +7,20 @@ import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * The answer of {@code GET /v1/routes}: which endpoints serve a call without asking another node. Any endpoint takes
  * any call, so routes that are old or wrong only cost a hop. Immutable.
  */
 public final class Routes {
-    public static final Routes NONE = new Routes(new Table(List.of(), List.of(), Map.of(), Map.of()));
+    public static final Routes NONE = new Routes(new Table(List.of(), List.of(), Map.of(), Map.of(), List.of()));
 
     private static final int SHA256_HEX_DIGITS = 64;
     private static final int SLOT_HEX_DIGITS = 4;
@@ -31,7 +33,8 @@ public final class Routes {
             List<Endpoint> endpoints,
             List<List<Integer>> shards,
             Map<String, Integer> homes,
-            Map<String, List<List<Integer>>> slots) {}
+            Map<String, List<List<Integer>>> slots,
+            List<Integer> away) {}
 
     private record Ranges(int[] firstSlots, List<List<URI>> owners) {
         List<URI> ownersOf(int slot) {
@@ -44,10 +47,12 @@ public final class Routes {
     private final Map<String, List<URI>> homes = new HashMap<>();
     private final Map<String, Ranges> spread = new HashMap<>();
     private final Map<URI, Integer> cells = new HashMap<>();
+    private final Set<URI> away = new HashSet<>();
 
     private Routes(Table table) {
         endpoints = List.copyOf(table.endpoints());
         endpoints.forEach(endpoint -> cells.put(endpoint.url(), endpoint.cell()));
+        table.away().forEach(place -> away.add(endpoints.get(place).url()));
         List<List<URI>> shards = table.shards().stream()
                 .map(shard ->
                         shard.stream().map(endpoints::get).map(Endpoint::url).toList())
@@ -79,6 +84,11 @@ public final class Routes {
     /** The cell that holds the tenant. Empty if it is not listed. */
     public Optional<Integer> cellOf(String tenant) {
         return forWrites(tenant).stream().findFirst().map(cells::get);
+    }
+
+    /** Whether the cluster takes the node to be down, starting or stopping. */
+    boolean isAway(URI node) {
+        return away.contains(node);
     }
 
     boolean isSpread(String tenant) {

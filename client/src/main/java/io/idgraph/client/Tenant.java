@@ -26,7 +26,7 @@ public final class Tenant {
 
     private record Resolved(long asOf, List<@Nullable Profile> profiles) {}
 
-    private record Explanation(long asOf, List<String> path) {}
+    private record Explanation(List<String> path) {}
 
     private record Changes(List<Change> changes) {}
 
@@ -134,9 +134,8 @@ public final class Tenant {
 
     /** A shortest chain of links from one identifier to the other. Empty if they are in different profiles. */
     public List<String> explain(String from, String to) {
-        Explanation answer = call(Request.get("explain").with("from", from).with("to", to), Explanation.class);
-        observe(answer.asOf());
-        return answer.path();
+        return call(Request.get("explain").with("from", from).with("to", to), Explanation.class)
+                .path();
     }
 
     /** The next changes after a position. If there are none, waits up to the given time for some. */
@@ -147,8 +146,9 @@ public final class Tenant {
 
     /** Streams every profile at one position, from which {@link #changes} can carry on. Close it after use. */
     public Export export() {
-        return new Export(
-                exchange(Request.get("export"), Http.STREAMED, caller.policy().deadline(null)));
+        Export export = new Export(exchange(Export.REQUEST, Http.STREAMED));
+        observe(export.asOf());
+        return export;
     }
 
     /**
@@ -181,8 +181,7 @@ public final class Tenant {
     }
 
     private BatchSender sender(EventFormat format) {
-        return new BatchSender(body -> exchange(
-                format.request().withBody(body), Http.WHOLE, caller.policy().deadline(null)));
+        return new BatchSender(body -> exchange(format.request().withBody(body), Http.WHOLE));
     }
 
     private <T> T read(
@@ -191,7 +190,10 @@ public final class Tenant {
         while (true) {
             Long atLeast = session.atLeast(options);
             try {
-                T answer = Json.read(exchange(request.apply(atLeast), Http.WHOLE, deadline), type);
+                T answer = Json.read(
+                        caller.call(new RoutedCall<>(
+                                way(), request.apply(atLeast).under(path), Http.WHOLE, deadline, RoutedCall.NODE_WAIT)),
+                        type);
                 session.admitRead(asOf.applyAsLong(answer), atLeast);
                 return answer;
             } catch (IdgraphException e) {
@@ -203,10 +205,29 @@ public final class Tenant {
     }
 
     private <T> T call(Request request, Class<T> type) {
-        return Json.read(exchange(request, Http.WHOLE, caller.policy().deadline(null)), type);
+        JsonNode answer = Json.read(exchange(request, Http.WHOLE), JsonNode.class);
+        observe(highestPositionIn(answer));
+        return Json.read(answer, type);
     }
 
-    private <T> T exchange(Request request, BodyHandler<T> handler, Deadline deadline) {
-        return caller.call(() -> caller.router().nodeFor(name), request.under(path), handler, deadline);
+    /** An answer names its own, or lists results, events or changes that each have one. */
+    private static long highestPositionIn(JsonNode answer) {
+        long highest =
+                Math.max(answer.path("as_of").asLong(), answer.path("position").asLong());
+        for (JsonNode field : answer) {
+            for (JsonNode entry : field) {
+                highest = Math.max(highest, entry.path("position").asLong());
+            }
+        }
+        return highest;
+    }
+
+    private <T> T exchange(Request request, BodyHandler<T> handler) {
+        return caller.call(new RoutedCall<>(
+                way(), request.under(path), handler, caller.policy().deadline(null), null));
+    }
+
+    private Router.Way way() {
+        return caller.router().toTenant(name);
     }
 }

@@ -10,8 +10,10 @@ import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CountDownLatch;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -155,6 +157,62 @@ class IdgraphClientTest {
 
         assertThat(seed.calls.get(1).body()).contains("\"at_least\":7");
         assertThat(seed.targets()).endsWith("/v1/tenants/shop/profiles/a%2Fb%20c?members=false&at_least=9");
+    }
+
+    @Test
+    void sessionReadsAreNoOlderThanAnyOtherAnswer() {
+        Tenant tenant = seed.client().consistency(Consistency.SESSION).build().tenant("shop");
+
+        seed.behaviour = call -> Reply.ok("{'as_of':3}\n");
+        tenant.export().close();
+        assertThat(tenant.position()).isEqualTo(3);
+
+        seed.behaviour = call -> Reply.ok("{'changes':[{'position':4},{'position':5}]}");
+        tenant.changes(3, Duration.ZERO);
+        assertThat(tenant.position()).isEqualTo(5);
+
+        seed.behaviour = call -> Reply.ok("{'position':6}");
+        tenant.info();
+        assertThat(tenant.position()).isEqualTo(6);
+
+        seed.behaviour = Reply::applied;
+        tenant.call(Request.of("POST", "events").withJson(ONE_LINK.get(0)));
+        assertThat(tenant.position()).isEqualTo(7);
+    }
+
+    @Test
+    void aChangeWithNoAnswerSaysWhenItWasSentAndIsNotRepeatedUntilItHasExpired() {
+        seed.behaviour = call -> switch (seed.calls.size()) {
+            case 1, 3 -> Reply.ok("{'now':" + seed.calls.size() + "}");
+            case 2 -> new Reply(504, "<html>proxy</html>", "0", false);
+            default -> Reply.ok("{}");
+        };
+        long began = System.nanoTime();
+
+        seed.client().build().tenant("shop").put(Map.of());
+
+        assertThat(Duration.ofNanos(System.nanoTime() - began)).isGreaterThan(RoutedCall.NODE_WAIT);
+        assertThat(seed.targets())
+                .containsExactly("/v1/key", "/v1/tenants/shop?sent_at=1", "/v1/key", "/v1/tenants/shop?sent_at=3");
+    }
+
+    @Test
+    void aBodyThatCameTooSlowlyIsSentAgain() {
+        seed.behaviour = call -> seed.calls.size() == 1 ? Reply.error(408, "timeout") : Reply.applied(call);
+
+        assertThat(seed.client().build().tenant("shop").send(ONE_LINK)).allMatch(Result::isSaved);
+    }
+
+    @Test
+    void answersComeThoughTheCommonPoolIsFullOfCallers() {
+        try (EventWriter writer =
+                seed.client().retryFor(Duration.ZERO).build().tenant("shop").writer(EventFormat.NATIVE, 1)) {
+            IntStream.range(0, 8 * Runtime.getRuntime().availableProcessors())
+                    .parallel()
+                    .forEach(i -> writer.add(ONE_LINK.get(0)));
+        }
+
+        assertThat(seed.calls).hasSize(8 * Runtime.getRuntime().availableProcessors());
     }
 
     @Test

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -122,6 +123,31 @@ class LookupTest {
         }
 
         assertThat(shop.resolve("cookie:a", any)).isPresent();
+    }
+
+    @Test
+    void aTenantThatWasLateOnceDoesNotWaitBehindOneThatIsUnavailable() throws InterruptedException {
+        var waiting = new Semaphore(0);
+        var wasLate = new AtomicBoolean();
+        first.behaviour = call -> {
+            boolean isDown = call.body().contains("down");
+            if (isDown && !call.target().contains("timeout")) {
+                waiting.release();
+                return Reply.never();
+            }
+            return isDown || !wasLate.getAndSet(true)
+                    ? Reply.ok("{'profiles':[{'error':'unavailable'}]}")
+                    : found(call, 5);
+        };
+        IdgraphClient client =
+                first.client().hedgeAfter(Duration.ofSeconds(5)).timeout(NEVER).build();
+        for (int request = 0; request < 2; request++) {
+            client.tenant("down").resolveAsync("cookie:a", LookupOptions.DEFAULT);
+            waiting.acquire();
+        }
+
+        assertThat(client.tenant("well").resolve("cookie:a", LookupOptions.DEFAULT.withDeadline(Duration.ofSeconds(4))))
+                .isPresent();
     }
 
     @Test

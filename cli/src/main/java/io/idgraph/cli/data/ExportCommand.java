@@ -8,7 +8,6 @@ import io.idgraph.client.Export;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
@@ -47,8 +46,9 @@ public final class ExportCommand extends TenantScoped {
         }
         Path partial = Files.createTempFile(file.getParent(), file.getFileName() + ".", ".partial");
         try {
-            try (OutputStream out = Files.newOutputStream(partial)) {
+            try (var out = new FileOutputStream(partial.toFile())) {
                 export.transferTo(out);
+                out.getFD().sync();
             }
             Files.move(partial, file, ATOMIC_MOVE);
         } finally {

@@ -122,7 +122,8 @@ final class Backlog {
     }
 
     private static boolean isFinished(Step step) {
-        return !(step.sent() instanceof Sent sent) || sent.result().isDone();
+        Sent sent = step.sent();
+        return sent == null || sent.result().isDone();
     }
 
     private static Result resultOf(CompletableFuture<Result> result) {

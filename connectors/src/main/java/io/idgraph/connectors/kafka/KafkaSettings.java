@@ -74,6 +74,8 @@ public record KafkaSettings(
         config.put(ConsumerConfig.MAX_POLL_RECORDS_CONFIG, 50_000);
         config.put(ConsumerConfig.MAX_PARTITION_FETCH_BYTES_CONFIG, 4 << 20);
         config.put(ConsumerConfig.FETCH_MAX_BYTES_CONFIG, 16 << 20);
+        // Only a look at the topics finds one that is new, or back. By Kafka's default it would wait for five minutes.
+        config.put(ConsumerConfig.METADATA_MAX_AGE_CONFIG, 30_000);
         config.put(ConsumerConfig.ALLOW_AUTO_CREATE_TOPICS_CONFIG, false);
         config.putAll(properties);
         if (startsAtOldest()) {

@@ -70,6 +70,12 @@ record RouteTable(ClusterView cluster, List<TenantEntry> tenants, Map<String, Pl
             json.writeStringField("url", node.url());
             json.writeNumberField("cell", node.cell());
         });
+        int[] away = endpoints.entrySet().stream()
+                .filter(endpoint -> isAway(endpoint.getKey()))
+                .mapToInt(Map.Entry::getValue)
+                .toArray();
+        json.writeFieldName("away");
+        json.writeArray(away, 0, away.length);
     }
 
     /** A slot that two shards share goes to the one with most of it. */

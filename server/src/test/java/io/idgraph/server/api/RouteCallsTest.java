@@ -28,6 +28,7 @@ class RouteCallsTest {
         assertThat(routes.get("homes").properties()).hasSize(1);
         assertThat(routes.get("homes").get(nameOf(tenant)).intValue()).isZero();
         assertThat(routes.get("slots")).isEmpty();
+        assertThat(routes.get("away").isArray()).isTrue();
         assertThat(routes.get("shards"))
                 .singleElement()
                 .satisfies(replicas -> assertThat(replicas).hasSize(3));

@@ -1,0 +1,34 @@
+package io.idgraph.client;
+
+import java.net.http.HttpResponse.BodyHandler;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A request, with where it may go and how long it may take.
+ *
+ * @param nodeWaitMax for a request that takes a {@code timeout}, the longest that a node should hold it
+ */
+record RoutedCall<T>(
+        Router.Way way,
+        Request request,
+        BodyHandler<T> handler,
+        Deadline deadline,
+        @Nullable Duration nodeWaitMax) {
+    /** How long a node holds a request unless it is told otherwise. */
+    static final Duration NODE_WAIT = Duration.ofSeconds(7);
+
+    /** The rest of an attempt's time is for the answer's way back. */
+    private static final double NODE_SHARE = 0.8;
+
+    /** A node that outwaits its client answers nobody, not even for the tenants that it could serve. */
+    Request requestUntil(Deadline attemptEnd) {
+        if (nodeWaitMax == null) {
+            return request;
+        }
+        long share =
+                (long) (NODE_SHARE * Duration.ofNanos(attemptEnd.nanosLeft()).toMillis());
+        long millis = Math.max(1, Math.min(nodeWaitMax.toMillis(), share));
+        return request.with("timeout", millis < NODE_WAIT.toMillis() ? millis : null);
+    }
+}
