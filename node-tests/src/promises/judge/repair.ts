@@ -1,6 +1,6 @@
 import type { EventEntry } from "../api.js";
 import type { Edge } from "../model/graph.js";
-import { keyOf, kindOf } from "../model/identifiers.js";
+import { keyOf, kindOf, pairsOf, strongestFirst } from "../model/identifiers.js";
 import type { Model, Outcome } from "../model/model.js";
 import type { Verdict } from "./verdict.js";
 
@@ -12,7 +12,7 @@ export function isAutomatic(entry: EventEntry): boolean {
 
 /**
  * Automatic repair must block every hub and nothing else, and retry what a split has freed. Whether a person's many
- * partners came fast is left to the statements. Identifiers are kept by {@link keyOf}.
+ * partners, or emails in doubt, came fast is left to the statements. Identifiers are kept by {@link keyOf}.
  */
 export class RepairJudge {
   private readonly partners = new Map<string, Set<string>>();
@@ -30,7 +30,8 @@ export class RepairJudge {
     if (isAutomatic(entry)) {
       this.judgeAutomatic(entry);
     }
-    for (const identifier of entry.op === "unblock" ? entry.identifiers : []) {
+    const isLifted = (identifier: string) => !this.model.blocked.has(keyOf(identifier));
+    for (const identifier of entry.op === "unblock" ? entry.identifiers.filter(isLifted) : []) {
       this.pardoned.add(keyOf(identifier));
     }
     for (const { ends } of outcome.tried) {
@@ -47,7 +48,12 @@ export class RepairJudge {
 
   dropWhatIsNoLongerDue(): void {
     for (const edge of this.awaitingRetry) {
-      if (edge.state !== "held" || edge.reason === "unconfirmed" || this.model.obstacle(edge)) {
+      if (
+        edge.state !== "held" ||
+        edge.reason === "blocked" ||
+        this.awaitsConfirmation(edge) ||
+        this.model.obstacle(edge)
+      ) {
         this.awaitingRetry.delete(edge);
       }
     }
@@ -62,6 +68,10 @@ export class RepairJudge {
     const pairs = [...this.awaitingRetry].map(({ ends }) => ends);
     this.verdict.same("repair", "hubs that were never blocked", [...this.awaitingBlock], []);
     this.verdict.same("repair", "pairs that a split freed and nothing retried", pairs, []);
+  }
+
+  private awaitsConfirmation({ reason, isDoubted }: Edge): boolean {
+    return reason === "unconfirmed" || (isDoubted === true && this.model.policy.confirm_emails);
   }
 
   private judgeAutomatic({ op, identifiers, position }: EventEntry): void {
@@ -82,20 +92,27 @@ export class RepairJudge {
       this.hubs.add(identifier);
       const isPersonal =
         kindOf(identifier) === "email" || this.model.graph.profileOf(this.model.shown(identifier)).types.has("login");
-      if (isNew && (!isPersonal || this.knowsManyPeople(identifier))) {
+      const hasManyPartners = partners.size > this.model.policy.max_profile_size;
+      const certain = [...partners].filter((each) => !this.mayBeAFriend(identifier, each));
+      if (isNew && ((hasManyPartners && !isPersonal) || this.knowsManyPeople(certain, kindOf(partner)))) {
         this.awaitingBlock.add(identifier);
       }
     }
   }
 
-  private isHub(identifier: string): boolean {
-    const partners = this.partners.get(identifier)?.size ?? 0;
-    return this.knowsManyPeople(identifier) || partners > this.model.policy.max_profile_size;
+  private mayBeAFriend(identifier: string, partner: string): boolean {
+    const [pair] = pairsOf(strongestFirst([identifier, partner].map((end) => this.model.shown(end))));
+    return kindOf(partner) === "email" && pair !== undefined && this.model.graph.edge(pair).isDoubted === true;
   }
 
-  private knowsManyPeople(identifier: string): boolean {
-    const types = [...(this.partners.get(identifier) ?? [])].map(kindOf);
-    const hasMany = (type: string) => types.filter((each) => each === type).length >= HUB_PARTNERS;
-    return hasMany("login") || hasMany("email");
+  private isHub(identifier: string): boolean {
+    const partners = [...(this.partners.get(identifier) ?? [])];
+    const knowsMany = ["login", "email"].some((kind) => this.knowsManyPeople(partners, kind));
+    return knowsMany || partners.length > this.model.policy.max_profile_size;
+  }
+
+  private knowsManyPeople(partners: string[], kind: string): boolean {
+    const isPerson = kind === "login" || kind === "email";
+    return isPerson && partners.filter((each) => kindOf(each) === kind).length >= HUB_PARTNERS;
   }
 }

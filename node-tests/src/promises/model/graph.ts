@@ -7,6 +7,13 @@ export interface Edge {
   state: "unknown" | "linked" | "held" | "retracted";
   mark: number;
   reason: string;
+  /** The mark as of the last retraction, unless it has been linked since. */
+  retractedAt?: number;
+  /** While it is held. */
+  isConfirmed?: boolean;
+  wasLinked?: boolean;
+  /** While it is held, and after a retraction. */
+  isDoubted?: boolean;
 }
 
 export interface Component {

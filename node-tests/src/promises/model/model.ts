@@ -4,6 +4,7 @@ import { keyOf, kindOf, pairsOf, strongestFirst } from "./identifiers.js";
 import { DEFAULT_POLICY } from "./policy.js";
 
 const DAY = 86_400_000;
+const FIRST_DATE = 1e11;
 
 export interface Outcome {
   status: string;
@@ -17,8 +18,8 @@ export interface Outcome {
 export class Model {
   policy: Policy = DEFAULT_POLICY;
   readonly graph = new Graph();
-  /** By {@link keyOf}. */
-  readonly blocked = new Set<string>();
+  /** By {@link keyOf}, each with the highest time of its blocks, or 0. */
+  readonly blocked = new Map<string, number>();
   readonly held = new Set<Edge>();
   private readonly addresses = new Map<string, string>();
   private readonly remembered = new Set<string>();
@@ -48,7 +49,8 @@ export class Model {
       this.graph.regroup(profile, position);
     }
     const held = edges.filter((edge) => edge.state === "held").map(({ ends, reason }) => ({ pair: ends, reason }));
-    const isStale = op !== "unlink" && edges.some((edge) => edge.state !== "linked");
+    const staysBlocked = op === "unblock" && identifiers.some((identifier) => this.blocked.has(keyOf(identifier)));
+    const isStale = staysBlocked || (op !== "unlink" && edges.some((edge) => edge.state !== "linked"));
     const together = ({ ends: [a, b] }: Edge) => this.graph.find(a)?.members.includes(b) ?? false;
     return {
       status: held.length > 0 ? "held" : isStale ? "stale" : "applied",
@@ -65,9 +67,10 @@ export class Model {
   }
 
   /** Why the pair would be held if it were tried now. */
-  obstacle({ ends }: Edge, isRelease = false, isConfirmed = false): string | undefined {
+  obstacle(edge: Edge, op = "retry"): string | undefined {
+    const { ends } = edge;
     const [a, b] = [this.graph.profileOf(ends[0]), this.graph.profileOf(ends[1])];
-    const { max_profile_size, limits, weak_types, confirm_emails } = this.policy;
+    const { max_profile_size, limits, confirm_emails } = this.policy;
     const count = (profile: Component, type: string) => profile.types.get(type) ?? 0;
     const bothHave = (type: string) => a !== b && count(a, type) > 0 && count(b, type) > 0;
     if (ends.some((end) => this.blocked.has(keyOf(end)))) {
@@ -79,20 +82,30 @@ export class Model {
     if (this.linksOf(a) + (a === b ? 0 : this.linksOf(b)) + 1 > 8 * max_profile_size) {
       return "edge_limit";
     }
-    if (isRelease) {
+    if (op === "release") {
       return undefined;
     }
     if (Object.entries(limits).some(([type, most]) => bothHave(type) && count(a, type) + count(b, type) > most)) {
       return "type_limit";
     }
-    const isWeak = ends.some((end) => weak_types.includes(kindOf(end)));
-    if (isWeak && (bothHave("login") || bothHave("email"))) {
+    if (ends.some((end) => this.isWeak(end)) && (bothHave("login") || bothHave("email"))) {
       return "shared";
     }
-    const isSecondEmail = (end: string, other: Component) =>
-      kindOf(end) === "email" && count(other, "login") > 0 && count(other, "email") > 0;
-    const isInDoubt = a !== b && (isSecondEmail(ends[0], b) || isSecondEmail(ends[1], a));
-    return isInDoubt && confirm_emails && !isConfirmed ? "unconfirmed" : undefined;
+    const isRetry = op === "retry";
+    const doubtStands = isRetry && edge.isDoubted && confirm_emails;
+    const isInDoubt = this.isSecondEmail(ends[0], ends[1]) || this.isSecondEmail(ends[1], ends[0]) || doubtStands;
+    return a !== b && isInDoubt && !edge.isConfirmed && !(isRetry && edge.wasLinked) ? "unconfirmed" : undefined;
+  }
+
+  private isWeak(identifier: string): boolean {
+    return this.policy.weak_types.includes(kindOf(identifier));
+  }
+
+  private isSecondEmail(end: string, other: string): boolean {
+    const profile = this.graph.profileOf(other);
+    const has = (type: string) => (profile.types.get(type) ?? 0) > 0;
+    const isNew = kindOf(end) === "email" && this.graph.profileOf(end) !== profile;
+    return this.policy.confirm_emails && isNew && has("login") && has("email");
   }
 
   private learn(identifier: string, position: number): void {
@@ -108,36 +121,52 @@ export class Model {
     return count;
   }
 
-  private run({ op, ts, position, identifiers, confirmed }: EventEntry, edges: Edge[]): void {
+  private run(entry: EventEntry, edges: Edge[]): void {
+    const { op, ts, position, identifiers } = entry;
     for (const identifier of identifiers) {
       if (op === "link" || op === "release") {
         this.graph.create(identifier, position);
-      } else if (op === "unblock") {
+      } else if (op === "unblock" && (this.blocked.get(keyOf(identifier)) ?? 0) <= Math.max(ts, 0)) {
         this.blocked.delete(keyOf(identifier));
       } else if (op === "block") {
-        this.blocked.add(keyOf(identifier));
+        this.blocked.set(keyOf(identifier), Math.max(ts, this.blocked.get(keyOf(identifier)) ?? 0));
         for (const edge of this.graph.edgesAt([identifier], "linked")) {
           this.set(edge, "held", "blocked");
+          edge.wasLinked = true;
         }
       }
     }
     for (const edge of edges) {
-      const isNewer = op === "link" && ts > edge.mark;
-      const isClaimedAgain = edge.state === "held" && edge.mark < Math.floor(ts / DAY) * DAY;
+      const isTried = edge.state !== "linked" && this.isDue(entry, edge);
+      const isClaimedAgain = edge.state === "held" && edge.mark >= FIRST_DATE && edge.mark < Math.floor(ts / DAY) * DAY;
       if (op === "link" || op === "unlink" || op === "release") {
         edge.mark = Math.max(edge.mark, ts);
       }
       if (op === "unlink") {
         this.set(edge, "retracted");
-      } else if (op === "retry" ? edge.state === "held" : edge.state !== "linked" && (isNewer || op === "release")) {
-        this.attempt(edge, op === "release", op === "link" && (confirmed === true || isClaimedAgain), position);
+      } else if (isTried) {
+        edge.isConfirmed ||= op === "release" || (op === "link" && (entry.confirmed === true || isClaimedAgain));
+        this.attempt(edge, entry);
       }
     }
   }
 
-  private attempt(edge: Edge, isRelease: boolean, isConfirmed: boolean, position: number): void {
-    const reason = this.obstacle(edge, isRelease, isConfirmed);
+  private isDue({ op, ts, confirmed }: EventEntry, edge: Edge): boolean {
+    const retractedAt = edge.retractedAt ?? -Infinity;
+    const awaitsConfirmation = edge.state === "held" && !edge.isConfirmed && !edge.wasLinked;
+    if (op === "link") {
+      return ts > edge.mark || (confirmed === true && awaitsConfirmation && ts > retractedAt);
+    }
+    return op === "release" ? ts >= retractedAt : op === "retry" && edge.state === "held";
+  }
+
+  private attempt(edge: Edge, { op, position, identifiers }: EventEntry): void {
+    const reason = this.obstacle(edge, op);
     const [a, b] = [this.graph.profileOf(edge.ends[0]), this.graph.profileOf(edge.ends[1])];
+    const strong = op === "link" ? identifiers.filter((identifier) => !this.isWeak(identifier)) : [];
+    const mayBeAGift = edge.ends.some((end) => strong.some((other) => this.isSecondEmail(end, other)));
+    const wasDoubted = edge.state === "held" && edge.isDoubted === true;
+    edge.isDoubted = !edge.isConfirmed && (wasDoubted || mayBeAGift || reason === "unconfirmed");
     this.tried.push(edge);
     this.set(edge, reason ? "held" : "linked", reason);
     if (!reason && a !== b) {
@@ -155,6 +184,9 @@ export class Model {
     if (state === "held") {
       this.held.add(edge);
     } else {
+      const isRetracted = state === "retracted";
+      Object.assign(edge, { isConfirmed: false, wasLinked: false, isDoubted: isRetracted && edge.isDoubted });
+      edge.retractedAt = isRetracted ? edge.mark : -Infinity;
       this.held.delete(edge);
     }
   }

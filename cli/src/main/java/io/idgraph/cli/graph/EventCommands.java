@@ -57,7 +57,12 @@ public final class EventCommands {
 
         @Override
         void followUp(Event saved, ObjectNode result) throws IOException {
-            if (rejoin) {
+            // Under a new ID, a duplicate is the client's own second attempt. Under the user's, a later block may be in
+            // the way.
+            if (rejoin && hasOwnId() && result.path("status").asText().equals("duplicate")) {
+                terminal.remark(
+                        "This unblock was saved before, so nothing is rejoined. To undo the last block, leave out --id.");
+            } else if (rejoin) {
                 new TreeMap<>(Rejoin.run(tenant(), saved.identifiers())).forEach(result::put);
             }
         }
@@ -100,6 +105,10 @@ public final class EventCommands {
 
         Event event() {
             return new Event(command.name(), id == null ? UUID.randomUUID().toString() : id, millis(), identifiers);
+        }
+
+        boolean hasOwnId() {
+            return id != null;
         }
 
         boolean hasIdButNoTime() {

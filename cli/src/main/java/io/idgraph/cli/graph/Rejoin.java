@@ -12,8 +12,9 @@ import java.util.Map;
 import java.util.UUID;
 
 /**
- * Tries again the pairs that a block was holding. Those that it cut go first, so that whoever provoked the block cannot
- * take the place of the identifier's owner. Limits still apply, so no two known people are joined.
+ * Tries again the pairs that an identifier's last block was holding. Those that it cut go first, so that whoever provoked the block cannot
+ * take the place of the identifier's owner. Limits still apply, so no two known people are joined, and a retry
+ * cannot undo a retraction that comes meanwhile.
  */
 final class Rejoin {
     private static final int EVENTS_PER_REQUEST = 1000;
@@ -28,11 +29,6 @@ final class Rejoin {
         int weakness(int end) {
             return ends.get(end).startsWith("login:") ? 0 : ends.get(end).matches("(?s)email(_sha256)?:.*") ? 1 : 2;
         }
-
-        /** A retry could not bring back a second email, and a link counts only above the mark. */
-        Event event(String id) {
-            return wasLinked ? new Event("link", id, ts + 1, ends).asConfirmed() : new Event("retry", id, ts, ends);
-        }
     }
 
     private Rejoin() {}
@@ -44,7 +40,7 @@ final class Rejoin {
                 .flatMap(identifier -> pairsOf(tenant, identifier).stream())
                 .distinct()
                 .sorted(Pair.ORDER)
-                .map(pair -> pair.event(id))
+                .map(pair -> new Event("retry", id, pair.ts, pair.ends))
                 .toList();
         long linked = 0;
         for (int from = 0; from < events.size(); from += EVENTS_PER_REQUEST) {
@@ -63,13 +59,15 @@ final class Rejoin {
                     .with("details", true)
                     .with("cursor", cursor.isEmpty() ? null : cursor));
             for (JsonNode held : page.path("held")) {
-                boolean wasLinked = held.path("was_linked").asBoolean();
-                if (wasLinked || held.path("reason").asText().equals("blocked")) {
+                if (held.path("by_last_block").asBoolean()) {
                     List<String> ends = held.path("pair")
                             .valueStream()
                             .map(JsonNode::asText)
                             .toList();
-                    pairs.add(new Pair(ends, held.path("ts").asLong(), wasLinked));
+                    pairs.add(new Pair(
+                            ends,
+                            held.path("ts").asLong(),
+                            held.path("was_linked").asBoolean()));
                 }
             }
             cursor = page.path("cursor").textValue();

@@ -10,13 +10,15 @@ import org.jspecify.annotations.Nullable;
  * Some held pairs. Each page costs bounded work, so one may be short, or even empty, and still not be the last.
  *
  * @param cursor where the next page starts; null at the end
+ * @param lastBlock if the pairs are one identifier's, its last block, for {@link Hold#isDueToBlock}
  */
-public record HeldPage(List<Hold> held, @Nullable String cursor) {
+public record HeldPage(
+        List<Hold> held, @Nullable String cursor, @Nullable Long lastBlock) {
     public static HeldPage read(ByteReader in) {
-        return new HeldPage(in.list(Hold::read), in.optional(ByteReader::string));
+        return new HeldPage(in.list(Hold::read), in.optional(ByteReader::string), in.optional(ByteReader::zigzag));
     }
 
     public void writeTo(ByteWriter out) {
-        out.list(held, Hold::writeTo).optionalString(cursor);
+        out.list(held, Hold::writeTo).optionalString(cursor).optional(lastBlock, (block, to) -> to.zigzag(block));
     }
 }

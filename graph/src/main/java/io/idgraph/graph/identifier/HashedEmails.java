@@ -55,6 +55,13 @@ public final class HashedEmails {
         return isHashOf(a, offsetA, b, offsetB) || isHashOf(b, offsetB, a, offsetA);
     }
 
+    /** The hash of an email in any spelling, in a tenant with or without {@code hashed_emails}. */
+    public static Identifier hashOfAny(byte[] bytes, int offset) {
+        ByteWriter packed = new ByteWriter().raw(bytes, offset, PackedIdentifier.length(bytes, offset));
+        unify(packed);
+        return Identifier.at(packed.array(), 0).canonical();
+    }
+
     /** How often this thread has run SHA-256 on an address. */
     public static long digestsTaken() {
         return HASHERS.get().digests;

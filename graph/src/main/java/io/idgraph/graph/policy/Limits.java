@@ -1,25 +1,27 @@
 package io.idgraph.graph.policy;
 
+import io.idgraph.graph.identifier.HashedEmails;
+import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.identifier.Kind;
 import io.idgraph.graph.identifier.PackedIdentifier;
 import io.idgraph.graph.identifier.VendorTypes;
 import io.idgraph.graph.profile.Tally;
 import io.idgraph.graph.result.HoldReason;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** A policy's reasons to hold a pair of which neither end is blocked. They need only counts, never members. */
+/** A policy's reasons to hold a pair of which neither end is blocked. */
 public final class Limits {
     private static final int LINKED_PAIRS_PER_MEMBER = 8;
 
-    private record TypeLimit(Kind kind, String type, int most) {
-        int countIn(Tally profile, Edition edition) {
-            return kind == Kind.OTHER ? profile.countOwnType(type) : edition.count(profile, kind);
-        }
-    }
+    private record TypeLimit(Kind kind, String type, int most) {}
 
     private final Edition edition;
     private final boolean confirmsEmails;
+    /** Whether an address and its hash are two identifiers, and yet one email. */
+    private final boolean matchesHashes;
+
     private final int maxSize;
     private final TypeLimit[] typeLimits;
     private final boolean[] weakKinds = new boolean[Kind.values().length];
@@ -28,12 +30,30 @@ public final class Limits {
     public Limits(Policy policy) {
         edition = policy.edition();
         confirmsEmails = policy.confirmEmails() && edition != Edition.FIRST;
+        matchesHashes = edition == Edition.CURRENT && !policy.hashedEmails();
         maxSize = policy.maxProfileSize();
         typeLimits = policy.limits().entrySet().stream()
-                .map(limit -> new TypeLimit(Kind.of(limit.getKey()), limit.getKey(), limit.getValue()))
+                .map(limit -> new TypeLimit(kindNamed(limit.getKey(), policy), limit.getKey(), limit.getValue()))
                 .toArray(TypeLimit[]::new);
         weakTypes = policy.weakTypes();
-        weakTypes.stream().map(Kind::of).forEach(kind -> weakKinds[kind.ordinal()] = kind != Kind.OTHER);
+        weakTypes.stream()
+                .map(type -> kindNamed(type, policy))
+                .forEach(kind -> weakKinds[kind.ordinal()] = kind != Kind.OTHER);
+    }
+
+    /** Where an address and its hash are one identifier, no result may depend on which of the two has come. */
+    private static Kind kindNamed(String type, Policy policy) {
+        boolean isEmail = policy.edition() == Edition.CURRENT && policy.hashedEmails() && type.equals(Kind.EMAIL_HASH);
+        return isEmail ? Kind.EMAIL : Kind.of(type);
+    }
+
+    public boolean confirmsEmails() {
+        return confirmsEmails;
+    }
+
+    /** Whether the reasons between two profiles need their {@link Tally#emailHashes}, which reads their members. */
+    public boolean matchesHashes() {
+        return matchesHashes;
     }
 
     public boolean isWeak(byte[] array, int offset) {
@@ -68,33 +88,51 @@ public final class Limits {
             return cap;
         }
         for (TypeLimit limit : typeLimits) {
-            int inA = limit.countIn(a, edition);
-            int inB = inA == 0 ? 0 : limit.countIn(b, edition);
-            if (inB > 0 && inA + inB > limit.most) {
+            if (together(a, b, limit.kind, limit.type) > limit.most) {
                 return HoldReason.TYPE_LIMIT;
             }
         }
-        return weakEnd && (bothHave(a, b, Kind.LOGIN) || bothHave(a, b, Kind.EMAIL)) ? HoldReason.SHARED : null;
+        return weakEnd && (bothBring(a, b, Kind.LOGIN) || bothBring(a, b, Kind.EMAIL)) ? HoldReason.SHARED : null;
     }
 
-    /**
-     * Whether a pair between two profiles would give somebody a second email, which may well be a friend's. Its ends
-     * count as these kinds.
-     */
-    public boolean needsConfirming(Kind endInA, Tally a, Kind endInB, Tally b) {
-        return confirmsEmails
-                && ((endInA == Kind.EMAIL && hasLoginAndEmail(b)) || (endInB == Kind.EMAIL && hasLoginAndEmail(a)));
-    }
-
-    private static boolean hasLoginAndEmail(Tally profile) {
-        return profile.count(Kind.LOGIN) > 0 && profile.count(Kind.EMAIL) > 0;
+    /** Whether this identifier would give somebody a second email, which may well be a friend's. */
+    public boolean isSecondEmail(byte[] array, int offset, Tally other) {
+        if (!confirmsEmails
+                || edition.kindOf(array, offset) != Kind.EMAIL
+                || other.count(Kind.LOGIN) == 0
+                || other.count(Kind.EMAIL) == 0) {
+            return false;
+        }
+        Set<Identifier> known = matchesHashes ? other.emailHashes() : null;
+        return known == null || !known.contains(HashedEmails.hashOfAny(array, offset));
     }
 
     private boolean tooManyPairs(int linkedPairs) {
         return linkedPairs > LINKED_PAIRS_PER_MEMBER * maxSize;
     }
 
-    private boolean bothHave(Tally a, Tally b, Kind kind) {
-        return edition.count(a, kind) > 0 && edition.count(b, kind) > 0;
+    private boolean bothBring(Tally a, Tally b, Kind kind) {
+        return together(a, b, kind, kind.type()) > 0;
+    }
+
+    /** How many of a type two profiles have together, or 0 unless each has one that the other lacks. */
+    private int together(Tally a, Tally b, Kind kind, String type) {
+        int inA = count(a, kind, type);
+        int inB = inA == 0 ? 0 : count(b, kind, type);
+        if (inB == 0) {
+            return 0;
+        }
+        boolean mayMatch = matchesHashes && kind == Kind.EMAIL && a.countHashes(kind) + b.countHashes(kind) > 0;
+        Set<Identifier> ofA = mayMatch ? a.emailHashes() : null;
+        Set<Identifier> ofB = ofA == null ? null : b.emailHashes();
+        if (ofA == null || ofB == null) {
+            return inA + inB;
+        }
+        int common = (int) ofA.stream().filter(ofB::contains).count();
+        return common == ofA.size() || common == ofB.size() ? 0 : ofA.size() + ofB.size() - common;
+    }
+
+    private int count(Tally profile, Kind kind, String type) {
+        return kind == Kind.OTHER ? profile.countOwnType(type) : edition.count(profile, kind);
     }
 }

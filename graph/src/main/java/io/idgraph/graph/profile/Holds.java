@@ -19,6 +19,27 @@ public final class Holds {
         FORMER
     }
 
+    /**
+     * A pair's passage from one state to another.
+     *
+     * @param moreDoubted 1 if it has come into doubt, and -1 if it has left it
+     * @param earliestMark its mark, if that counts towards {@link UnlinkedPairs#earliestMark}; else {@link Marks#NONE}
+     * @param arrivalMark its mark, if that counts towards {@link UnlinkedPairs#arrivals}; else {@link Marks#NONE}
+     */
+    public record Change(PairState from, PairState to, int moreDoubted, long earliestMark, long arrivalMark) {
+        int morePartners() {
+            return (to == PairState.NONE ? 0 : 1) - (from == PairState.NONE ? 0 : 1);
+        }
+
+        int moreHeld() {
+            return (to == PairState.HELD ? 1 : 0) - (from == PairState.HELD ? 1 : 0);
+        }
+
+        Change withoutMarks() {
+            return new Change(from, to, moreDoubted, Marks.NONE, Marks.NONE);
+        }
+    }
+
     private static final @Nullable UnlinkedPairs[] EMPTY = {};
 
     private @Nullable UnlinkedPairs[] byMember = EMPTY;
@@ -47,24 +68,23 @@ public final class Holds {
         return ends;
     }
 
-    /**
-     * Notes that the member's pair with the partner at {@code offset} has gone from one state to another.
-     *
-     * @param kind what the partner counts as
-     * @param mark the pair's, if it is to count towards {@link UnlinkedPairs#earliestMark}; else {@link Marks#NONE}
-     */
-    public void change(int member, byte[] array, int offset, Kind kind, long mark, PairState from, PairState to) {
+    /** Notes a change in the member's pair with the partner at {@code offset}, which counts as {@code kind}. */
+    public void change(int member, byte[] array, int offset, Kind kind, Change change) {
         UnlinkedPairs pairs = take(member);
-        if (pairs == null && to == PairState.HELD) {
+        if (pairs == null && change.to == PairState.HELD && change.moreDoubted == 0) {
             if (!lastFirstHold.holdsOnly(array, offset, kind)) {
-                lastFirstHold = UnlinkedPairs.NONE.with(array, offset, kind, Marks.NONE, from, to);
+                lastFirstHold = UnlinkedPairs.NONE.with(array, offset, kind, change.withoutMarks());
             }
             put(member, lastFirstHold);
         } else {
-            UnlinkedPairs changed =
-                    (pairs == null ? UnlinkedPairs.NONE : pairs).with(array, offset, kind, mark, from, to);
+            UnlinkedPairs changed = (pairs == null ? UnlinkedPairs.NONE : pairs).with(array, offset, kind, change);
             put(member, changed.partners() > 0 ? changed : null);
         }
+    }
+
+    /** For a pair that is not in doubt. */
+    public void change(int member, byte[] array, int offset, Kind kind, long mark, PairState from, PairState to) {
+        change(member, array, offset, kind, new Change(from, to, 0, Marks.NONE, mark));
     }
 
     @Nullable

@@ -11,7 +11,15 @@ public final class Marks {
     /** The mark of a pair that no link or unlink has named. Every time is above it. */
     public static final long NONE = Long.MIN_VALUE;
 
+    /** In 1973. Today's time in seconds is far below it. */
+    private static final long FIRST_DATE = 100_000_000_000L;
+
     private Marks() {}
+
+    /** False for the time 0 of an event that had none, and for a time in seconds. They give an order, but no day. */
+    public static boolean isDate(long mark) {
+        return mark >= FIRST_DATE;
+    }
 
     public static void write(long ts, int[] members, int count, ByteWriter out) {
         writeMembers(members, count, out.zigzag(ts));

@@ -1,12 +1,16 @@
 package io.idgraph.graph.profile;
 
+import io.idgraph.graph.identifier.HashedEmails;
+import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.identifier.Kind;
 import io.idgraph.graph.table.Keys;
 import io.idgraph.graph.table.LargeRecord;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import java.util.BitSet;
+import java.util.LinkedHashSet;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -132,6 +136,22 @@ public final class Profile implements LargeRecord, Tally {
     @Override
     public int countOwnType(String type) {
         return types.ofOwnType(type);
+    }
+
+    @Override
+    public @Nullable Set<Identifier> emailHashes() {
+        int left = count(Kind.EMAIL);
+        if (left > EMAILS_LISTED_MAX) {
+            return null;
+        }
+        Set<Identifier> hashes = new LinkedHashSet<>();
+        for (int member = 0; left > 0; member++) {
+            if (has(member) && members.countsAs(member) == Kind.EMAIL) {
+                hashes.add(HashedEmails.hashOfAny(members.array(), members.offset(member)));
+                left--;
+            }
+        }
+        return hashes;
     }
 
     /** Whether this number in {@link #members} is one of this profile's, and neither a hole nor its twin's. */

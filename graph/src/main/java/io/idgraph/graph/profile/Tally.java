@@ -1,9 +1,14 @@
 package io.idgraph.graph.profile;
 
+import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.identifier.Kind;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** The counts by which a profile is held against a tenant's limits. */
 public interface Tally {
+    int EMAILS_LISTED_MAX = 64;
+
     int size();
 
     int linkedPairs();
@@ -16,4 +21,8 @@ public interface Tally {
 
     /** The members of a type that is not built in. */
     int countOwnType(String type);
+
+    /** The hashes of the members that count as emails, or null if those are over {@link #EMAILS_LISTED_MAX}. */
+    @Nullable
+    Set<Identifier> emailHashes();
 }

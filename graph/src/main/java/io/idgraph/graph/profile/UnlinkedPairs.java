@@ -4,7 +4,6 @@ import io.idgraph.graph.identifier.HashedEmails;
 import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.identifier.Kind;
 import io.idgraph.graph.identifier.PackedIdentifier;
-import io.idgraph.graph.profile.Holds.PairState;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import java.util.ArrayList;
@@ -24,7 +23,12 @@ public final class UnlinkedPairs {
     private static final long NO_TIME = 0;
     private static final byte[] NO_LIST = {};
 
-    static final UnlinkedPairs NONE = new UnlinkedPairs(0, 0, 0, 0, NO_LIST, NO_TIME);
+    /** Comes first, where the earlier forms have the number of partners, which is never 0. */
+    private static final int WITH_ARRIVALS = 0;
+    /** An earliest mark may be a wrong clock's, so it stands for no more partners than a hub soon outweighs. */
+    private static final int PARTNERS_AT_EARLIEST_MARK_MAX = 200;
+
+    static final UnlinkedPairs NONE = new UnlinkedPairs(0, 0, 0, 0, NO_LIST, NO_TIME, 0, Arrivals.NONE);
 
     private final long partners;
     private final long logins;
@@ -35,14 +39,26 @@ public final class UnlinkedPairs {
     private final byte[] heldList;
 
     private final long earliestMark;
+    private final long doubtedEmails;
+    private final Arrivals arrivals;
 
-    private UnlinkedPairs(long partners, long logins, long emails, long held, byte[] heldList, long earliestMark) {
+    private UnlinkedPairs(
+            long partners,
+            long logins,
+            long emails,
+            long held,
+            byte[] heldList,
+            long earliestMark,
+            long doubtedEmails,
+            Arrivals arrivals) {
         this.partners = partners;
         this.logins = logins;
         this.emails = emails;
         this.held = held;
         this.heldList = heldList;
         this.earliestMark = earliestMark;
+        this.doubtedEmails = doubtedEmails;
+        this.arrivals = arrivals;
     }
 
     public long partners() {
@@ -58,7 +74,19 @@ public final class UnlinkedPairs {
         return held;
     }
 
-    /** About when these partners began to come: the lowest positive mark with which one did, or 0. */
+    /** How many of the emails were, or are, held in doubt. */
+    public long doubtedEmails() {
+        return doubtedEmails;
+    }
+
+    /** About when these partners came. */
+    public Arrivals arrivals() {
+        return earliestMark == NO_TIME
+                ? arrivals
+                : arrivals.with(earliestMark, (int) Math.min(partners, PARTNERS_AT_EARLIEST_MARK_MAX));
+    }
+
+    /** The lowest positive mark with which a partner came, or 0. Only the second edition of the rules keeps it. */
     public long earliestMark() {
         return earliestMark;
     }
@@ -76,9 +104,12 @@ public final class UnlinkedPairs {
     }
 
     /** These, after the pair with the partner at {@code offset} has gone from one state to another. */
-    UnlinkedPairs with(byte[] array, int offset, Kind kind, long mark, PairState from, PairState to) {
-        int more = (to == PairState.NONE ? 0 : 1) - (from == PairState.NONE ? 0 : 1);
-        int moreHeld = (to == PairState.HELD ? 1 : 0) - (from == PairState.HELD ? 1 : 0);
+    UnlinkedPairs with(byte[] array, int offset, Kind kind, Holds.Change change) {
+        int more = change.morePartners();
+        int moreHeld = change.moreHeld();
+        long mark = change.earliestMark();
+        long earliest = mark > NO_TIME && (earliestMark == NO_TIME || mark < earliestMark) ? mark : earliestMark;
+        boolean notesArrival = change.arrivalMark() != Marks.NONE;
         return new UnlinkedPairs(
                 partners + more,
                 logins + (kind == Kind.LOGIN ? more : 0),
@@ -86,7 +117,9 @@ public final class UnlinkedPairs {
                 Math.max(0, emails + (kind == Kind.EMAIL ? more : 0)),
                 held + moreHeld,
                 moreHeld == 0 ? heldList : moreHeld > 0 ? listWith(array, offset) : listWithout(array, offset),
-                mark > NO_TIME && (earliestMark == NO_TIME || mark < earliestMark) ? mark : earliestMark);
+                notesArrival ? NO_TIME : earliest,
+                doubtedEmails + (kind == Kind.EMAIL ? change.moreDoubted() : 0),
+                notesArrival ? arrivals().with(change.arrivalMark(), more) : arrivals);
     }
 
     boolean holdsOnly(byte[] array, int offset, Kind kind) {
@@ -97,18 +130,33 @@ public final class UnlinkedPairs {
     }
 
     int heapBytes() {
-        return OBJECT_BYTES + heldList.length;
+        return OBJECT_BYTES + heldList.length + arrivals.heapBytes();
     }
 
     static UnlinkedPairs read(ByteReader in, boolean withTime) {
+        boolean withArrivals = in.skipIf(WITH_ARRIVALS);
         return new UnlinkedPairs(
-                in.varint(), in.varint(), in.varint(), in.varint(), in.blob(), withTime ? in.varint() : NO_TIME);
+                in.varint(),
+                in.varint(),
+                in.varint(),
+                in.varint(),
+                in.blob(),
+                withTime ? in.varint() : NO_TIME,
+                withArrivals ? in.varint() : 0,
+                withArrivals ? Arrivals.read(in) : Arrivals.NONE);
     }
 
     void writeTo(ByteWriter out, boolean withTime) {
+        boolean withArrivals = doubtedEmails > 0 || !arrivals.isEmpty();
+        if (withArrivals) {
+            out.u8(WITH_ARRIVALS);
+        }
         out.varint(partners).varint(logins).varint(emails).varint(held).blob(heldList);
         if (withTime) {
             out.varint(earliestMark);
+        }
+        if (withArrivals) {
+            arrivals.writeTo(out.varint(doubtedEmails));
         }
     }
 

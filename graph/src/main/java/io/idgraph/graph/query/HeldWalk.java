@@ -2,6 +2,7 @@ package io.idgraph.graph.query;
 
 import io.idgraph.graph.answer.HeldPage;
 import io.idgraph.graph.identifier.Identifier;
+import io.idgraph.graph.placement.Placement;
 import io.idgraph.graph.query.ReadOp.Detail;
 import io.idgraph.graph.result.HeldPair;
 import io.idgraph.graph.result.Hold;
@@ -37,6 +38,7 @@ public final class HeldWalk {
     private int roundsLeft = ROUNDS_MAX;
     private boolean overtaken;
     private @Nullable Addresses addresses;
+    private @Nullable Long lastBlock;
 
     /** Takes the pairs that touch one of the identifiers, or those that touch none. */
     private record Filter(List<Identifier> identifiers, boolean touching) {
@@ -70,6 +72,7 @@ public final class HeldWalk {
 
     /** Goes straight to the pairs if the identifier's profile lists them, and else looks through them all. */
     void listThoseOf(Identifier identifier) {
+        identifier.writeTo(rounds.ask(Placement.HOME, ReadOp.LAST_BLOCK, (in, _) -> lastBlock = in.zigzag()));
         List<Finding<Optional<List<Identifier>>>> findings = new ArrayList<>(1);
         rounds.whenAnswered(() -> {
             overtaken = !findings.getFirst().isProven();
@@ -103,7 +106,7 @@ public final class HeldWalk {
         if (overtaken || !found.areProven()) {
             throw new OvertakenException();
         }
-        return new HeldPage(found.respelt(), nextKey == Keys.END ? null : Cursors.text(nextKey));
+        return new HeldPage(found.respelt(), nextKey == Keys.END ? null : Cursors.text(nextKey), lastBlock);
     }
 
     /** Answers {@link ReadOp#HELD_PAIRS}: the pairs, the key to go on from, and whether the page is full. */

@@ -29,6 +29,9 @@ final class ProfileResponder {
 
     private static final int PATH_LINKS_MAX = 10_000;
     private static final int HELD_PAIRS_LISTED_MAX = 512;
+    /** A step of repair asks about so many profiles that their lists together must fit one reply. */
+    private static final int HELD_BYTES_LISTED_MAX = BYTES_LISTED_MAX / RepairBacklog.PIECES_PER_STEP;
+
     private static final Detail[] DETAILS = Detail.values();
 
     private final Slice slice;
@@ -90,7 +93,7 @@ final class ProfileResponder {
         if (unpacker == null) {
             unpacker = new Unpacker(new ProfileReader(), new Profile(slice.keys()));
         }
-        return unpacker.reader.fetch(slice, handle) ? unpacker.reader.unpack(unpacker.spare) : null;
+        return unpacker.reader.look(slice, handle) ? unpacker.reader.unpack(unpacker.spare) : null;
     }
 
     private void writeDetail(
@@ -124,7 +127,7 @@ final class ProfileResponder {
             case HELD_PAIRS -> writeIfListed(endsOfHeldPairs(profile), out);
             case SPELLINGS ->
                 out.list(allFound.intStream().mapToObj(profile.members()::get).toList(), Identifier::writeTo);
-            case TALLY -> ProfileTally.write(profile, arguments.list(ByteReader::string), out);
+            case TALLY -> ProfileTally.write(profile, arguments, out);
         }
     }
 
@@ -147,6 +150,7 @@ final class ProfileResponder {
             return null;
         }
         List<Identifier> ends = new ArrayList<>();
+        int bytes = 0;
         for (int member = 0; member < profile.members().slots(); member++) {
             List<Identifier> partners = profile.has(member) ? heldPartners(profile, member) : List.of();
             if (partners == null) {
@@ -155,8 +159,9 @@ final class ProfileResponder {
             for (Identifier partner : partners) {
                 ends.add(profile.members().get(member));
                 ends.add(partner);
+                bytes += profile.members().length(member) + partner.packed().length;
             }
         }
-        return ends;
+        return bytes > HELD_BYTES_LISTED_MAX ? null : ends;
     }
 }

@@ -12,7 +12,8 @@ public enum ReadOp {
     BLOCKED_PAGE,
     IS_BLOCKED,
     HOTSPOTS,
-    REPAIR_BACKLOG;
+    REPAIR_BACKLOG,
+    LAST_BLOCK;
 
     /** What a {@link #PROFILE} question wants to know about the profile, or about the member that it found. */
     public enum Detail {

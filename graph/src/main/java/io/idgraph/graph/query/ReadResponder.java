@@ -53,6 +53,7 @@ public final class ReadResponder {
                     blockedPage(home.blocklist(), in.smallVarint(), in.smallVarint())
                             .writeTo(out);
                 case IS_BLOCKED -> out.bool(home.blocklist().isBlocked(Identifier.read(in)));
+                case LAST_BLOCK -> out.zigzag(home.blocklist().lastBlockOf(Identifier.read(in)));
                 case HOTSPOTS -> hotspots(home).writeTo(out);
                 case REPAIR_BACKLOG -> RepairBacklog.of(home).writeTo(out);
                 default -> throw new MalformedException("not a question for a home");

@@ -25,7 +25,7 @@ public record RepairBacklog(
         List<Identifier> blockedHubs) {
 
     private static final int SUSPECTS_PER_STEP = 64;
-    private static final int PIECES_PER_STEP = 256;
+    static final int PIECES_PER_STEP = 256;
 
     static RepairBacklog of(Home home) {
         RepairQueue queue = home.repairs();

@@ -43,7 +43,7 @@ public final class WholeResolution {
     private static boolean fetchProfileOf(Home home, Slice slice, byte[] identifier, long key, ProfileReader reader) {
         for (int i = 0, count = slice.candidates(key); i < count; i++) {
             long handle = slice.candidate(i);
-            if (reader.fetch(home.giantsOr(slice, handle), handle)
+            if (reader.look(home.giantsOr(slice, handle), handle)
                     && reader.indexOf(identifier, 0, identifier.length) != IdentifierList.ABSENT) {
                 return true;
             }

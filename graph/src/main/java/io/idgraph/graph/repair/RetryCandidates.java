@@ -16,7 +16,6 @@ import io.idgraph.graph.query.Rounds;
 import io.idgraph.graph.query.Target;
 import io.idgraph.graph.result.Hold;
 import io.idgraph.graph.result.HoldReason;
-import io.idgraph.wire.ByteWriter;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -64,7 +63,7 @@ final class RetryCandidates {
                 candidates.keySet().stream().filter(this::couldLink).forEach(pair -> pair.ifHeld(rounds, holds::add)));
         List<String> types = new ArrayList<>(List.of(Kind.LOGIN.type(), Kind.EMAIL.type()));
         types.addAll(policy.limits().keySet());
-        byte[] arguments = new ByteWriter().strings(types).toBytes();
+        byte[] arguments = ProfileTally.question(types, limits.matchesHashes());
         Finder<ProfileTally> finder = new Finder<>(rounds, Detail.TALLY, arguments, in -> ProfileTally.read(in, types));
         for (Pair pair : candidates.keySet()) {
             profiles.computeIfAbsent(pair.a(), end -> lookUp(finder, end));
@@ -72,9 +71,9 @@ final class RetryCandidates {
         }
     }
 
-    /** An unconfirmed pair waits for a person, or for another day's link. */
+    /** What a block cut or held waits for a rejoin, so that it does not matter how soon an unblock follows. */
     private void handOver(List<Hold> holds, Consumer<SortedMap<Pair, Long>> taker) {
-        holds.removeIf(hold -> hold.pair().reason() == HoldReason.UNCONFIRMED);
+        holds.removeIf(hold -> hold.pair().reason() == HoldReason.BLOCKED || awaitsConfirmation(hold));
         Addresses.find(rounds, holds, addresses -> {
             SortedMap<Pair, Long> marks = new TreeMap<>();
             for (Hold hold : addresses.respelt()) {
@@ -107,10 +106,32 @@ final class RetryCandidates {
         }
         boolean weakEnd =
                 limits.isWeak(pair.a().packed(), 0) || limits.isWeak(pair.b().packed(), 0);
-        return a.id() == b.id()
-                ? limits.reasonWithin(a) == null
-                : limits.reasonBetween(a, b, weakEnd) == null
-                        && !limits.needsConfirming(
-                                pair.a().countsAs(), a, pair.b().countsAs(), b);
+        return a.id() == b.id() ? limits.reasonWithin(a) == null : limits.reasonBetween(a, b, weakEnd) == null;
+    }
+
+    /** A pair from before doubts were kept may be a gift's, if it has an email. */
+    private boolean awaitsConfirmation(Hold hold) {
+        Identifier a = hold.pair().a();
+        Identifier b = hold.pair().b();
+        if (hold.pair().reason() == HoldReason.UNCONFIRMED) {
+            return true;
+        }
+        boolean hasEmail = a.countsAs() == Kind.EMAIL || b.countsAs() == Kind.EMAIL;
+        return limits.confirmsEmails()
+                && switch (hold.trust()) {
+                    case UNKNOWN -> hasEmail;
+                    case DOUBTED -> true;
+                    case PLAIN -> !hold.wasLinked() && (isSecondEmail(a, b) || isSecondEmail(b, a));
+                    case CONFIRMED -> false;
+                };
+    }
+
+    private boolean isSecondEmail(Identifier end, Identifier other) {
+        ProfileTally own = Objects.requireNonNull(profiles.get(end)).detail();
+        ProfileTally joined = Objects.requireNonNull(profiles.get(other)).detail();
+        return own != null
+                && joined != null
+                && own.id() != joined.id()
+                && limits.isSecondEmail(end.packed(), 0, joined);
     }
 }

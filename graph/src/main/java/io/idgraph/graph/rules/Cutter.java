@@ -63,10 +63,14 @@ final class Cutter {
         steps.once(() -> outcomes.addUnlink(splitter.endsAreTogether()));
     }
 
-    void block() {
+    void block(long ts) {
         steps.repeat(workspace.endCount(), i -> {
             End end = workspace.end(i);
-            home.blocklist().block(end.identifier());
+            if (home.edition() == Edition.CURRENT) {
+                home.blocklist().block(end.identifier(), home.position(), ts);
+            } else {
+                home.blocklist().block(end.identifier());
+            }
             if (end.exists() && end.profile().size() > 1) {
                 holdAllLinks(end);
             }
@@ -83,12 +87,12 @@ final class Cutter {
         int edge = a.edgeTo(b);
         if (edge == Edges.ABSENT) {
             PairRecord before = pairs.read(a, b);
-            PairState state = before.state() == PairState.NONE ? PairState.NONE : PairState.FORMER;
-            pairs.write(a, b, before.state(), PairRecord.retracted(state, Math.max(before.mark(), ts)));
+            pairs.write(a, b, before, before.afterRetraction(ts));
             return;
         }
         Edges edges = a.profile().edges();
-        pairs.write(a, b, PairState.NONE, PairRecord.retracted(PairState.FORMER, Math.max(edges.mark(edge), ts)));
+        long mark = Math.max(edges.mark(edge), ts);
+        pairs.write(a, b, PairRecord.NEVER_SEEN, PairRecord.retracted(PairState.FORMER, mark, false));
         profiles.willChange(a.draft());
         edges.remove(edge);
         looseEndsOf(a).add(a.member);
@@ -113,8 +117,10 @@ final class Cutter {
                     home.edition());
             other.placeIn(blocked.draft(), member);
             long mark = edges.mark(neighbours.edge(blocked.member, i));
-            PairRecord held = PairRecord.held(HoldReason.BLOCKED, mark, home.edition() != Edition.FIRST);
-            pairs.write(blocked, other, PairState.NONE, held);
+            PairRecord held = home.edition() == Edition.CURRENT
+                    ? PairRecord.cut(mark, home.position())
+                    : PairRecord.held(HoldReason.BLOCKED, mark, home.edition() == Edition.SECOND);
+            pairs.write(blocked, other, PairRecord.NEVER_SEEN, held);
             loose.add(member);
         });
         steps.once(() -> edges.isolate(blocked.member));

@@ -3,13 +3,16 @@ package io.idgraph.graph.rules;
 import io.idgraph.graph.identifier.Kind;
 import io.idgraph.graph.policy.Edition;
 import io.idgraph.graph.policy.Policy;
+import io.idgraph.graph.profile.Arrivals;
 import io.idgraph.graph.profile.Edges;
+import io.idgraph.graph.profile.Marks;
 import io.idgraph.graph.profile.Neighbours;
 import io.idgraph.graph.profile.Profile;
 import io.idgraph.graph.profile.UnlinkedPairs;
 import io.idgraph.graph.state.Home;
 import io.idgraph.graph.state.TopList;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 
 /** Notices identifiers that have been paired with so many others that they cannot belong to one person. */
@@ -20,6 +23,8 @@ final class HubWatch {
     /** A placeholder meets more new partners a day than this, on average. One person does not. */
     private static final int PARTNERS_A_DAY_MAX = 10;
 
+    /** A login that strangers share meets at least one of them a day, with an email and a browser. */
+    private static final int PARTNERS_A_DAY_OF_A_SHARED_LOGIN = 2;
     /** A hub's rate is judged at each new partner while that reads at most this many marks, and less often after. */
     private static final int MARKS_READ_PER_PARTNER = 1024;
 
@@ -44,7 +49,7 @@ final class HubWatch {
         }
         if (mayBeHub(partners)
                 && home.blocklist().maySuspect(end.identifier())
-                && (hasTooManyPartners(end, partners) || knowsTooManyPeople(end, partnerKind))) {
+                && (hasTooManyPartners(end, partners) || knowsTooManyPeople(end, partnerKind, partners))) {
             home.blocklist().suspect(end.identifier());
         }
     }
@@ -61,47 +66,72 @@ final class HubWatch {
         if (excess <= 0 || !isPersonal || home.edition() == Edition.FIRST) {
             return excess > 0;
         }
-        int degree = end.profile().edges().degree(end.member);
-        if ((excess - 1) % (1 + degree / MARKS_READ_PER_PARTNER) != 0) {
-            return false;
-        }
+        return isDue(end, excess - 1) && cameFasterThan(PARTNERS_A_DAY_MAX, end, partners);
+    }
+
+    /** Whether to read the end's neighbours at this step of a count that rises by one. */
+    private static boolean isDue(End end, long count) {
+        return count % (1 + end.profile().edges().degree(end.member) / MARKS_READ_PER_PARTNER) == 0;
+    }
+
+    private boolean cameFasterThan(int aDay, End end, long partners) {
         long seen = end.profile().seen(end.member);
-        return partners * TimeUnit.DAYS.toMillis(1) / PARTNERS_A_DAY_MAX > seen - Math.min(seen, startOfPartners(end));
+        long start = home.edition() == Edition.CURRENT ? startOfPartners(end) : startInSecondEdition(end);
+        return partners * TimeUnit.DAYS.toMillis(1) / aDay > seen - Math.min(seen, start);
     }
 
     /**
-     * About when the partners began to come. The oldest tenth of the linked ones is left out, so that a few wrong clocks
-     * cannot make a placeholder look slow, and so is the time 0 of links that had none.
+     * About when the partners began to come. The oldest tenth is left out, so that a few wrong clocks cannot make a
+     * placeholder look slow.
      */
     private static long startOfPartners(End end) {
-        Edges edges = end.profile().edges();
-        Neighbours neighbours = edges.neighbours();
-        long[] marks = IntStream.range(0, neighbours.degree(end.member))
-                .mapToLong(i -> edges.mark(neighbours.edge(end.member, i)))
-                .filter(mark -> mark > 0)
-                .sorted()
-                .toArray();
+        UnlinkedPairs unlinked = end.profile().holds().of(end.member);
+        return (unlinked == null ? Arrivals.NONE : unlinked.arrivals()).startWith(linkedMarks(end, Marks::isDate));
+    }
+
+    private static long startInSecondEdition(End end) {
+        long[] marks = linkedMarks(end, mark -> mark > 0);
         long start = marks.length == 0 ? Long.MAX_VALUE : marks[marks.length / 10];
         UnlinkedPairs unlinked = end.profile().holds().of(end.member);
         boolean mostAreUnlinked = unlinked != null && unlinked.partners() > marks.length && unlinked.earliestMark() > 0;
         return unlinked != null && mostAreUnlinked ? Math.min(start, unlinked.earliestMark()) : start;
     }
 
-    /** Reads the end's neighbours at most 20 times for each kind, since after that it is a suspect. */
-    private boolean knowsTooManyPeople(End end, Kind kind) {
+    private static long[] linkedMarks(End end, LongPredicate counts) {
+        Edges edges = end.profile().edges();
+        Neighbours neighbours = edges.neighbours();
+        return IntStream.range(0, neighbours.degree(end.member))
+                .mapToLong(i -> edges.mark(neighbours.edge(end.member, i)))
+                .filter(counts)
+                .sorted()
+                .toArray();
+    }
+
+    /**
+     * Emails in doubt may be a customer's friends, who make no hub of her. They count only where they look like the
+     * strangers who share a login, who each bring a browser too, and come day after day.
+     */
+    private boolean knowsTooManyPeople(End end, Kind kind, long partners) {
         if (kind != Kind.LOGIN && kind != Kind.EMAIL) {
             return false;
         }
         Profile profile = end.profile();
         UnlinkedPairs unlinked = profile.holds().of(end.member);
         long people = unlinked == null ? 0 : unlinked.partners(kind);
-        if (people + home.edition().count(profile, kind) < KNOWN_PEOPLE_PER_HUB) {
+        boolean mayHaveFriends = kind == Kind.EMAIL && profile.count(Kind.LOGIN) > 0;
+        long doubted = unlinked != null && mayHaveFriends ? unlinked.doubtedEmails() : 0;
+        // Without any in doubt, the neighbours are read at most 20 times, since after that the end is a suspect.
+        if (people + home.edition().count(profile, kind) < KNOWN_PEOPLE_PER_HUB
+                || (doubted > 0 && !isDue(end, people))) {
             return false;
         }
         Neighbours neighbours = profile.edges().neighbours();
         for (int i = 0; i < neighbours.degree(end.member); i++) {
             people += home.edition().kindOf(profile, neighbours.neighbour(end.member, i)) == kind ? 1 : 0;
         }
-        return people >= KNOWN_PEOPLE_PER_HUB;
+        long certain = people - doubted;
+        return certain >= KNOWN_PEOPLE_PER_HUB
+                || (certain + Math.min(doubted, partners - people) >= KNOWN_PEOPLE_PER_HUB
+                        && cameFasterThan(PARTNERS_A_DAY_OF_A_SHARED_LOGIN, end, partners));
     }
 }

@@ -1,11 +1,9 @@
 package io.idgraph.graph.rules;
 
 import io.idgraph.graph.event.EventCursor;
-import io.idgraph.graph.event.Flags;
 import io.idgraph.graph.event.Op;
 import io.idgraph.graph.identifier.HashedEmails;
 import io.idgraph.graph.policy.Edition;
-import io.idgraph.graph.policy.Limits;
 import io.idgraph.graph.profile.Edges;
 import io.idgraph.graph.profile.Holds.PairState;
 import io.idgraph.graph.profile.Marks;
@@ -15,7 +13,6 @@ import io.idgraph.graph.result.Outcomes;
 import io.idgraph.graph.result.Status;
 import io.idgraph.graph.state.Home;
 import io.idgraph.graph.state.PairRecord;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** The events that try pairs, and so may merge profiles: link, release and retry. */
@@ -24,6 +21,7 @@ final class Linker {
     private final Workspace workspace;
     private final ProfileStore profiles;
     private final PairStore pairs;
+    private final Trial trial;
     private final HubWatch hubs;
     private final Outcomes.Builder outcomes;
     private final Changes.Writer changes;
@@ -37,6 +35,7 @@ final class Linker {
         outcomes = decision.outcomes();
         changes = decision.changes();
         work = decision.work();
+        trial = new Trial(decision);
         hubs = new HubWatch(home);
     }
 
@@ -77,6 +76,7 @@ final class Linker {
 
     private void learnAddress(End end) {
         profiles.willChange(end.draft());
+        work.addBytes(end.profile().members().byteSize());
         end.profile().respell(end.member, end.array, end.offset, end.length);
         end.draft().lineage.gainAddress(end.identifier());
         home.blocklist().learnAddress(end.array, end.offset, end.length);
@@ -98,11 +98,10 @@ final class Linker {
             return Status.APPLIED;
         }
         PairRecord before = pairs.read(a, b);
-        boolean tried = switch (op) {
-            case LINK -> ts > before.mark();
-            case RETRY -> before.state() == PairState.HELD;
-            default -> true;
-        };
+        boolean tried = trial.isDue(event, before);
+        if (!tried && op == Op.LINK && ts > before.mark()) {
+            pairs.write(a, b, before, before.afterRetraction(ts));
+        }
         HoldReason reason = tried ? tryPair(event, a, b, before, Math.max(ts, before.mark())) : before.reason();
         if (reason != null) {
             int placeA = outcomes.placeOf(first, a.array, a.offset, a.length);
@@ -114,9 +113,9 @@ final class Linker {
 
     /** Links the pair and returns null, or holds it and returns why. */
     private @Nullable HoldReason tryPair(EventCursor event, End a, End b, PairRecord before, long mark) {
-        HoldReason reason = reasonToHold(event, a, b, before);
+        HoldReason reason = trial.reasonToHold(event, a, b, before);
         if (reason != null) {
-            pairs.write(a, b, before.state(), PairRecord.held(reason, mark, before.wasLinked()));
+            pairs.write(a, b, before, trial.held(event, a, b, before, reason, mark));
         } else {
             pairs.remove(a, b, before);
             if (!a.sharesProfileWith(b)) {
@@ -130,39 +129,6 @@ final class Linker {
             hubs.noteNewPartner(b, a.kind);
         }
         return reason;
-    }
-
-    private @Nullable HoldReason reasonToHold(EventCursor event, End a, End b, PairRecord before) {
-        if (isBlocked(a) || isBlocked(b)) {
-            return HoldReason.BLOCKED;
-        }
-        Limits limits = home.limits();
-        if (a.sharesProfileWith(b)) {
-            return limits.reasonWithin(a.profile());
-        }
-        if (event.op() == Op.RELEASE) {
-            return limits.capBetween(a.profile(), b.profile());
-        }
-        boolean weakEnd = limits.isWeak(a.array, a.offset) || limits.isWeak(b.array, b.offset);
-        HoldReason reason = limits.reasonBetween(a.profile(), b.profile(), weakEnd);
-        boolean inDoubt = reason == null && limits.needsConfirming(a.kind, a.profile(), b.kind, b.profile());
-        return inDoubt && !confirms(event, before) ? HoldReason.UNCONFIRMED : reason;
-    }
-
-    /** A gift is sent once, but a person's own address comes again another day. */
-    private static boolean confirms(EventCursor event, PairRecord before) {
-        return event.op() == Op.LINK
-                && (event.is(Flags.CONFIRMED)
-                        || (before.state() == PairState.HELD && day(before.mark()) < day(event.ts())));
-    }
-
-    private static long day(long ts) {
-        return Math.floorDiv(ts, TimeUnit.DAYS.toMillis(1));
-    }
-
-    private boolean isBlocked(End end) {
-        // A blocked identifier is alone in its profile, which spares most ends the search.
-        return end.profile().size() == 1 && home.blocklist().isBlocked(end.array, end.offset, end.length);
     }
 
     /** The better owner's ID survives; apart from that, the smaller profile moves into the larger. */
@@ -203,6 +169,7 @@ final class Linker {
 
     private void save() {
         long position = home.counters().position;
+        int changeBytes = changes.byteSize();
         for (int i = 0; i < workspace.draftCount(); i++) {
             Draft draft = workspace.draft(i);
             boolean created = draft.isUnborn();
@@ -223,6 +190,7 @@ final class Linker {
                         lineage.replacedHashes);
             }
         }
+        work.addBytes(changes.byteSize() - changeBytes);
         for (int i = 0; i < workspace.endCount(); i++) {
             profiles.indexIfNew(workspace.end(i));
         }

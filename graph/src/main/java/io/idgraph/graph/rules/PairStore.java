@@ -1,6 +1,7 @@
 package io.idgraph.graph.rules;
 
 import io.idgraph.graph.policy.Edition;
+import io.idgraph.graph.profile.Holds;
 import io.idgraph.graph.profile.Holds.PairState;
 import io.idgraph.graph.profile.Marks;
 import io.idgraph.graph.slice.Slice;
@@ -35,37 +36,43 @@ final class PairStore {
         return value == null ? PairRecord.NEVER_SEEN : PairRecord.of(value);
     }
 
-    /** {@code before} is {@link PairState#NONE} for a pair that was linked until now. */
-    void write(End a, End b, PairState before, PairRecord record) {
+    /** {@code before} is {@link PairRecord#NEVER_SEEN} for a pair that was linked until now. */
+    void write(End a, End b, PairRecord before, PairRecord record) {
         slice.putPair(keyOf(a, b), nameOf(a, b), record.toBytes());
         work.addRecordWritten();
         home.pairsUsed++;
         if (record.state() == PairState.NONE) {
             home.earlyRetractions().add(keyOf(a, b));
         }
-        changeState(a, b, before, record.state(), record.mark());
+        changeState(a, b, before, record);
     }
 
     /** Removes the record of a pair that is being linked. */
     void remove(End a, End b, PairRecord record) {
         if (record.isStored()) {
             slice.deletePair(keyOf(a, b), nameOf(a, b));
-            changeState(a, b, record.state(), PairState.NONE, Marks.NONE);
+            changeState(a, b, record, PairRecord.NEVER_SEEN);
         }
     }
 
-    private void changeState(End a, End b, PairState from, PairState to, long mark) {
-        if (from != to) {
-            home.counters().heldPairs += (to == PairState.HELD ? 1 : 0) - (from == PairState.HELD ? 1 : 0);
-            long counted = home.edition() != Edition.FIRST ? mark : Marks.NONE;
-            tell(a, b, counted, from, to);
-            tell(b, a, counted, from, to);
+    private void changeState(End a, End b, PairRecord from, PairRecord to) {
+        if (from.state() == to.state() && from.isDoubted() == to.isDoubted()) {
+            return;
         }
+        home.counters().heldPairs += (to.isHeld() ? 1 : 0) - (from.isHeld() ? 1 : 0);
+        var change = new Holds.Change(
+                from.state(),
+                to.state(),
+                (to.isDoubted() ? 1 : 0) - (from.isDoubted() ? 1 : 0),
+                home.edition() == Edition.SECOND ? to.mark() : Marks.NONE,
+                home.edition() == Edition.CURRENT ? Math.max(from.mark(), to.mark()) : Marks.NONE);
+        tell(a, b, change);
+        tell(b, a, change);
     }
 
-    private void tell(End end, End partner, long mark, PairState from, PairState to) {
+    private void tell(End end, End partner, Holds.Change change) {
         profiles.willChange(end.draft());
-        end.profile().holds().change(end.member, partner.array, partner.offset, partner.kind, mark, from, to);
+        end.profile().holds().change(end.member, partner.array, partner.offset, partner.kind, change);
     }
 
     private static boolean hasUnlinkedPairs(End end) {

@@ -23,12 +23,12 @@ public final class Repeats {
     private boolean marksRise;
 
     /**
-     * Whether the link is a repeat within this profile. Changes nothing.
+     * Whether the link is a repeat within this profile. Changes nothing, and the slice must not change between calls.
      *
      * @param marks if it is, gets the members whose marks rise, which may be none, from {@link Marks#writeMembers}
      */
     public boolean check(Slice slice, long handle, EventCursor link, ByteWriter marks) {
-        boolean repeat = isRepeat(slice, handle, link, Edition.CURRENT);
+        boolean repeat = reader.look(slice, handle) && isRepeat(link, Edition.CURRENT);
         if (repeat) {
             Marks.writeMembers(members, marksRise ? link.identifierCount() : 0, marks);
         }
@@ -37,7 +37,7 @@ public final class Repeats {
 
     /** Applies the link if it is a repeat within this profile, and returns whether it was. */
     boolean apply(Slice slice, long handle, EventCursor link, Edition edition) {
-        if (!isRepeat(slice, handle, link, edition)) {
+        if (!reader.fetch(slice, handle) || !isRepeat(link, edition)) {
             return false;
         }
         if (marksRise) {
@@ -53,8 +53,8 @@ public final class Repeats {
         return true;
     }
 
-    private boolean isRepeat(Slice slice, long handle, EventCursor link, Edition edition) {
-        if (!PackedProfile.holdsMark(link.ts()) || !reader.fetch(slice, handle)) {
+    private boolean isRepeat(EventCursor link, Edition edition) {
+        if (!PackedProfile.holdsMark(link.ts())) {
             return false;
         }
         if (edition != Edition.FIRST && !reader.hasSeen()) {

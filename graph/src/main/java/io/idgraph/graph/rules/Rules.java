@@ -170,8 +170,8 @@ public final class Rules {
         switch (event.op()) {
             case LINK, RELEASE, RETRY -> linker(decision).apply(event);
             case UNLINK -> cutter(decision).unlink(event.ts());
-            case BLOCK -> cutter(decision).block();
-            case UNBLOCK -> unblock(decision.workspace());
+            case BLOCK -> cutter(decision).block(event.ts());
+            case UNBLOCK -> unblock(decision.workspace(), event.ts());
         }
     }
 
@@ -200,11 +200,17 @@ public final class Rules {
         return true;
     }
 
-    private void unblock(Workspace workspace) {
+    private void unblock(Workspace workspace, long ts) {
+        boolean anyStale = false;
         for (int i = 0; i < workspace.endCount(); i++) {
-            home.blocklist().unblock(workspace.end(i).identifier());
+            Identifier identifier = workspace.end(i).identifier();
+            if (home.blocklist().isBlockedAfter(identifier, ts)) {
+                anyStale = true;
+            } else {
+                home.blocklist().unblock(identifier);
+            }
         }
-        outcomes.add(Status.APPLIED);
+        outcomes.add(anyStale ? Status.STALE : Status.APPLIED);
     }
 
     private Linker linker(Decision current) {

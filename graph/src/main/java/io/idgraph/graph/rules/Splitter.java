@@ -161,7 +161,9 @@ final class Splitter {
         profiles.save(piece);
         work.addRecordWritten();
         if (!keepsId) {
+            int changeBytes = changes.byteSize();
             changes.splitOff(profile);
+            work.addBytes(changes.byteSize() - changeBytes);
         }
     }
 

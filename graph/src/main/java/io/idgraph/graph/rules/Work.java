@@ -5,6 +5,7 @@ final class Work {
     private static final int UNITS_PER_FULL_EVENT = 4;
     private static final int UNITS_PER_RECORD = 2;
     private static final int EDGES_PER_UNIT = 16;
+    private static final int BYTES_PER_UNIT = 64;
 
     private long units;
 
@@ -30,6 +31,11 @@ final class Work {
 
     void addMembersMoved(int members) {
         units += members;
+    }
+
+    /** For bytes that are written out as changes, or moved. */
+    void addBytes(long bytes) {
+        units += bytes / BYTES_PER_UNIT;
     }
 
     void addEdgesSeen(long edges) {

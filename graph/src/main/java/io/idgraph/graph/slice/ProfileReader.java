@@ -16,6 +16,10 @@ import org.jspecify.annotations.Nullable;
 public final class ProfileReader {
     private final ByteWriter record = new ByteWriter(0);
     private @Nullable Profile live;
+    /** The big profile that {@link #look} decoded last, which no slice holds. */
+    private @Nullable Profile decoded;
+
+    private long decodedHandle;
 
     /** Returns false if the slice has no such profile. A big profile that was stored as bytes is live from now on. */
     public boolean fetch(Slice slice, long handle) {
@@ -25,6 +29,26 @@ public final class ProfileReader {
         if (live == null && !PackedProfile.isPacked(record.array(), 0)) {
             live = Profile.read(slice.keys(), reader());
             slice.keepLive(handle, live);
+        }
+        return true;
+    }
+
+    /**
+     * Like {@link #fetch}, for reads, which must leave nothing behind: a live profile takes several times the room of
+     * its bytes, and only writes are admitted by the room that is left. The tenant must not change between two calls.
+     */
+    public boolean look(Slice slice, long handle) {
+        if (decoded != null && handle == decodedHandle) {
+            live = decoded;
+            return true;
+        }
+        if (!peek(slice, slice.keys().profile(handle))) {
+            return false;
+        }
+        if (live == null && !PackedProfile.isPacked(record.array(), 0)) {
+            decoded = Profile.read(slice.keys(), reader());
+            decodedHandle = handle;
+            live = decoded;
         }
         return true;
     }

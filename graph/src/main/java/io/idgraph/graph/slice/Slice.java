@@ -43,6 +43,13 @@ public class Slice implements AutoCloseable {
         profiles = store.profiles();
     }
 
+    /** A giant is too large to decode for each read, so here it is live, and counted so, from the moment it comes. */
+    public static Slice forGiants(Keys keys, Memory memory) {
+        Slice giants = new Slice(keys, memory);
+        giants.store.keepsBigProfilesLive = true;
+        return giants;
+    }
+
     /** Whether the profile is kept at the tenant's home instead of in a slice. */
     public static boolean isGiant(long handle) {
         return (handle & 1) == 1;
@@ -133,12 +140,20 @@ public class Slice implements AutoCloseable {
         idRecord.resize(0);
         Mutations.writeKey(idRecord, ownerKey);
         idRecord.varint(ownerAge);
+        if (counter >>> Keys.BITS != 0) {
+            idRecord.varint(counter >>> Keys.BITS);
+        }
         putIdRecord(keys.id(counter), idRecord);
     }
 
     public @Nullable Owner owner(long counter) {
         ByteReader record = store.read(Table.IDS, keys.id(counter));
-        return record.hasMore() ? new Owner(Mutations.readKey(record), record.varint()) : null;
+        if (!record.hasMore()) {
+            return null;
+        }
+        Owner owner = new Owner(Mutations.readKey(record), record.varint());
+        // An ID of a lost history can have the number of a live one, but not its series.
+        return (record.hasMore() ? record.varint() : 0) == counter >>> Keys.BITS ? owner : null;
     }
 
     public byte @Nullable [] pair(long pairKey, byte[] name) {

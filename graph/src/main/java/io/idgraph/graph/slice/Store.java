@@ -35,6 +35,8 @@ final class Store {
     private final ByteWriter bucket = new ByteWriter(0);
     private ByteWriter record = new ByteWriter(0);
 
+    boolean keepsBigProfilesLive;
+
     Store(Keys keys, Memory memory) {
         this.keys = keys;
         index = new SlotTable(memory);
@@ -115,7 +117,11 @@ final class Store {
 
     void put(Table table, long key, byte[] source, int offset, int length) {
         beforeWrite(table, key);
-        records(table).put(key, source, offset, length);
+        if (keepsBigProfilesLive && table == Table.PROFILES && !PackedProfile.isPacked(source, offset)) {
+            profiles().put(key, Profile.read(keys, new ByteReader(source, offset, length)));
+        } else {
+            records(table).put(key, source, offset, length);
+        }
     }
 
     void delete(Table table, long key) {
@@ -181,7 +187,9 @@ final class Store {
         } else {
             Profile profile = Profile.read(keys, stored);
             Marks.raise(profile, marks);
-            profiles.put(key, profile);
+            // A repeat is admitted as taking no room, so the record stays bytes.
+            profile.writeTo(emptiedRecord());
+            profiles.put(key, record.array(), 0, record.size());
         }
     }
 

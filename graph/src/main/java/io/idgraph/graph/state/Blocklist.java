@@ -1,10 +1,12 @@
 package io.idgraph.graph.state;
 
 import io.idgraph.graph.identifier.Identifier;
+import io.idgraph.graph.identifier.Kind;
 import io.idgraph.graph.profile.IdentifierList;
 import io.idgraph.graph.table.Keys;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.BitSet;
 import java.util.List;
 
@@ -14,13 +16,28 @@ import java.util.List;
  * suspects need no queue that could overflow.
  */
 public final class Blocklist {
+    /** What {@link #lastBlockOf} gives for an identifier that is not listed. */
+    public static final long NO_BLOCK = -1;
+
+    // An entry's last stored byte.
+    private static final int SUSPECTED = 1;
+    private static final int DATED = 2;
+
     private final IdentifierList identifiers;
+    /** Of entries that are spelt as hashes. Respelling one in place would move all the later ones. */
+    private final IdentifierList addresses;
+    /** For each entry, the position at which its last block began. 0 under earlier editions of the rules. */
+    private final LongArrayList blockPositions = new LongArrayList(0);
+    /** For each entry, the highest time that a block has had since then, or 0. */
+    private final LongArrayList blockTimes = new LongArrayList(0);
+
     private final BitSet blocked = new BitSet(0);
     private final BitSet everUnblocked = new BitSet(0);
     private final BitSet suspected = new BitSet(0);
 
     Blocklist(Keys keys) {
         identifiers = new IdentifierList(keys, 0, 0);
+        addresses = new IdentifierList(keys, 0, 0);
     }
 
     public boolean isBlocked(Identifier identifier) {
@@ -33,12 +50,20 @@ public final class Blocklist {
     }
 
     public Identifier get(int number) {
-        return identifiers.get(number);
+        Identifier listed = identifiers.get(number);
+        int address = addresses.size() == 0 ? IdentifierList.ABSENT : addresses.indexOf(listed);
+        return address == IdentifierList.ABSENT ? listed : addresses.get(address);
+    }
+
+    /** The position at which the identifier's last block began, whether or not it has been lifted. */
+    public long lastBlockOf(Identifier identifier) {
+        int number = identifiers.indexOf(identifier);
+        return number == IdentifierList.ABSENT ? NO_BLOCK : blockPositions.getLong(number);
     }
 
     /** The first few hubs that have passed a threshold and wait for their block. */
     public List<Identifier> suspects(int most) {
-        return suspected.stream().limit(most).mapToObj(identifiers::get).toList();
+        return suspected.stream().limit(most).mapToObj(this::get).toList();
     }
 
     public boolean isBlocked(byte[] array, int offset, int length) {
@@ -71,6 +96,23 @@ public final class Blocklist {
         suspected.clear(number);
     }
 
+    /** Also remembers which block this is, and its time. */
+    public void block(Identifier identifier, long position, long ts) {
+        int number = numberToEdit(identifier);
+        if (!blocked.get(number)) {
+            blockPositions.set(number, position);
+            blockTimes.set(number, 0);
+        }
+        blockTimes.set(number, Math.max(blockTimes.getLong(number), ts));
+        block(identifier);
+    }
+
+    /** Whether the identifier is under a block that is newer than this time. One without a time never is. */
+    public boolean isBlockedAfter(Identifier identifier, long ts) {
+        int number = identifiers.indexOf(identifier);
+        return number != IdentifierList.ABSENT && blocked.get(number) && blockTimes.getLong(number) > Math.max(ts, 0);
+    }
+
     public void unblock(Identifier identifier) {
         int number = numberToEdit(identifier);
         blocked.clear(number);
@@ -81,8 +123,8 @@ public final class Blocklist {
     /** Lists an email by its address from now on, if it is listed at all. */
     public void learnAddress(byte[] array, int offset, int length) {
         int number = identifiers.indexOf(array, offset, length);
-        if (number != IdentifierList.ABSENT) {
-            identifiers.respell(number, array, offset, length);
+        if (number != IdentifierList.ABSENT && get(number).kind() != Kind.EMAIL) {
+            addresses.add(array, offset, length);
         }
     }
 
@@ -91,31 +133,48 @@ public final class Blocklist {
     }
 
     long bytes() {
-        return identifiers.heapBytes();
+        return identifiers.heapBytes() + addresses.heapBytes() + 2L * Long.BYTES * blockTimes.elements().length;
     }
 
     /** Writes the entries in a range of numbers, for {@link #readMore}. */
     public void writeTo(ByteWriter out, int from, int to) {
         for (int number = from; number < to; number++) {
-            out.raw(identifiers.array(), identifiers.offset(number), identifiers.length(number));
-            out.bool(blocked.get(number)).bool(everUnblocked.get(number)).bool(suspected.get(number));
+            if (addresses.size() == 0) {
+                out.raw(identifiers.array(), identifiers.offset(number), identifiers.length(number));
+            } else {
+                get(number).writeTo(out);
+            }
+            boolean dated = blockPositions.getLong(number) != 0 || blockTimes.getLong(number) != 0;
+            out.bool(blocked.get(number)).bool(everUnblocked.get(number));
+            out.u8((suspected.get(number) ? SUSPECTED : 0) | (dated ? DATED : 0));
+            if (dated) {
+                out.varint(blockPositions.getLong(number)).zigzag(blockTimes.getLong(number));
+            }
         }
     }
 
     void readMore(ByteReader in) {
         while (in.hasMore()) {
-            byte[] packed = Identifier.read(in).packed();
-            int number = identifiers.add(packed, 0, packed.length);
+            int number = add(Identifier.read(in));
             blocked.set(number, in.bool());
             everUnblocked.set(number, in.bool());
-            suspected.set(number, in.bool());
+            int flags = in.u8();
+            suspected.set(number, (flags & SUSPECTED) != 0);
+            if ((flags & DATED) != 0) {
+                blockPositions.set(number, in.varint());
+                blockTimes.set(number, in.zigzag());
+            }
         }
     }
 
     private int numberToEdit(Identifier identifier) {
         int number = identifiers.indexOf(identifier);
-        return number != IdentifierList.ABSENT
-                ? number
-                : identifiers.add(identifier.packed(), 0, identifier.packed().length);
+        return number != IdentifierList.ABSENT ? number : add(identifier);
+    }
+
+    private int add(Identifier identifier) {
+        blockPositions.add(0);
+        blockTimes.add(0);
+        return identifiers.add(identifier.packed(), 0, identifier.packed().length);
     }
 }

@@ -55,7 +55,7 @@ public final class Home implements AutoCloseable {
     private boolean hasOwnPolicy;
 
     public Home(Keys keys, Memory memory) {
-        giants = new Slice(keys, memory);
+        giants = Slice.forGiants(keys, memory);
         blocklist = new Blocklist(keys);
         spareGiant = new SpareGiant(keys);
     }

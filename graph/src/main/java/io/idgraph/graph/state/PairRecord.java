@@ -8,6 +8,7 @@ import io.idgraph.graph.profile.Marks;
 import io.idgraph.graph.result.HeldPair;
 import io.idgraph.graph.result.Hold;
 import io.idgraph.graph.result.HoldReason;
+import io.idgraph.graph.result.Trust;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import org.jspecify.annotations.Nullable;
@@ -17,20 +18,60 @@ import org.jspecify.annotations.Nullable;
  * has {@link PairState#NONE}: it makes nobody a partner.
  *
  * @param reason null unless the pair is held
- * @param wasLinked whether it has been held ever since a block cut it. It is stored last, and only if true
+ * @param wasLinked whether it has been held ever since a block cut it
+ * @param trust a retracted pair keeps only a doubt, which its ends have counted
+ * @param retractedAt the mark as of its last retraction, or {@link Marks#NONE}. Where that is not known, the mark
+ * @param block the position at which the block began that cut or holds it, or 0
  */
-public record PairRecord(PairState state, @Nullable HoldReason reason, long mark, boolean wasLinked) {
-    public static final PairRecord NEVER_SEEN = retracted(PairState.NONE, Marks.NONE);
+public record PairRecord(
+        PairState state,
+        @Nullable HoldReason reason,
+        long mark,
+        boolean wasLinked,
+        Trust trust,
+        long retractedAt,
+        long block) {
+    public static final PairRecord NEVER_SEEN = retracted(PairState.NONE, Marks.NONE, false);
 
     private static final PairState[] STATES = PairState.values();
     private static final HoldReason[] REASONS = HoldReason.values();
+    private static final Trust[] TRUSTS = Trust.values();
 
+    // A byte that follows the mark unless it is 0.
+    private static final int WAS_LINKED = 1;
+    private static final int HAS_RETRACTION = 2;
+    private static final int HAS_BLOCK = 4;
+    private static final int TRUST_SHIFT = 6;
+
+    /** As the editions before the current one hold a pair. */
     public static PairRecord held(HoldReason reason, long mark, boolean wasLinked) {
-        return new PairRecord(PairState.HELD, reason, mark, wasLinked);
+        return new PairRecord(PairState.HELD, reason, mark, wasLinked, Trust.UNKNOWN, mark, 0);
     }
 
-    public static PairRecord retracted(PairState state, long mark) {
-        return new PairRecord(state, null, mark, false);
+    public static PairRecord cut(long mark, long block) {
+        return new PairRecord(PairState.HELD, HoldReason.BLOCKED, mark, true, Trust.PLAIN, Marks.NONE, block);
+    }
+
+    public static PairRecord retracted(PairState state, long mark, boolean doubted) {
+        return new PairRecord(state, null, mark, false, doubted ? Trust.DOUBTED : Trust.UNKNOWN, mark, 0);
+    }
+
+    /** This pair after a try that held it. */
+    public PairRecord heldAgain(HoldReason newReason, long newMark, Trust newTrust, long newBlock) {
+        return new PairRecord(PairState.HELD, newReason, newMark, wasLinked, newTrust, retractedAt, newBlock);
+    }
+
+    /** This pair, retracted, with a mark of at least this time. */
+    public PairRecord afterRetraction(long ts) {
+        return retracted(state == PairState.NONE ? state : PairState.FORMER, Math.max(mark, ts), isDoubted());
+    }
+
+    public boolean isHeld() {
+        return state == PairState.HELD;
+    }
+
+    public boolean isDoubted() {
+        return trust == Trust.DOUBTED;
     }
 
     /** The pair with this name and value in the pair table, in its canonical spelling, or null if it is retracted. */
@@ -41,7 +82,8 @@ public record PairRecord(PairState state, @Nullable HoldReason reason, long mark
         }
         ByteReader ends = new ByteReader(name);
         HeldPair pair = HeldPair.of(Identifier.read(ends), Identifier.read(ends), record.reason);
-        return new Hold(pair, record.mark == Marks.NONE ? null : record.mark, record.wasLinked);
+        return new Hold(
+                pair, record.mark == Marks.NONE ? null : record.mark, record.wasLinked, record.trust, record.block);
     }
 
     /** A pair's name in the pair table: the canonical spellings of its ends, in the stored order. */
@@ -65,7 +107,13 @@ public record PairRecord(PairState state, @Nullable HoldReason reason, long mark
         ByteReader in = new ByteReader(value);
         PairState state = in.constant(STATES);
         HoldReason reason = state == PairState.HELD ? in.constant(REASONS) : null;
-        return new PairRecord(state, reason, in.zigzag(), in.hasMore() && in.bool());
+        long mark = in.zigzag();
+        int flags = in.hasMore() ? in.u8() : 0;
+        Trust trust = TRUSTS[flags >> TRUST_SHIFT];
+        long unstored = keepsRetraction(state, trust) ? Marks.NONE : mark;
+        long retractedAt = (flags & HAS_RETRACTION) != 0 ? in.zigzag() : unstored;
+        long block = (flags & HAS_BLOCK) != 0 ? in.varint() : 0;
+        return new PairRecord(state, reason, mark, (flags & WAS_LINKED) != 0, trust, retractedAt, block);
     }
 
     public boolean isStored() {
@@ -73,11 +121,26 @@ public record PairRecord(PairState state, @Nullable HoldReason reason, long mark
     }
 
     public byte[] toBytes() {
-        ByteWriter out = new ByteWriter(13).constant(state);
+        ByteWriter out = new ByteWriter(24).constant(state);
         if (reason != null) {
             out.constant(reason);
         }
         out.zigzag(mark);
-        return (wasLinked ? out.bool(true) : out).toBytes();
+        boolean hasRetraction = keepsRetraction(state, trust) && retractedAt != Marks.NONE;
+        int flags = trust.ordinal() << TRUST_SHIFT
+                | (wasLinked ? WAS_LINKED : 0)
+                | (hasRetraction ? HAS_RETRACTION : 0)
+                | (block != 0 ? HAS_BLOCK : 0);
+        if (flags != 0) {
+            out.u8(flags);
+        }
+        if (hasRetraction) {
+            out.zigzag(retractedAt);
+        }
+        return (block != 0 ? out.varint(block) : out).toBytes();
+    }
+
+    private static boolean keepsRetraction(PairState state, Trust trust) {
+        return state == PairState.HELD && trust != Trust.UNKNOWN;
     }
 }

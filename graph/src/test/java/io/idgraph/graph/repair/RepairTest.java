@@ -131,6 +131,33 @@ class RepairTest {
     }
 
     @Test
+    void piecesWithLongHeldPairsMakeNoReplyTooLargeToSend() {
+        List<String> tags = IntStream.range(0, 15)
+                .mapToObj(i -> "tag:" + "~".repeat(500) + i)
+                .toList();
+        tenant.apply(event(Op.BLOCK, "tags", 0, tags.toArray(String[]::new)));
+        for (int member = 0; member < 8 * 34; member++) {
+            String cookie = cookieOf(member);
+            tags.forEach(tag -> tenant.apply(link(1, cookie, tag)));
+            tenant.apply(link(1, cookie, member < 8 ? KIOSK : cookieOf(member % 8)));
+        }
+        tenant.apply(event(Op.BLOCK, "kiosk", 0, KIOSK));
+
+        ScatterGather<Repairs> gather =
+                RepairSearch.nextStep(new ReadPlanner(tenant.keys, LocalTenant.THREE_SHARDS, tenant.home.position()));
+        long bytes = 0;
+        // The backlog, the index, and the pieces' lists.
+        for (int round = 0; round < 3; round++) {
+            for (var question : gather.nextRound().entrySet()) {
+                bytes += tenant.answer(gather, question.getKey(), question.getValue());
+            }
+        }
+
+        // A step takes up to 256 pieces, and a message may have 64 MiB.
+        assertThat(bytes / 8 * 256).isLessThan(32 << 20);
+    }
+
+    @Test
     void aSplitThatTheSlicesDoNotShowYetIsLeftForLater() {
         visitKiosk(0, 3);
         LocalTenant before = tenant.restoredCopy();
@@ -161,10 +188,10 @@ class RepairTest {
     }
 
     private void holdAPairThatNoSplitTouches() {
-        tenant.apply(
-                event(Op.BLOCK, "b", 0, "cookie:untouched"),
-                link(1, "cookie:untouched", "login:untouched"),
-                event(Op.UNBLOCK, "u", 0, "cookie:untouched"));
+        int size = tenant.home.policy().maxProfileSize();
+        tenant.home.changePolicy(LocalTenant.maxProfileSize(1));
+        tenant.apply(link(1, "cookie:untouched", "login:untouched"));
+        tenant.home.changePolicy(LocalTenant.maxProfileSize(size));
     }
 
     private void assertEveryoneIsWhole(int people) {

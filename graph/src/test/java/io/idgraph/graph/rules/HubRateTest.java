@@ -11,6 +11,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.function.IntToLongFunction;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class HubRateTest {
     private static final long START = 1_700_000_000_000L;
@@ -53,6 +55,31 @@ class HubRateTest {
         visit(1001, i -> i % 50 == 0 ? DAY : START + i * DAY / 12);
 
         assertThat(blocks()).containsExactly(Identifier.of(LOGIN));
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {978_307_200_000L, START / 1000})
+    void norDoWrongClocksAmongItsHeldPairsHideIt(long wrongTime) {
+        for (int i = 0; i < 1001; i++) {
+            long ts = i % 15 == 5 ? wrongTime + i * DAY / 5 : START + i * 1000L;
+            tenant.apply(link(ts, "email:" + i + "@example.com", i % 10 == 0 ? "device:" + i : "cookie:c" + i));
+            tenant.apply(link(ts, EMAIL, "cookie:c" + i));
+        }
+
+        assertThat(blocks()).containsExactly(LocalTenant.identifier(EMAIL));
+    }
+
+    @Test
+    void theYearsOfAPersonsHeldPairsCountEvenIfMostAreLinked() {
+        for (int i = 0; i < 480; i++) {
+            long ts = START + i * DAY * 3 / 2;
+            tenant.apply(link(ts, "login:bob", "cookie:family" + i), link(ts, LOGIN, "cookie:family" + i));
+        }
+        tenant = tenant.restoredCopy();
+
+        visit(521, i -> START + 730 * DAY + i * DAY / 11);
+
+        assertThat(blocks()).isEmpty();
     }
 
     @Test

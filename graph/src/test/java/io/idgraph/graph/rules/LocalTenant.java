@@ -20,6 +20,7 @@ import io.idgraph.graph.repair.RepairSearch;
 import io.idgraph.graph.repair.Repairs;
 import io.idgraph.graph.result.Decided;
 import io.idgraph.graph.result.HeldPair;
+import io.idgraph.graph.result.Status;
 import io.idgraph.graph.slice.ProfileReader;
 import io.idgraph.graph.slice.Scan;
 import io.idgraph.graph.slice.Slice;
@@ -60,6 +61,10 @@ public final class LocalTenant {
         return event(Op.LINK, null, ts, identifiers);
     }
 
+    public static Event flagged(int flag, long ts, String... identifiers) {
+        return new Event(Op.LINK, null, ts, link(ts, identifiers).identifiers(), flag);
+    }
+
     public static Event event(Op op, String id, long ts, String... identifiers) {
         return new Event(
                 op, id, ts, Stream.of(identifiers).map(LocalTenant::identifier).toList());
@@ -92,16 +97,26 @@ public final class LocalTenant {
         return gather.result();
     }
 
-    public void answer(ScatterGather<?> gather, int shard, byte[] question) {
+    /** Returns the length of the reply. */
+    public int answer(ScatterGather<?> gather, int shard, byte[] question) {
         byte[] reply =
                 shard == Placement.HOME ? ReadResponder.answer(home, question) : ReadResponder.answer(slice, question);
         gather.answer(shard, home.position(), reply);
+        return reply.length;
     }
 
     public ProfileView resolve(String identifier) {
         return read(reads -> reads.resolve(List.of(identifier(identifier)), true))
                 .profiles()
                 .getFirst();
+    }
+
+    public Status status(Event event) {
+        return apply(event).outcomes().status(0);
+    }
+
+    public boolean together(String one, String other) {
+        return resolve(one).id().equals(resolve(other).id());
     }
 
     public long seen(String text) {
@@ -132,7 +147,7 @@ public final class LocalTenant {
     /** All held pairs, or all of one identifier's, read in pages. */
     public List<HeldPair> held(Identifier identifier, int pageSize) {
         List<HeldPair> held = new ArrayList<>();
-        HeldPage page = new HeldPage(List.of(), "");
+        HeldPage page = new HeldPage(List.of(), "", null);
         while (page.cursor() != null) {
             String cursor = page.cursor();
             page = read(reads -> reads.held(identifier, cursor, pageSize));

@@ -35,13 +35,13 @@ class UpgradeTest {
     @Test
     void theNewRulesBeginAtTheEntryAndNoProfileChanges() {
         tenant.apply(link(1, "login:a", "ga_client_id:1"), link(1, "login:a", Identifiers.hashed("email:a@b.cd")));
-        assertThat(status(link(2, EMAIL_HASH, "ga_client_id:1"))).isEqualTo(Status.APPLIED);
+        assertThat(tenant.status(link(2, EMAIL_HASH, "ga_client_id:1"))).isEqualTo(Status.APPLIED);
         List<ProfileView> before = tenant.export();
 
         upgrade();
 
         assertThat(tenant.export()).isEqualTo(before);
-        assertThat(status(link(3, Identifiers.hashed("email:c@b.cd"), "ga_client_id:1")))
+        assertThat(tenant.status(link(3, Identifiers.hashed("email:c@b.cd"), "ga_client_id:1")))
                 .isEqualTo(Status.HELD);
         assertThat(tenant.home.policy().confirmEmails()).isFalse();
         assertThat(tenant.home.changePolicy(PolicyChange.upgrade(UPGRADE + 1))).isFalse();
@@ -55,9 +55,9 @@ class UpgradeTest {
 
         upgrade();
 
-        assertThat(status(link(1, PHONE, EMAIL_HASH))).isEqualTo(Status.STALE);
-        assertThat(status(link(3, PHONE, EMAIL_HASH))).isEqualTo(Status.APPLIED);
-        assertThat(status(event(Op.UNLINK, "u", 2, PHONE, EMAIL_HASH))).isEqualTo(Status.DUPLICATE);
+        assertThat(tenant.status(link(1, PHONE, EMAIL_HASH))).isEqualTo(Status.STALE);
+        assertThat(tenant.status(link(3, PHONE, EMAIL_HASH))).isEqualTo(Status.APPLIED);
+        assertThat(tenant.status(event(Op.UNLINK, "u", 2, PHONE, EMAIL_HASH))).isEqualTo(Status.DUPLICATE);
     }
 
     @Test
@@ -101,9 +101,5 @@ class UpgradeTest {
 
     private void upgrade() {
         assertThat(tenant.home.changePolicy(PolicyChange.upgrade(UPGRADE))).isTrue();
-    }
-
-    private Status status(Event event) {
-        return tenant.apply(event).outcomes().status(0);
     }
 }

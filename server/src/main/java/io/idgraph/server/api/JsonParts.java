@@ -2,10 +2,10 @@ package io.idgraph.server.api;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.io.NumberOutput;
+import io.idgraph.graph.answer.HeldPage;
 import io.idgraph.graph.answer.Link;
 import io.idgraph.graph.profile.ProfileView;
 import io.idgraph.graph.result.HeldPair;
-import io.idgraph.graph.result.Hold;
 import io.idgraph.server.intake.Remark;
 import io.idgraph.wire.ByteWriter;
 import java.io.IOException;
@@ -95,12 +95,16 @@ final class JsonParts {
         objects(json, "held", pairs, pair -> heldPair(json, pair));
     }
 
-    static void holds(JsonGenerator json, List<Hold> holds, boolean details) throws IOException {
-        objects(json, "held", holds, hold -> {
+    static void holds(JsonGenerator json, HeldPage page, boolean details) throws IOException {
+        objects(json, "held", page.held(), hold -> {
             heldPair(json, hold.pair());
             if (details) {
                 json.writeObjectField("ts", hold.ts());
                 json.writeBooleanField("was_linked", hold.wasLinked());
+                Long lastBlock = page.lastBlock();
+                if (lastBlock != null) {
+                    json.writeBooleanField("by_last_block", hold.isDueToBlock(lastBlock));
+                }
             }
         });
     }

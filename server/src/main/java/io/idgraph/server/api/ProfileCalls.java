@@ -70,7 +70,7 @@ record ProfileCalls(Tenants tenants) {
         boolean details = call.flag("details");
         return read(call, Query.held(only, call.text("cursor"), call.limit(DEFAULT_PAGE, PAGE_MAX)))
                 .thenApply(page -> Response.json(json -> {
-                    JsonParts.holds(json, page.held(), details);
+                    JsonParts.holds(json, page, details);
                     json.writeStringField("cursor", page.cursor());
                 }));
     }

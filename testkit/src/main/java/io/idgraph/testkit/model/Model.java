@@ -11,11 +11,13 @@ import java.util.OptionalInt;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One tenant. Give it the log, entry by entry, and ask it what the system should have answered. */
 public final class Model {
     private static final long DAY_MILLIS = 86_400_000;
+    private static final long FIRST_DATE = 100_000_000_000L;
 
     private final Profiles profiles = new Profiles();
     private final Spellings spellings = new Spellings();
@@ -24,7 +26,15 @@ public final class Model {
     private final Map<Pair, Long> marks = new HashMap<>();
     private final Set<Pair> linked = new HashSet<>();
     private final Map<Pair, HoldReason> held = new HashMap<>();
-    private final Set<String> blocked = new HashSet<>();
+    /** The mark as of a pair's last retraction, while it is not linked. */
+    private final Map<Pair, Long> retractions = new HashMap<>();
+    // Held pairs only.
+    private final Set<Pair> doubted = new HashSet<>();
+    private final Set<Pair> confirmed = new HashSet<>();
+    private final Set<Pair> cutByBlock = new HashSet<>();
+    /** Each with the highest time of its blocks, or 0. */
+    private final Map<String, Long> blocked = new HashMap<>();
+
     private final Map<String, String> listedAs = new HashMap<>();
     private final Set<Event> remembered = new HashSet<>();
     private Policy policy = Policy.DEFAULT;
@@ -33,11 +43,14 @@ public final class Model {
         spellings.follow(policy);
     }
 
-    /** Applies the next log entry. An unlink or release must come with the {@code ts} that the log shows for it. */
+    /** Applies the next log entry. An event other than a link must come with the {@code ts} that the log shows for it. */
     public Outcome apply(long position, Entry entry) {
         profiles.beginEvent(position);
         return switch (entry) {
             case Policy newPolicy -> {
+                if (policy.firstRules() && !newPolicy.firstRules()) {
+                    held.keySet().forEach(this::takeAsRetracted);
+                }
                 policy = newPolicy;
                 spellings.follow(policy);
                 profiles.follow(policy);
@@ -85,7 +98,9 @@ public final class Model {
     }
 
     public Set<String> blocked() {
-        return blocked.stream().map(key -> listedAs.getOrDefault(key, key)).collect(Collectors.toSet());
+        return blocked.keySet().stream()
+                .map(key -> listedAs.getOrDefault(key, key))
+                .collect(Collectors.toSet());
     }
 
     public Policy policy() {
@@ -119,12 +134,12 @@ public final class Model {
         List<Pair> pairs =
                 Event.pairsOf(named.stream().map(spellings::key).distinct().toList());
         return switch (event.op()) {
-            case LINK -> link(pairs, event.ts(), event.confirmed());
+            case LINK -> link(pairs, event);
             case UNLINK -> unlink(pairs, event.ts());
             case RELEASE -> release(pairs, event.ts());
             case RETRY -> retry(pairs);
-            case BLOCK -> block(named);
-            case UNBLOCK -> unblock(named);
+            case BLOCK -> block(named, event.ts());
+            case UNBLOCK -> unblock(named, event.ts());
         };
     }
 
@@ -136,21 +151,44 @@ public final class Model {
         profiles.createIfNew(shown(identifier));
     }
 
-    private Outcome link(List<Pair> pairs, long ts, boolean confirmed) {
+    private Outcome link(List<Pair> pairs, Event link) {
         for (Pair pair : pairs) {
-            boolean claimedAgain = held.containsKey(pair) && day(marks.getOrDefault(pair, Long.MIN_VALUE)) < day(ts);
-            if (raiseMark(pair, ts) && !linked.contains(pair)) {
-                tryPair(pair, false, confirmed || claimedAgain);
+            long mark = marks.getOrDefault(pair, Long.MIN_VALUE);
+            boolean isHeld = held.containsKey(pair);
+            boolean claimedAgain = isHeld && mark >= FIRST_DATE && day(mark) < day(link.ts());
+            boolean confirmsLate = isHeld
+                    && link.confirmed()
+                    && !policy.firstRules()
+                    && !confirmed.contains(pair)
+                    && !cutByBlock.contains(pair)
+                    && link.ts() > retractions.getOrDefault(pair, Long.MIN_VALUE);
+            if ((raiseMark(pair, link.ts()) || confirmsLate) && !linked.contains(pair)) {
+                tryPair(pair, Op.LINK, link.confirmed() || claimedAgain);
+                if (held.containsKey(pair) && namesSecondEmail(link, pair)) {
+                    doubted.add(pair);
+                }
             }
         }
         return outcomeOf(pairs);
+    }
+
+    /** Whether the link pairs an end of this pair, as a second email, with an identifier that is not weak. */
+    private boolean namesSecondEmail(Event link, Pair pair) {
+        var obstacles = new Obstacles(policy);
+        return link.identifiers().stream()
+                .map(this::shown)
+                .filter(other -> !obstacles.isWeak(other))
+                .map(profiles::of)
+                .anyMatch(profile -> Stream.of(shown(pair.stronger()), shown(pair.weaker()))
+                        .anyMatch(end -> profiles.of(end).id != profile.id && obstacles.isSecondEmail(end, profile)));
     }
 
     private Outcome unlink(List<Pair> pairs, long ts) {
         var cut = new ArrayList<Pair>();
         for (Pair pair : pairs) {
             raiseMark(pair, ts);
-            held.remove(pair);
+            endHold(pair);
+            takeAsRetracted(pair);
             if (linked.remove(pair)) {
                 cut.add(spellings.shown(pair));
             }
@@ -162,10 +200,13 @@ public final class Model {
     private Outcome release(List<Pair> pairs, long ts) {
         for (Pair pair : pairs) {
             if (!policy.firstRules()) {
+                if (ts < retractions.getOrDefault(pair, Long.MIN_VALUE)) {
+                    continue;
+                }
                 raiseMark(pair, ts);
             }
             if (!linked.contains(pair)) {
-                tryPair(pair, true, false);
+                tryPair(pair, Op.RELEASE, true);
             }
         }
         return outcomeOf(pairs);
@@ -174,19 +215,22 @@ public final class Model {
     private Outcome retry(List<Pair> pairs) {
         for (Pair pair : pairs) {
             if (held.containsKey(pair)) {
-                tryPair(pair, false, false);
+                tryPair(pair, Op.RETRY, false);
             }
         }
         return outcomeOf(pairs);
     }
 
-    private Outcome block(List<String> identifiers) {
+    private Outcome block(List<String> identifiers, long ts) {
         var cut = new ArrayList<Pair>();
         for (String identifier : identifiers) {
-            blocked.add(list(identifier));
+            blocked.merge(list(identifier), policy.firstRules() ? 0 : Math.max(ts, 0), Math::max);
             for (String neighbour : profiles.neighbours(shown(identifier))) {
                 Pair pair = spellings.key(Pair.of(identifier, neighbour));
                 held.put(pair, HoldReason.BLOCKED);
+                if (!policy.firstRules()) {
+                    cutByBlock.add(pair);
+                }
                 if (linked.remove(pair)) {
                     cut.add(spellings.shown(pair));
                 }
@@ -196,9 +240,10 @@ public final class Model {
         return Outcome.of(Status.APPLIED);
     }
 
-    private Outcome unblock(List<String> identifiers) {
-        identifiers.forEach(identifier -> blocked.remove(list(identifier)));
-        return Outcome.of(Status.APPLIED);
+    private Outcome unblock(List<String> identifiers, long ts) {
+        List<String> keys = identifiers.stream().map(this::list).toList();
+        keys.forEach(key -> blocked.computeIfPresent(key, (_, since) -> since > Math.max(ts, 0) ? since : null));
+        return Outcome.of(keys.stream().anyMatch(blocked::containsKey) ? Status.STALE : Status.APPLIED);
     }
 
     /** Returns the identifier's key. One that has no profile is listed as it was spelt. */
@@ -220,19 +265,47 @@ public final class Model {
         return true;
     }
 
-    private void tryPair(Pair pair, boolean byOperator, boolean confirmed) {
-        String a = shown(pair.stronger());
-        String b = shown(pair.weaker());
-        HoldReason reason = blocked.contains(pair.stronger()) || blocked.contains(pair.weaker())
-                ? HoldReason.BLOCKED
-                : new Obstacles(policy).between(a, profiles.of(a), b, profiles.of(b), byOperator, confirmed);
+    private void tryPair(Pair pair, Op op, boolean confirms) {
+        if (confirms && !policy.firstRules()) {
+            confirmed.add(pair);
+        }
+        HoldReason reason = reasonToHold(pair, op);
         if (reason != null) {
             held.put(pair, reason);
+            if (reason == HoldReason.UNCONFIRMED) {
+                doubted.add(pair);
+            }
             return;
         }
-        held.remove(pair);
+        endHold(pair);
+        retractions.remove(pair);
         linked.add(pair);
-        profiles.connect(Pair.of(a, b));
+        profiles.connect(spellings.shown(pair));
+    }
+
+    private @Nullable HoldReason reasonToHold(Pair pair, Op op) {
+        if (blocked.containsKey(pair.stronger()) || blocked.containsKey(pair.weaker())) {
+            return HoldReason.BLOCKED;
+        }
+        String a = shown(pair.stronger());
+        String b = shown(pair.weaker());
+        boolean trusted = confirmed.contains(pair) || (op == Op.RETRY && cutByBlock.contains(pair));
+        HoldReason reason =
+                new Obstacles(policy).between(a, profiles.of(a), b, profiles.of(b), op == Op.RELEASE, trusted);
+        boolean doubtStands = op == Op.RETRY && doubted.contains(pair) && policy.confirmEmails() && !inOneProfile(pair);
+        return reason == null && doubtStands && !trusted ? HoldReason.UNCONFIRMED : reason;
+    }
+
+    private void endHold(Pair pair) {
+        held.remove(pair);
+        doubted.remove(pair);
+        confirmed.remove(pair);
+        cutByBlock.remove(pair);
+    }
+
+    /** Nothing is known of the past of a pair that the first rules held, so it counts as retracted once too. */
+    private void takeAsRetracted(Pair pair) {
+        retractions.put(pair, marks.getOrDefault(pair, Long.MIN_VALUE));
     }
 
     private boolean inOneProfile(Pair pair) {

@@ -1,0 +1,160 @@
+package io.idgraph.graph.rules;
+
+import io.idgraph.graph.event.EventCursor;
+import io.idgraph.graph.event.Flags;
+import io.idgraph.graph.event.Op;
+import io.idgraph.graph.identifier.Kind;
+import io.idgraph.graph.policy.Edition;
+import io.idgraph.graph.policy.Limits;
+import io.idgraph.graph.profile.Marks;
+import io.idgraph.graph.result.HoldReason;
+import io.idgraph.graph.result.Trust;
+import io.idgraph.graph.state.Home;
+import io.idgraph.graph.state.PairRecord;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** Judges a pair that is not linked: whether an event tries it, why it is held, and what it then remembers. */
+final class Trial {
+    private final Home home;
+    private final Workspace workspace;
+    private final Work work;
+
+    Trial(Decision decision) {
+        home = decision.home();
+        workspace = decision.workspace();
+        work = decision.work();
+    }
+
+    /** Whether the event tries the pair. Nothing that is older than a retraction does, and no link does so twice. */
+    boolean isDue(EventCursor event, PairRecord pair) {
+        return switch (event.op()) {
+            case RETRY -> pair.isHeld();
+            case RELEASE -> !isCurrent() || event.ts() >= pair.retractedAt();
+            default ->
+                event.ts() > pair.mark()
+                        ? !event.is(Flags.UNSURE) || pair.isHeld() || !pair.isStored()
+                        : isLateConfirmation(event, pair);
+        };
+    }
+
+    @Nullable
+    HoldReason reasonToHold(EventCursor event, End a, End b, PairRecord before) {
+        if (isBlocked(a) || isBlocked(b)) {
+            return HoldReason.BLOCKED;
+        }
+        Limits limits = home.limits();
+        if (a.sharesProfileWith(b)) {
+            return limits.reasonWithin(a.profile());
+        }
+        if (event.op() == Op.RELEASE) {
+            return limits.capBetween(a.profile(), b.profile());
+        }
+        if (limits.matchesHashes()
+                && a.profile().count(Kind.EMAIL) > 0
+                && b.profile().count(Kind.EMAIL) > 0) {
+            work.addEdgesSeen(a.profile().size() + b.profile().size());
+        }
+        HoldReason reason = limits.reasonBetween(a.profile(), b.profile(), isWeak(a) || isWeak(b));
+        return reason == null && lacksConfirmation(event, a, b, before) ? HoldReason.UNCONFIRMED : reason;
+    }
+
+    /** The record of a pair that the event has tried and held. */
+    PairRecord held(EventCursor event, End a, End b, PairRecord before, HoldReason reason, long mark) {
+        if (!isCurrent()) {
+            return PairRecord.held(reason, mark, before.wasLinked());
+        }
+        long block =
+                reason == HoldReason.BLOCKED ? blockInTheWay(a, b, before) : before.wasLinked() ? before.block() : 0;
+        return before.heldAgain(reason, mark, trustAfter(event, a, b, before, reason), block);
+    }
+
+    /** A confirmed link counts even if a plain one with the same time, or a later one, has come before it. */
+    private boolean isLateConfirmation(EventCursor link, PairRecord pair) {
+        return isCurrent()
+                && link.is(Flags.CONFIRMED)
+                && pair.isHeld()
+                && pair.trust() != Trust.CONFIRMED
+                // The link may be the very one that a block has undone.
+                && !pair.wasLinked()
+                && link.ts() > pair.retractedAt();
+    }
+
+    private boolean lacksConfirmation(EventCursor event, End a, End b, PairRecord before) {
+        boolean isRetry = event.op() == Op.RETRY && isCurrent();
+        // A retry brings no news, so a doubt stands even if the first email has gone meanwhile.
+        boolean inDoubt = isSecondEmail(a, b)
+                || isSecondEmail(b, a)
+                || (isRetry && wasInDoubt(before) && home.limits().confirmsEmails());
+        return inDoubt && !isConfirmed(event, before) && !(isRetry && before.wasLinked());
+    }
+
+    private Trust trustAfter(EventCursor event, End a, End b, PairRecord before, HoldReason reason) {
+        if (isConfirmed(event, before)) {
+            return Trust.CONFIRMED;
+        }
+        if (reason == HoldReason.UNCONFIRMED || wasInDoubt(before)) {
+            return Trust.DOUBTED;
+        }
+        if (event.op() == Op.RETRY) {
+            return before.trust();
+        }
+        return mayBeAFriends(a) || mayBeAFriends(b) ? Trust.DOUBTED : Trust.PLAIN;
+    }
+
+    /** Whether the event offers this end as a second email. Its pair with the buyer's browser is then no better. */
+    private boolean mayBeAFriends(End end) {
+        for (int i = 0; end.kind == Kind.EMAIL && i < workspace.endCount(); i++) {
+            End other = workspace.end(i);
+            if (!other.sharesProfileWith(end) && !isWeak(other) && isSecondEmail(end, other)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private static boolean wasInDoubt(PairRecord pair) {
+        return pair.isHeld() && (pair.isDoubted() || pair.reason() == HoldReason.UNCONFIRMED);
+    }
+
+    private boolean isConfirmed(EventCursor event, PairRecord before) {
+        return before.trust() == Trust.CONFIRMED
+                || event.op() == Op.RELEASE
+                || (event.op() == Op.LINK && (event.is(Flags.CONFIRMED) || comesAnotherDay(event, before)));
+    }
+
+    /** A gift is sent once, but a person's own address comes again another day. */
+    private boolean comesAnotherDay(EventCursor link, PairRecord before) {
+        boolean daysAreKnown = !isCurrent() || (Marks.isDate(before.mark()) && !link.is(Flags.UNSURE));
+        return before.isHeld() && daysAreKnown && day(before.mark()) < day(link.ts());
+    }
+
+    private static long day(long ts) {
+        return Math.floorDiv(ts, TimeUnit.DAYS.toMillis(1));
+    }
+
+    /** A pair stays with its block while that lasts, and then passes to the other end's, whose rejoin will try it. */
+    private long blockInTheWay(End a, End b, PairRecord before) {
+        long ofB = home.blocklist().lastBlockOf(b.identifier());
+        return !isBlocked(a) || (isBlocked(b) && ofB == before.block())
+                ? ofB
+                : home.blocklist().lastBlockOf(a.identifier());
+    }
+
+    private boolean isSecondEmail(End end, End other) {
+        return end.kind == Kind.EMAIL && home.limits().isSecondEmail(end.array, end.offset, other.profile());
+    }
+
+    private boolean isWeak(End end) {
+        return home.limits().isWeak(end.array, end.offset);
+    }
+
+    private boolean isBlocked(End end) {
+        // A blocked identifier is alone in its profile, which spares most ends the search.
+        return end.profile().size() == 1 && home.blocklist().isBlocked(end.array, end.offset, end.length);
+    }
+
+    private boolean isCurrent() {
+        return home.edition() == Edition.CURRENT;
+    }
+}

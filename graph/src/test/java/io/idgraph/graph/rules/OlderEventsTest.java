@@ -1,0 +1,63 @@
+package io.idgraph.graph.rules;
+
+import static io.idgraph.graph.rules.LocalTenant.event;
+import static io.idgraph.graph.rules.LocalTenant.flagged;
+import static io.idgraph.graph.rules.LocalTenant.link;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.idgraph.graph.event.Flags;
+import io.idgraph.graph.event.Op;
+import io.idgraph.graph.result.Status;
+import org.junit.jupiter.api.Test;
+
+/** Nothing that is older than a retraction or a block undoes it, and nor does anything that the system invents. */
+class OlderEventsTest {
+    private static final String[] LOGINS = {"login:a", "login:b"};
+    private static final String KIOSK = "device:kiosk";
+
+    private LocalTenant tenant = new LocalTenant();
+
+    @Test
+    void anOlderReleaseLeavesAPairRetractedEvenIfItIsClaimedAgain() {
+        tenant.apply(event(Op.UNLINK, "u", 20, LOGINS));
+        assertThat(tenant.status(event(Op.RELEASE, "old", 10, LOGINS))).isEqualTo(Status.STALE);
+
+        tenant.apply(link(40, LOGINS));
+
+        assertThat(tenant.status(event(Op.RELEASE, "old too", 10, LOGINS))).isEqualTo(Status.HELD);
+        assertThat(tenant.status(event(Op.RELEASE, "new", 30, LOGINS))).isEqualTo(Status.APPLIED);
+    }
+
+    @Test
+    void anOlderUnblockLiftsNoNewerBlock() {
+        tenant.apply(event(Op.BLOCK, "first", 10, KIOSK), event(Op.BLOCK, "second", 30, KIOSK));
+        tenant = tenant.restoredCopy();
+
+        assertThat(tenant.status(event(Op.UNBLOCK, "old", 20, KIOSK))).isEqualTo(Status.STALE);
+        assertThat(tenant.status(link(40, KIOSK, "cookie:c"))).isEqualTo(Status.HELD);
+        assertThat(tenant.status(event(Op.UNBLOCK, "new", 30, KIOSK))).isEqualTo(Status.APPLIED);
+        assertThat(tenant.status(link(41, KIOSK, "cookie:c"))).isEqualTo(Status.APPLIED);
+    }
+
+    @Test
+    void repairRejoinsNothingHoweverSoonTheUnblockFollows() {
+        tenant.apply(link(1, KIOSK, "cookie:a"), link(1, KIOSK, "cookie:b"), link(1, KIOSK, "cookie:c"));
+
+        tenant.apply(
+                event(Op.BLOCK, "b", 2, KIOSK),
+                link(3, KIOSK, "cookie:a", "cookie:d"),
+                event(Op.UNBLOCK, "u", 4, KIOSK));
+
+        assertThat(tenant.repair()).isEmpty();
+    }
+
+    @Test
+    void aLinkFromAClockThatMayBeFastUndoesNoRetractionNowOrLater() {
+        tenant.apply(event(Op.UNLINK, "u", 10, KIOSK, "cookie:c"));
+
+        assertThat(tenant.status(flagged(Flags.UNSURE, 20, KIOSK, "cookie:c"))).isEqualTo(Status.STALE);
+        assertThat(tenant.status(link(20, KIOSK, "cookie:c"))).isEqualTo(Status.STALE);
+        assertThat(tenant.status(flagged(Flags.UNSURE, 20, KIOSK, "cookie:new")))
+                .isEqualTo(Status.APPLIED);
+    }
+}

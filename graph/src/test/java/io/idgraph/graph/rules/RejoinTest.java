@@ -1,0 +1,92 @@
+package io.idgraph.graph.rules;
+
+import static io.idgraph.graph.rules.LocalTenant.event;
+import static io.idgraph.graph.rules.LocalTenant.flagged;
+import static io.idgraph.graph.rules.LocalTenant.link;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.idgraph.graph.answer.HeldPage;
+import io.idgraph.graph.event.Flags;
+import io.idgraph.graph.event.Op;
+import io.idgraph.graph.identifier.Identifier;
+import io.idgraph.graph.policy.PolicyChange;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What a rejoin relies on: which block a pair is due to, and that a retry is enough. */
+class RejoinTest {
+    private static final String LOGIN = "login:ida";
+    private static final String TABLET = "device:tablet";
+
+    private LocalTenant tenant = new LocalTenant();
+    private int events;
+
+    @Test
+    void aRetryBringsBackASecondEmail() {
+        tenant.apply(link(1, LOGIN, "email:a@example.com"), flagged(Flags.CONFIRMED, 1, LOGIN, "email:b@example.com"));
+        send(Op.BLOCK, LOGIN);
+
+        rejoin(LOGIN);
+
+        assertThat(tenant.resolve(LOGIN).size()).isEqualTo(3);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {LOGIN, TABLET})
+    void whatAnEarlierBlockCutOrHeldStaysApart(String blockedFirst) {
+        tenant.apply(link(1, LOGIN, TABLET));
+        send(Op.BLOCK, blockedFirst);
+        tenant.apply(link(2, LOGIN, "login:other", TABLET));
+        send(Op.UNBLOCK, blockedFirst);
+        tenant.apply(link(3, LOGIN, "cookie:own"));
+        send(Op.BLOCK, LOGIN);
+        tenant = tenant.restoredCopy();
+
+        rejoin(LOGIN);
+
+        assertThat(tenant.resolve(LOGIN).members())
+                .map(Identifier::toString)
+                .containsExactlyInAnyOrder(LOGIN, "cookie:own");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {LOGIN, TABLET})
+    void aPairWithBothEndsBlockedLinksAtTheSecondRejoin(String first) {
+        tenant.apply(link(1, LOGIN, TABLET));
+        send(Op.BLOCK, LOGIN);
+        send(Op.BLOCK, TABLET);
+
+        rejoin(first);
+        assertThat(tenant.together(LOGIN, TABLET)).isFalse();
+        rejoin(first.equals(LOGIN) ? TABLET : LOGIN);
+
+        assertThat(tenant.together(LOGIN, TABLET)).isTrue();
+    }
+
+    @Test
+    void aBlockOfAnEarlierReleaseCanBeUndone() {
+        tenant.home.changePolicy(PolicyChange.NONE.underSecondEdition());
+        tenant.apply(link(1, LOGIN, TABLET));
+        send(Op.BLOCK, LOGIN);
+        tenant.home.changePolicy(PolicyChange.upgrade(5));
+        tenant.apply(link(6, LOGIN, "cookie:meanwhile"));
+
+        rejoin(LOGIN);
+
+        assertThat(tenant.resolve(LOGIN).size()).isEqualTo(3);
+    }
+
+    private void rejoin(String identifier) {
+        send(Op.UNBLOCK, identifier);
+        HeldPage page = tenant.read(reads -> reads.held(LocalTenant.identifier(identifier), null, 100));
+        page.held().stream()
+                .filter(hold -> hold.isDueToBlock(page.lastBlock()))
+                .forEach(hold -> send(
+                        Op.RETRY, hold.pair().a().toString(), hold.pair().b().toString()));
+    }
+
+    private void send(Op op, String... identifiers) {
+        tenant.apply(event(op, "e" + ++events, events, identifiers));
+    }
+}

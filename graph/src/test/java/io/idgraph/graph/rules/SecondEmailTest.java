@@ -1,0 +1,139 @@
+package io.idgraph.graph.rules;
+
+import static io.idgraph.graph.rules.LocalTenant.event;
+import static io.idgraph.graph.rules.LocalTenant.flagged;
+import static io.idgraph.graph.rules.LocalTenant.link;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.idgraph.graph.event.Event;
+import io.idgraph.graph.event.Flags;
+import io.idgraph.graph.event.Op;
+import io.idgraph.graph.identifier.Identifier;
+import io.idgraph.graph.policy.PolicyChange;
+import io.idgraph.graph.result.Status;
+import java.time.Duration;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** An address that may be a friend's stays apart until it is confirmed, and a confirmation is never lost. */
+class SecondEmailTest {
+    private static final long NOW = 1_767_268_800_000L;
+    private static final long DAY = Duration.ofDays(1).toMillis();
+    private static final String LOGIN = "login:ida";
+    private static final String OWN = "email:ida@example.com";
+    private static final String BROWSER = "cookie:ida";
+    private static final String SECOND = "email:second@example.com";
+
+    private LocalTenant tenant = new LocalTenant();
+
+    @BeforeEach
+    void signUp() {
+        tenant.apply(link(NOW - 500 * DAY, LOGIN, OWN, BROWSER));
+    }
+
+    @Test
+    void neitherRepairNorARetryGivesTheRecipientToABuyerWhoHasLostHerAddress() {
+        tenant.apply(link(NOW, LOGIN, SECOND, BROWSER));
+        tenant = tenant.restoredCopy();
+
+        tenant.apply(event(Op.BLOCK, "b", NOW, OWN));
+
+        assertThat(tenant.repair()).isEmpty();
+        assertThat(tenant.status(event(Op.RETRY, "r", NOW, SECOND, BROWSER))).isEqualTo(Status.HELD);
+        assertThat(tenant.together(LOGIN, SECOND)).isFalse();
+    }
+
+    @Test
+    void norIsAGiftRepairedThatAnEarlierReleaseHeld() {
+        tenant = new LocalTenant();
+        tenant.home.changePolicy(PolicyChange.NONE.underSecondEdition());
+        tenant.apply(link(NOW, LOGIN, OWN, BROWSER), link(NOW, LOGIN, SECOND, BROWSER));
+        tenant.home.changePolicy(PolicyChange.upgrade(NOW));
+
+        tenant.apply(event(Op.BLOCK, "b", NOW, OWN));
+
+        assertThat(tenant.repair()).isEmpty();
+    }
+
+    @Test
+    void aGuestOnHerBrowserIsStillMadeWhole() {
+        tenant.apply(link(NOW, SECOND, BROWSER), event(Op.BLOCK, "b", NOW, LOGIN, OWN));
+
+        tenant.repair();
+
+        assertThat(tenant.together(SECOND, BROWSER)).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {0, NOW / 1000})
+    void aGiftWithoutADateIsNotConfirmedByItsDatedCopy(long undated) {
+        tenant.apply(link(undated, LOGIN, SECOND));
+
+        assertThat(tenant.status(link(NOW, LOGIN, SECOND))).isEqualTo(Status.HELD);
+    }
+
+    @Test
+    void invitationsBlockNobody() {
+        IntStream.range(0, 60).forEach(i -> tenant.apply(link(NOW + i, LOGIN, friend(i), BROWSER)));
+
+        assertThat(tenant.repair()).isEmpty();
+    }
+
+    @Test
+    void norDoGiftsFromANewBrowserEveryFewWeeks() {
+        for (int i = 0; i < 25; i++) {
+            tenant.apply(link(NOW - (25 - i) * 18L * DAY, LOGIN, friend(i), "cookie:" + i));
+        }
+
+        assertThat(tenant.repair()).isEmpty();
+    }
+
+    @Test
+    void aLoginThatStrangersShareIsBlocked() {
+        IntStream.range(0, 20)
+                .forEach(i -> tenant.apply(link(NOW + i * DAY / 3, "login:desk", friend(i), "cookie:" + i)));
+
+        assertThat(tenant.repair().getFirst().identifiers()).containsExactly(Identifier.of("login:desk"));
+        assertThat(tenant.together("cookie:1", "cookie:2")).isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {NOW, NOW - 1000, 0})
+    void aConfirmationCountsAfterAPlainLinkThatIsNoOlder(long ts) {
+        tenant.apply(link(NOW, LOGIN, SECOND));
+
+        assertThat(tenant.status(flagged(Flags.CONFIRMED, ts, LOGIN, SECOND))).isEqualTo(Status.APPLIED);
+    }
+
+    @Test
+    void aConfirmationThatWasHeldForAnotherReasonIsKept() {
+        tenant.apply(link(1, "login:other", "cookie:kiosk"), link(2, SECOND, "cookie:kiosk"));
+        assertThat(tenant.status(flagged(Flags.CONFIRMED, NOW, LOGIN, SECOND))).isEqualTo(Status.HELD);
+        tenant = tenant.restoredCopy();
+
+        tenant.apply(event(Op.UNLINK, "u", NOW, SECOND, "cookie:kiosk"));
+        tenant.repair();
+
+        assertThat(tenant.together(LOGIN, SECOND)).isTrue();
+    }
+
+    @Test
+    void aRedeliveredConfirmationUndoesNoRetractionAndNoBlock() {
+        Event first = flagged(Flags.CONFIRMED, NOW + 1, LOGIN, SECOND);
+        Event second = flagged(Flags.CONFIRMED, NOW + 9, LOGIN, SECOND);
+        tenant.apply(first, event(Op.UNLINK, "u", NOW + 5, LOGIN, SECOND), link(NOW + 9, LOGIN, SECOND));
+        assertThat(tenant.status(first)).isEqualTo(Status.HELD);
+        assertThat(tenant.status(second)).isEqualTo(Status.APPLIED);
+
+        tenant.apply(event(Op.BLOCK, "b", NOW + 10, SECOND), event(Op.UNBLOCK, "b", NOW + 11, SECOND));
+
+        assertThat(tenant.status(second)).isEqualTo(Status.HELD);
+    }
+
+    private static String friend(int number) {
+        return "email:friend" + number + "@example.com";
+    }
+}
