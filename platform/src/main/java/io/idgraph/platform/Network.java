@@ -21,7 +21,7 @@ public interface Network {
 
     void listen(Lane lane, Receiver receiver);
 
-    /** Records where a node can be reached, as {@code host:port}. If that fails, the address it replaced is tried. */
+    /** Records where a node can be reached, as {@code host:port}. If that fails, the address it replaced is tried, and peers are asked. */
     void learn(String node, String address);
 
     /** Calls back when a connection to a node breaks or is refused: a hint, for retrying sooner than a timeout. */

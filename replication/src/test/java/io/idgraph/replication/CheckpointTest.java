@@ -3,7 +3,10 @@ package io.idgraph.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.idgraph.replication.model.Message;
+import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CheckpointTest {
     private static final ReplicationSettings SETTINGS = ReplicationSettings.tiny();
@@ -20,6 +23,34 @@ class CheckpointTest {
 
         assertThat(two.drive("b").usedBytes()).isLessThan(2 * SETTINGS.logBytesMax());
         assertThat(two.drive("b").fileNames()).contains("checkpoint-1");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void norDoesAStalledOneWhichStillKeepsEveryEntry(boolean restarts) {
+        TestCluster five = new TestCluster(1, 5, 2, SETTINGS);
+        five.write(0, 70, 100);
+        five.move(1, List.of("a", "d", "e"));
+        five.lead("a");
+        five.machine("c").kill();
+        five.write(3);
+        five.machine("b").kill();
+        five.propose("a", 0, 1000);
+        five.world.runFor(100);
+        if (restarts) {
+            five.machine("a").kill();
+            five.start("a");
+        }
+
+        five.write(1, 2000, 1000);
+        five.world.runFor(2000);
+
+        assertThat(five.drive("a").usedBytes()).isLessThan(2 * SETTINGS.logBytesMax());
+        five.machine("a").kill();
+        five.start("a");
+        five.start("c");
+        five.write(1);
+        assertThat(five.history(0).size()).isEqualTo(75);
     }
 
     @Test

@@ -42,6 +42,31 @@ class DelayedAppendsTest {
     }
 
     @Test
+    void aLargeEntryThatIsLongOnItsWayIsNotSentAgain() {
+        cluster.machine("c").kill();
+        cluster.world.runFor(2000);
+        List<Message> appends = new ArrayList<>();
+        cluster.drop((_, message) ->
+                message instanceof Message.Append append && !append.entries().isEmpty() && !appends.add(message));
+        cluster.drive("b").setSyncMicros(3_000_000, 3_000_000);
+
+        cluster.write(0, 1, LARGE);
+
+        assertThat(appends).hasSize(1);
+    }
+
+    @Test
+    void butOneThatWasLostIs() {
+        cluster.machine("c").kill();
+        cluster.world.runFor(2000);
+        int[] copies = {0};
+        cluster.drop((_, message) ->
+                message instanceof Message.Append append && !append.entries().isEmpty() && ++copies[0] <= 2);
+
+        cluster.world.await(cluster.propose("a", 0, LARGE), 2000);
+    }
+
+    @Test
     void largeEntriesReachBothFollowersThoughTheyCannotReachEachOther() {
         cluster.drop((_, message) -> message instanceof Message.Forwarded);
 

@@ -58,6 +58,25 @@ class FailingDiskTest {
     }
 
     @ParameterizedTest
+    @CsvSource({"0, false", "33554432, true"})
+    void soWithOneFollowerFullAndTheOtherDown(long bytesLeft, boolean reserveHasRoom) {
+        cluster.drive("b").fill(bytesLeft);
+        cluster.machine("c").kill();
+        cluster.world.runFor(250);
+        CompletableFuture<Object> underWay = cluster.propose("a", 0, 1000);
+
+        cluster.world.runFor(30_000);
+
+        assertThat(cluster.leaders(0)).containsExactly("a");
+        assertThat(underWay.isDone()).isEqualTo(reserveHasRoom);
+        assertThat(cluster.group("a", 0).hasRoom()).isFalse();
+        cluster.world.await(cluster.group("a", 0).readBarrier(), 100);
+        cluster.start("c");
+        cluster.world.await(underWay, 5000);
+        cluster.await("room", cluster.group("a", 0)::hasRoom);
+    }
+
+    @ParameterizedTest
     @ValueSource(strings = {"log-", "checkpoint-"})
     void aBadSectorOfTheLeaderStopsNeitherItNorAFollowerThatIsBehind(String file) {
         TestCluster small = TestCluster.ofThree(ReplicationSettings.tiny());

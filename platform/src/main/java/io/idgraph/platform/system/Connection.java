@@ -58,6 +58,8 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
 
         void received(String node, Frame message);
 
+        void receivedAddress(String node, Frame questionOrAnswer);
+
         void writable(String node);
 
         /** Called once at most, and not for a connection that merely broke. */
@@ -224,6 +226,9 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
         } else if (frame.kind() >= Frame.FIRST_LANE) {
             noteMessageBytes();
             events.received(claimed.node(), frame);
+        } else if (frame.kind() == Frame.ADDRESS) {
+            owesReceipt = true;
+            events.receivedAddress(claimed.node(), frame);
         } else if (frame.kind() == Frame.PING) {
             send(new Frame(Frame.PONG, frame.body()));
         } else if (frame.kind() == Frame.PONG) {

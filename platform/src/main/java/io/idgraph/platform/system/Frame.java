@@ -24,6 +24,9 @@ record Frame(int kind, byte[] body) {
 
     static final int PONG = 6;
 
+    /** Names a node, to ask where it is. The answer adds the address. */
+    static final int ADDRESS = 7;
+
     /** A message's kind is this plus its lane. */
     static final int FIRST_LANE = 8;
 

@@ -33,6 +33,7 @@ final class Peer {
 
     boolean dialing;
     boolean flushDue;
+    long nextSearchMillis;
 
     private final Queue<Frame> queue = new ArrayDeque<>();
     private long queuedBytes;

@@ -47,6 +47,7 @@ public final class TcpNetwork implements Network {
     private final Map<Lane, Receiver> receivers = new EnumMap<>(Lane.class);
     private final List<Consumer<String>> unreachableListeners = new ArrayList<>();
     private final Connection.Events events = new ConnectionEvents();
+    private final AddressSearch search;
     private long nextWarningMillis;
     private long messagesReceived;
 
@@ -64,6 +65,7 @@ public final class TcpNetwork implements Network {
         this.secret = credentials.clusterSecret();
         this.timeouts = timeouts;
         this.sockets = new PeerSockets(loop, credentials, tls, timeouts);
+        this.search = new AddressSearch(loop, peers, this::enqueue);
     }
 
     /**
@@ -115,9 +117,7 @@ public final class TcpNetwork implements Network {
         } else if (node.equals(localNode)) {
             loop.execute(() -> deliver(node, lane, message));
         } else {
-            Peer peer = peer(node);
-            peer.offer(Frame.message(lane, message));
-            flushSoon(peer);
+            enqueue(peer(node), Frame.message(lane, message));
         }
     }
 
@@ -126,8 +126,7 @@ public final class TcpNetwork implements Network {
     public void sendExpress(String node, Lane lane, byte[] message) {
         Peer express = expressPeer(node);
         if (express.isConnected() && message.length <= EXPRESS_BYTES_MAX) {
-            express.offer(Frame.message(lane, message));
-            flushSoon(express);
+            enqueue(express, Frame.message(lane, message));
             return;
         }
         send(node, lane, message);
@@ -179,6 +178,11 @@ public final class TcpNetwork implements Network {
         return expressPeers.computeIfAbsent(node, name -> new Peer(name, true));
     }
 
+    private void enqueue(Peer peer, Frame frame) {
+        peer.offer(frame);
+        flushSoon(peer);
+    }
+
     private void flushSoon(Peer peer) {
         if (!peer.flushDue) {
             peer.flushDue = true;
@@ -193,6 +197,9 @@ public final class TcpNetwork implements Network {
         if (peer.isConnected()) {
             peer.flush();
         } else if (peer.address == null) {
+            if (peer.hasMessages() && !peer.isExpress) {
+                search.askFor(peer);
+            }
             peer.dropMessages();
         } else if (peer.hasMessages()) {
             dial(peer, peer.address);
@@ -234,6 +241,9 @@ public final class TcpNetwork implements Network {
             return;
         }
         peer.tryOtherAddress();
+        if (!peer.isExpress) {
+            search.askFor(peer);
+        }
         if (!peer.isExpress || peer.hasMessages()) {
             reportUnreachable(peer);
         }
@@ -313,6 +323,11 @@ public final class TcpNetwork implements Network {
             if (lane < LANES.length) {
                 loop.runNow(() -> deliver(node, LANES[lane], message.body()));
             }
+        }
+
+        @Override
+        public void receivedAddress(String node, Frame questionOrAnswer) {
+            search.take(peer(node), questionOrAnswer);
         }
 
         @Override

@@ -80,6 +80,9 @@ class HandshakeFuzzTest {
         }
 
         @Override
+        public void receivedAddress(String node, Frame questionOrAnswer) {}
+
+        @Override
         public void writable(String node) {}
 
         @Override

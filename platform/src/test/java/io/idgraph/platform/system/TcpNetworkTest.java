@@ -249,6 +249,21 @@ class TcpNetworkTest {
         assertThat(next(b.inbox).message()).containsExactly(2);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void findsANodeThroughAPeerThatIsConnectedToIt(boolean hasStaleAddress) throws Exception {
+        TestNode seed = start("seed", PATIENT);
+        TestNode a = connected(seed, "a", PATIENT);
+        TestNode b = connected(seed, "b", PATIENT);
+        if (hasStaleAddress) {
+            a.learn("b", seed.port);
+        }
+
+        a.run(() -> a.loop.every(50, () -> a.network.send("b", Lane.CALLS, new byte[] {2})));
+
+        assertThat(next(b.inbox).from()).isEqualTo("a");
+    }
+
     @Test
     void hangsUpOnALargeFrameBeforeAuthentication() throws Exception {
         TestNode a = start("a", PATIENT);

@@ -65,6 +65,13 @@ public final class GroupLog {
         return appendedWeight;
     }
 
+    public long bytesAfter(long index) {
+        return entries.stream()
+                .skip(Math.max(0, index - baseIndex))
+                .mapToLong(StoredEntry::length)
+                .sum();
+    }
+
     public boolean holds(EntryId id) {
         return id.index() >= baseIndex
                 && id.index() <= lastIndex()

@@ -8,6 +8,7 @@ import io.idgraph.replication.model.ReplicaState;
 import io.idgraph.replication.model.Trust;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  * vote outlive the replica, in case the group comes back to this node.
  */
 public final class GroupStore {
+    private static final long UNSETTLED_WEIGHT_MAX = 16 << 20;
+
     private final int id;
     private final SharedLog shared;
     private final GroupLog log = new GroupLog();
@@ -28,6 +31,7 @@ public final class GroupStore {
 
     private boolean saved;
     private long commitIndex;
+    private long weightAtSettling;
     private long evictedIndex;
     private long checkpointIndex;
     private long checkpointBytes;
@@ -138,18 +142,31 @@ public final class GroupStore {
         shared.append(id, entry);
     }
 
-    /** Notes progress, and records it whenever the members change or a multiple of {@code window} is passed. */
+    /**
+     * Writes all entries after an index again. They share one frame, as they must: each record drops the entries after
+     * it, so half a copy would lose some.
+     */
+    public void rewrite(long previous, List<Entry> entries) {
+        for (int i = 0; i < entries.size(); i++) {
+            append(new StoredEntry(previous + 1 + i, entries.get(i)));
+        }
+    }
+
+    /** Notes progress. Records it if the members change, a multiple of {@code window} is passed, or much was logged. */
     public void commit(long index, int window) {
         if (index > commitIndex) {
             commitIndex = index;
             StoredEntry change = log.lastMemberChange(index);
-            if (index / window != settled.index() / window || (change != null && change.index() > settled.index())) {
+            if (index / window != settled.index() / window
+                    || log.appendedWeight() - weightAtSettling > UNSETTLED_WEIGHT_MAX
+                    || (change != null && change.index() > settled.index())) {
                 settle();
             }
         }
     }
 
     public void settle() {
+        weightAtSettling = log.appendedWeight();
         adopt(committed());
     }
 

@@ -3,6 +3,7 @@ package io.idgraph.replication.raft;
 import io.idgraph.platform.Loop;
 import io.idgraph.replication.log.GroupLog;
 import io.idgraph.replication.log.GroupStore;
+import io.idgraph.replication.model.EntryId;
 import io.idgraph.replication.model.Message;
 import io.microraft.impl.RaftNodeImpl;
 import io.microraft.impl.state.FollowerState;
@@ -23,6 +24,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Bytes sent are what limit a busy leader, so the partner passes large batches on. If that brings no answer, the
  * leader sends them itself for a while.
+ *
+ * <p>A large batch may be on the wire for longer than MicroRaft waits. So it is sent again only once the follower has
+ * refused an empty append that went after it.
  */
 final class AppendSender {
     static final int BEAT_MILLIS = 25;
@@ -45,6 +49,10 @@ final class AppendSender {
         long flow;
         long toldCommitIndex;
         long sentIndex;
+
+        /** The end of a large batch that went straight to it, and that it is not known to lack. */
+        long largeEndIndex;
+
         long directUntilMillis = Long.MIN_VALUE;
         Loop.@Nullable Timer directTimer;
         boolean wasSentAll;
@@ -136,11 +144,20 @@ final class AppendSender {
     /** MicroRaft would go back one entry a round trip, and never below what the follower once had. */
     void refused(String follower, Message.Refused refusal) {
         FollowerState progress = progress(follower);
-        if (progress != null && refusal.previousIndex() == progress.nextIndex() - 1) {
+        if (progress == null) {
+            return;
+        }
+        Follower state = follower(follower);
+        if (state.largeEndIndex >= progress.nextIndex() && refusal.previousIndex() == state.largeEndIndex) {
+            state.largeEndIndex = 0;
+            progress.resetRequestBackoff();
+            resume(follower);
+        } else if (refusal.previousIndex() == progress.nextIndex() - 1) {
             progress.matchIndex(0);
             progress.nextIndex(Math.min(refusal.retryAfterIndex(), refusal.previousIndex()) + 1);
             progress.resetRequestBackoff();
-            follower(follower).wasSentAll = false;
+            state.largeEndIndex = 0;
+            state.wasSentAll = false;
             resume(follower);
         }
     }
@@ -207,6 +224,10 @@ final class AppendSender {
         long oldest = log.oldestKnownIndex();
         long previous = Math.max(progress.nextIndex() - 1, oldest);
         boolean wantsEntries = flow != 0 && previous == progress.nextIndex() - 1;
+        if (wantsEntries && follower.largeEndIndex > previous) {
+            askIfArrived(follower, flow);
+            return;
+        }
         long last = wantsEntries ? log.endOfRun(previous, log.lastIndex(), APPEND_BYTES) : previous;
         var empty = new Message.Append(
                 store.term(), log.idAt(previous), store.commitIndex(), flow, previous == oldest, List.of());
@@ -216,7 +237,17 @@ final class AppendSender {
             return;
         }
         noteSent(follower, flow, last);
-        owner.readRun(previous, last, entries -> owner.send(follower.node, empty.with(entries)));
+        boolean isLarge = isLarge(previous, last);
+        owner.readRun(previous, last, entries -> {
+            follower.largeEndIndex = isLarge ? last : follower.largeEndIndex;
+            owner.send(follower.node, empty.with(entries));
+        });
+    }
+
+    private void askIfArrived(Follower follower, long flow) {
+        EntryId end = store.log().idAt(follower.largeEndIndex);
+        noteSent(follower, flow, end.index());
+        owner.send(follower.node, new Message.Append(store.term(), end, store.commitIndex(), flow, false, List.of()));
     }
 
     private @Nullable Follower forwarderTo(Follower follower) {
@@ -266,11 +297,13 @@ final class AppendSender {
 
     /** Not for a follower that is far behind, since the partner would have to read its disk. */
     private boolean isWorthForwarding(long previous, long last) {
+        return isLarge(previous, last) && store.log().get(previous + 1).isCached();
+    }
+
+    private boolean isLarge(long previous, long last) {
         long bytes = LongStream.rangeClosed(previous + 1, last)
                 .map(index -> store.log().get(index).length())
                 .sum();
-        return last > previous
-                && bytes >= forwardBytes
-                && store.log().get(previous + 1).isCached();
+        return last > previous && bytes >= forwardBytes;
     }
 }

@@ -74,17 +74,20 @@ final class ProbeRounds {
                         > context.settings().silenceMillis();
     }
 
-    /** Whether the disks of a majority, as far as is known, take writes. */
+    /** False if full disks are why no majority takes writes. Silent voters alone are a matter for an election. */
     boolean hasRoom() {
         Membership members = store.members();
         int writable = 0;
+        boolean isAnyFull = false;
         for (String voter : members.voters()) {
-            boolean canWrite = voter.equals(context.self())
+            boolean isSelf = voter.equals(context.self());
+            boolean canWrite = isSelf
                     ? context.store().canWrite()
                     : follower(voter).fitness.canWrite();
-            writable += canWrite ? 1 : 0;
+            writable += canWrite && (isSelf || isAnswering(voter)) ? 1 : 0;
+            isAnyFull |= !canWrite;
         }
-        return writable >= members.majority();
+        return !isAnyFull || writable >= members.majority();
     }
 
     void heartbeat() {

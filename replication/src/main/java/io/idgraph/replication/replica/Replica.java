@@ -41,6 +41,7 @@ final class Replica implements RaftOwner, CheckpointOwner, RecoveryOwner {
     private final Checkpoints checkpoints;
     private final Freshness freshness;
     private final Rescue rescue;
+    private final StalledTail tail;
     private final Group group;
     private final boolean ledLast;
 
@@ -60,6 +61,7 @@ final class Replica implements RaftOwner, CheckpointOwner, RecoveryOwner {
         this.admission = new Admission(context, store, this);
         this.checkpoints = new Checkpoints(context, store, this);
         this.rescue = new Rescue(context, store, this, admission);
+        this.tail = new StalledTail(context, store, this);
         this.ledLast = context.self().equals(store.votedFor());
         this.group = new ReplicaGroup(this, store, freshness);
     }
@@ -147,6 +149,7 @@ final class Replica implements RaftOwner, CheckpointOwner, RecoveryOwner {
         }
         admission.heartbeat();
         checkpoints.heartbeat();
+        tail.heartbeat();
         applier.wake();
         if (raft != null && raft.isLeader() && isSuperseded()) {
             LOG.warn("Group {} was reopened without this node, which stops leading it", store.id());
