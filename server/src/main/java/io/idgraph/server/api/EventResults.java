@@ -122,10 +122,9 @@ final class EventResults {
         /** Returns false if the event must be sent again. */
         boolean writeNext(BodySink sink) throws IOException {
             Remark remark = takeRemark();
-            RefusalReason refusal = remark == null ? null : remark.refusal();
-            boolean isInBatch = refusal == null || refusal.isLogged();
+            boolean isInBatch = remark == null || !remark.isRefused();
             boolean isUnlink = isInBatch && ops != null && ops.next() && ops.op() == Op.UNLINK;
-            if (remark != null && refusal != null) {
+            if (remark != null && !isInBatch) {
                 writeRefused(remark, sink.bytes());
                 sink.passOnIfFull();
             } else if (part.retry != null) {

@@ -121,6 +121,9 @@ record FeedCalls(Tenants tenants, ReadShares shares) {
                 if (event.is(Flags.CONFIRMED)) {
                     json.writeBooleanField("confirmed", true);
                 }
+                if (event.is(Flags.UNSURE)) {
+                    json.writeBooleanField("unsure", true);
+                }
                 if (event.is(Flags.RECEIVED)) {
                     json.writeBooleanField("received", true);
                 }

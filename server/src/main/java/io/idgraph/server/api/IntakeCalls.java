@@ -1,5 +1,9 @@
 package io.idgraph.server.api;
 
+import io.idgraph.server.http.HttpError;
+import io.idgraph.server.http.JsonFields;
+import io.idgraph.graph.identifier.Flaw;
+import java.util.Set;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -32,7 +36,9 @@ final class IntakeCalls {
     /** Some Segment SDKs put the key at the end of the body. Their batches stop at 500 KiB. */
     static final int KEYLESS_BYTES_MAX = 1 << 20;
 
-    private static final List<String> SEGMENT_BATCH_PATHS = List.of("batch", "import");
+    private static final List<String> SEGMENT_BATCH_PATHS = List.of("batch", "b", "import");
+
+    private static final Set<Flaw> NAMING_NOBODY = Set.of(Flaw.PLACEHOLDER, Flaw.NOT_READ, Flaw.EMPTY);
 
     private final Tenants tenants;
     private final IdentityService service;
@@ -92,7 +98,7 @@ final class IntakeCalls {
         }
         return allow(call, call.caller() == null ? envelope.writeKey() : null)
                 .thenCompose(allowed ->
-                        save(allowed, "segment", parser -> parse.apply(parser, envelope), IntakeCalls::segmentAnswer));
+                        save(allowed, "segment", parser -> parse.apply(parser, envelope), saved -> segmentAnswer(call, saved)));
     }
 
     private CompletableFuture<Call> allow(Call call, @Nullable String keyInBody) {
@@ -127,23 +133,39 @@ final class IntakeCalls {
     }
 
     /** The SDKs look at the status alone, but Segment's Java SDK sends the batch again unless it gets an object. */
-    private static Response segmentAnswer(EventResults.Part saved) {
+    private static Response segmentAnswer(Call call, EventResults.Part saved) {
         Submission submission = saved.submission();
         Outcomes outcomes = saved.outcomes();
-        long refused = submission.remarks().stream()
-                .filter(remark -> remark.refusal() != null)
-                .count();
+        long refused = submission.remarks().stream().filter(Remark::isRefused).count();
         long held = outcomes == null
                 ? 0
                 : IntStream.range(0, outcomes.count())
                         .filter(event -> outcomes.status(event) == Status.HELD)
                         .count();
-        return Response.json(json -> {
-            json.writeBooleanField("success", true);
+        RefusalReason loss = outcomes == null ? firstError(submission) : null;
+        JsonFields counts = json -> {
+            json.writeBooleanField("success", loss == null);
             json.writeNumberField("saved", submission.eventCount() - held - refused);
             json.writeNumberField("held", held);
             json.writeNumberField("refused", refused);
-        });
+        };
+        if (loss == null) {
+            return Response.json(counts);
+        }
+        // Each event is listed already, with its own reason.
+        call.request().onAnswer(_ -> {});
+        return HttpError.malformed("no event was saved; one was refused as " + loss.code() + ": " + loss.explanation())
+                .toResponse(counts);
+    }
+
+    /** An event that names nobody is no error: it has nothing to save. */
+    private static @Nullable RefusalReason firstError(Submission submission) {
+        return submission.remarks().stream()
+                .filter(remark -> remark.refusal() != RefusalReason.NO_IDENTIFIERS
+                        || !remark.ignored().stream().allMatch(left -> NAMING_NOBODY.contains(left.flaw())))
+                .findFirst()
+                .map(Remark::refusal)
+                .orElse(null);
     }
 
     private CompletableFuture<Response> save(
@@ -156,7 +178,8 @@ final class IntakeCalls {
         RequestBody body = call.request().body();
         return tenants.withSpelling(call, tenant -> {
             long now = intake.nowMillis();
-            var parser = new EventParser(body.array(), body.length(), tenant.spelling(), now);
+            long firstEditionUntil = source.equals("segment") ? service.firstEditionUntil(tenant.entry()) : 0;
+            var parser = new EventParser(body.array(), body.length(), tenant.spelling(), firstEditionUntil, now);
             return intake.parse(call, body.length(), () -> parse.apply(parser))
                     .thenCompose(sent -> write(call, tenant, sent)
                             .thenApply(outcomes ->

@@ -116,7 +116,7 @@ public final class Metrics {
     void remarked(List<Remark> remarks) {
         for (Remark remark : remarks) {
             RefusalReason refusal = remark.refusal();
-            if (refusal != null) {
+            if (refusal != null && remark.isRefused()) {
                 reasons.computeIfAbsent(
                                 refusal, _ -> registry.counter("idgraph.events.refused", "reason", refusal.code()))
                         .increment();

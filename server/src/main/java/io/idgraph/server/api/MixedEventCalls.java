@@ -84,6 +84,11 @@ final class MixedEventCalls {
             return tenant.spelling();
         }
 
+        @Override
+        public long firstEditionUntil(Tenants.Tenant tenant) {
+            return isSegment() ? tenants.service().firstEditionUntil(tenant.entry()) : 0;
+        }
+
         boolean isSegment() {
             return source.equals("segment");
         }
@@ -123,7 +128,7 @@ final class MixedEventCalls {
         private CompletableFuture<?> findAndSend(TenantWrite write, MixedSubmission.Unparsed<Tenants.Tenant> events) {
             return tenants.find(call, events.name())
                     .thenCompose(tenant -> intake.parse(
-                                    call, events.json().length, () -> parse(events, tenant.spelling()))
+                                    call, events.json().length, () -> parse(events, tenant))
                             .thenCompose(submission -> {
                                 write.part = new MixedSubmission.Parsed<>(tenant, submission);
                                 return isAnswered || !write.hasEvents()
@@ -136,8 +141,8 @@ final class MixedEventCalls {
                     });
         }
 
-        private Submission parse(MixedSubmission.Unparsed<Tenants.Tenant> events, Spelling spelling) {
-            var parser = new EventParser(events.json(), events.json().length, spelling, now);
+        private Submission parse(MixedSubmission.Unparsed<Tenants.Tenant> events, Tenants.Tenant tenant) {
+            var parser = new EventParser(events.json(), events.json().length, tenant.spelling(), firstEditionUntil(tenant), now);
             return isSegment() ? parser.segmentEvents() : parser.nativeEvents(EventIntake.hasWriteKey(call));
         }
 

@@ -41,6 +41,7 @@ final class QueryCheck {
     void check(Route route, Request request) {
         // Nobody chooses what an SDK adds to its URL, and the SDK would drop a batch that got a 400.
         if (route.access() == Access.SEGMENT) {
+            request.ignoreQuery();
             return;
         }
         List<String> known = parameters.getOrDefault(route, List.of());

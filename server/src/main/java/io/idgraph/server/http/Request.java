@@ -53,6 +53,11 @@ public final class Request {
         return parameters;
     }
 
+    /** Makes the query count as empty. */
+    public void ignoreQuery() {
+        parameters = RequestHead.STAND_IN.parameters();
+    }
+
     /** 0 if the body comes in chunks. */
     public long declaredLength() {
         return head.contentLength();

@@ -11,9 +11,17 @@ public final class EventParser {
     private final byte[] body;
     private final int length;
     private final Spelling spelling;
+    private final long firstEditionUntil;
     private final long nowMillis;
 
+    /** For a tenant that never had the first edition of the rules. */
     public EventParser(byte[] body, int length, Spelling spelling, long nowMillis) {
+        this(body, length, spelling, 0, nowMillis);
+    }
+
+    /** @param firstEditionUntil when the tenant left that edition, or 0 */
+    public EventParser(byte[] body, int length, Spelling spelling, long firstEditionUntil, long nowMillis) {
+        this.firstEditionUntil = firstEditionUntil;
         this.body = body;
         this.length = length;
         this.spelling = spelling;
@@ -56,7 +64,7 @@ public final class EventParser {
     }
 
     private EventSorter single(EventFormat format) {
-        return new EventSorter.Single(new SubmissionBuilder(spelling, nowMillis, length), format);
+        return new EventSorter.Single(new SubmissionBuilder(spelling, firstEditionUntil, nowMillis, length), format);
     }
 
     private <S extends EventSorter> S arrayOrLines(Supplier<S> sorters) {

@@ -23,6 +23,9 @@ public record MixedSubmission<T>(List<Part<T>> parts, int[] partOfEvent) {
         T known(String name);
 
         Spelling spellingOf(T tenant);
+
+        /** When the tenant left the first edition of the rules, or 0. */
+        long firstEditionUntil(T tenant);
     }
 
     /** One tenant's events. */

@@ -2,7 +2,7 @@ package io.idgraph.server.intake;
 
 import java.util.Locale;
 
-/** Why an event was not saved. */
+/** Why an event was not saved, or, if it {@linkplain #isLogged is logged}, why a pair of it did not count. */
 public enum RefusalReason {
     MALFORMED_JSON("the line is not JSON"),
     NOT_AN_OBJECT("an event is a JSON object"),
@@ -17,7 +17,7 @@ public enum RefusalReason {
     TS_IN_SECONDS(
             "the time looks like epoch seconds; as milliseconds it is in 1970, and any older link would undo this"),
     STALE_WITHOUT_TS(
-            "a pair stays retracted, since the event has no time of its own in milliseconds to outrank the unlink"),
+            "a pair stays retracted, since the event has no time of its own in milliseconds, from a sound clock, to outrank the unlink"),
     NO_IDENTIFIERS("identifiers must be an array with at least one valid identifier"),
     INVALID_IDENTIFIER("only a link may have an invalid identifier"),
     TOO_FEW_IDENTIFIERS("this op needs two different identifiers"),

@@ -12,6 +12,11 @@ import org.jspecify.annotations.Nullable;
  */
 public record Remark(
         int index, @Nullable String eventId, @Nullable RefusalReason refusal, List<Ignored> ignored) {
+    /** Whether the event was not saved. */
+    public boolean isRefused() {
+        return refusal != null && !refusal.isLogged();
+    }
+
     /** An identifier that was left out. The text is for people to read, and a long one is shortened. */
     public record Ignored(String text, Flaw flaw) {}
 }

@@ -37,6 +37,9 @@ enum SegmentField {
     ADVERTISING_ID(DEVICE, "advertisingId"),
     AD_TRACKING_ENABLED(DEVICE, "adTrackingEnabled"),
     EXTERNAL_IDS(CONTEXT, "externalIds"),
+    LIBRARY(CONTEXT, "library"),
+    LIBRARY_NAME(LIBRARY, "name"),
+    LIBRARY_VERSION(LIBRARY, "version"),
     /** The root of one element of {@link #EXTERNAL_IDS}. */
     EXTERNAL(null, ""),
     EXTERNAL_ID(EXTERNAL, "id"),

@@ -1,5 +1,6 @@
 package io.idgraph.server.intake;
 
+import java.util.LinkedHashSet;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -22,17 +23,35 @@ final class SegmentFormat implements EventFormat {
     private static final Type PHONE = new Type("phone", Kind.PHONE);
     private static final Type DEVICE = new Type("device", Kind.DEVICE);
     private static final Type COOKIE = new Type("cookie", Kind.COOKIE);
+    private static final Type PREVIOUS_COOKIE = new Type("cookie", Kind.COOKIE, true);
+    private static final Type VENDORS_DEVICE = new Type("device", Kind.DEVICE, true);
 
     /** A type's name, and the kind of which an event that has it inherits nothing. */
     private static final class Type {
         final byte[] name;
         final Kind kind;
 
+        /** Whether the releases of the first edition left this out. */
+        final boolean isLaterAddition;
+
         Type(String name, Kind kind) {
+            this(name, kind, false);
+        }
+
+        Type(String name, Kind kind, boolean isLaterAddition) {
             this.name = name.getBytes(UTF_8);
             this.kind = kind;
+            this.isLaterAddition = isLaterAddition;
         }
     }
+
+    /** Takes a field that has a value of this type. */
+    private interface Taker {
+        void take(SegmentFields fields, SegmentField field, Type type, Use use);
+    }
+
+    /** A value of the batch's context. It is normalised once, however many events inherit it. */
+    private record Inherited(SegmentField field, Kind kind, boolean isLaterAddition, Use use, SubmissionBuilder.Value value) {}
 
     /** What becomes of a field's value. */
     private enum Use {
@@ -40,22 +59,23 @@ final class SegmentFormat implements EventFormat {
         /** It may be somebody else's, so it is left out, with a remark. */
         REPORT,
         /** It is known to be a company's. */
-        SKIP,
-        /** It is the batch's, and counts unless the event has that kind itself. */
-        INHERIT
+        SKIP
     }
 
     private final @Nullable SegmentEnvelope envelope;
     private final int inheritedBytes;
     private final SegmentCall pathCall;
+    private final SegmentSdk sdkOfBatch;
     private final SegmentFields own = new SegmentFields();
     private final SegmentFields external = new SegmentFields();
     private final Set<Kind> ownKinds = EnumSet.noneOf(Kind.class);
+    private @Nullable Set<Inherited> inherited;
 
     SegmentFormat(@Nullable SegmentEnvelope envelope, SegmentCall pathCall) {
         this.inheritedBytes = envelope == null ? 0 : envelope.contextBytes();
         this.envelope = inheritedBytes == 0 ? null : envelope;
         this.pathCall = pathCall;
+        this.sdkOfBatch = envelope == null ? SegmentSdk.OTHER : envelope.sdk();
     }
 
     @Override
@@ -84,7 +104,7 @@ final class SegmentFormat implements EventFormat {
             return COOKIE;
         }
         if (name.contains(".") && VendorTypes.kindOf(name.replace('.', '_')) == Kind.DEVICE) {
-            return DEVICE;
+            return VENDORS_DEVICE;
         }
         Kind kind = Objects.requireNonNullElse(VendorTypes.kindOf(name), Kind.of(name.replace("_sha256", "")));
         return new Type(spelling, kind);
@@ -95,6 +115,10 @@ final class SegmentFormat implements EventFormat {
         private final JsonScanner json;
         private final SubmissionBuilder events;
         private int ownEmails;
+        private boolean namesSendersEmail;
+
+        /** A redelivery that named more than the first delivery did could get round a retraction. */
+        private boolean mayDateFromFirstEdition;
 
         Reading(JsonScanner json, SubmissionBuilder events) {
             this.json = json;
@@ -105,28 +129,95 @@ final class SegmentFormat implements EventFormat {
             if (own.seek(json, SegmentField.MESSAGE_ID)) {
                 events.readId(json);
             }
+            SegmentTime time = time();
+            long ts = time.own();
+            mayDateFromFirstEdition = events.isBeforeUpgrade(ts);
             SegmentCall call = call();
-            ownKinds.clear();
-            take(own, SegmentField.USER_ID, LOGIN, Use.LINK);
-            take(own, SegmentField.ANONYMOUS_ID, COOKIE, Use.LINK);
-            // Beside an anonymous ID of its own, the previous ID is likely an old login.
-            boolean wasAnonymous = call == SegmentCall.ALIAS && !ownKinds.contains(Kind.COOKIE);
-            take(own, SegmentField.PREVIOUS_ID, COOKIE, wasAnonymous ? Use.LINK : Use.REPORT);
-            take(own, SegmentField.PROPERTIES_EMAIL, EMAIL, Use.LINK);
-            takeContext(own, Use.LINK);
-            take(own, SegmentField.TRAITS_EMAIL, EMAIL, useOfTraits(call));
-            take(own, SegmentField.TRAITS_PHONE, PHONE, useOfTraits(call));
-            take(own, SegmentField.PROPERTIES_PHONE, PHONE, Use.REPORT);
+            takeOwn(call);
             if (envelope != null) {
-                takeContext(envelope.fields(), Use.INHERIT);
+                inherit(envelope.fields());
             }
             events.setConfirmed(call == SegmentCall.IDENTIFY && ownEmails == 1);
-            long ts = ownTime();
             if (ts == Timestamps.ABSENT) {
                 events.acceptUntimedLink();
+            } else if (time.wasInFutureAtReceipt()) {
+                events.refuse(RefusalReason.FUTURE_TS);
+            } else if (time.isUnsure(events.nowMillis()) || hasDateOfDigits()) {
+                events.acceptUnsureLink(ts);
             } else {
                 events.accept(Op.LINK, ts);
             }
+        }
+
+        private void takeOwn(SegmentCall call) {
+            ownKinds.clear();
+            take(own, SegmentField.USER_ID, LOGIN, Use.LINK);
+            SegmentSdk sdk = own.has(SegmentField.LIBRARY_NAME) ? SegmentSdk.namedIn(own, json) : sdkOfBatch;
+            boolean isMadeUp = sdk.mayHaveMadeUpAnonymousId(call, own, json);
+            take(own, SegmentField.ANONYMOUS_ID, COOKIE, isMadeUp ? Use.REPORT : Use.LINK);
+            // Beside an anonymous ID of its own, the previous ID is likely an old login.
+            boolean wasAnonymous = call == SegmentCall.ALIAS && !ownKinds.contains(Kind.COOKIE);
+            take(own, SegmentField.PREVIOUS_ID, PREVIOUS_COOKIE, wasAnonymous ? Use.LINK : Use.REPORT);
+            walkContext(own, this::takeOfOwnContext);
+            take(own, SegmentField.TRAITS_EMAIL, EMAIL, useOfTraits(call));
+            take(own, SegmentField.TRAITS_PHONE, PHONE, useOfTraits(call));
+            // Beside the sender's own address it is a friend's, as in an invitation.
+            take(own, SegmentField.PROPERTIES_EMAIL, EMAIL, namesSendersEmail ? Use.REPORT : Use.LINK);
+            take(own, SegmentField.PROPERTIES_PHONE, PHONE, Use.REPORT);
+        }
+
+        private void takeOfOwnContext(SegmentFields fields, SegmentField field, Type type, Use use) {
+            if (field != SegmentField.ADVERTISING_ID || allowsAdTracking()) {
+                take(fields, field, type, use);
+            }
+        }
+
+        private void inherit(SegmentFields context) {
+            if (inherited == null) {
+                inherited = normalise(context);
+            }
+            for (Inherited value : inherited) {
+                if (!inherits(value)) {
+                    continue;
+                }
+                int valuesBefore = events.valueCount();
+                if (value.use == Use.REPORT || (value.isLaterAddition && mayDateFromFirstEdition)) {
+                    events.ignoreUnlessAdded(value.value);
+                } else {
+                    events.add(value.value);
+                }
+                if (value.use == Use.REPORT) {
+                    ownKinds.add(value.kind);
+                    ownEmails += value.kind == Kind.EMAIL ? events.valueCount() - valuesBefore : 0;
+                }
+            }
+        }
+
+        private Set<Inherited> normalise(SegmentFields context) {
+            Set<Inherited> values = new LinkedHashSet<>();
+            walkContext(context, (fields, field, type, use) -> {
+                if (fields.has(field)) {
+                    boolean isText = fields.readString(json, field) || readInteger();
+                    if (json.textLength() > 0) {
+                        var value = events.valueOf(type.name, json, isText);
+                        values.add(new Inherited(field, type.kind, type.isLaterAddition, use, value));
+                    }
+                }
+            });
+            return values;
+        }
+
+        /** The batch's value counts unless the event has that kind itself. */
+        private boolean inherits(Inherited value) {
+            boolean isHidden = switch (value.field) {
+                case EXTERNAL_ID -> own.has(SegmentField.EXTERNAL_IDS);
+                case ADVERTISING_ID -> !allowsAdTracking();
+                default -> false;
+            };
+            // In the first edition even an empty field hid the batch's.
+            return !isHidden
+                    && !(mayDateFromFirstEdition && own.has(value.field))
+                    && (value.use == Use.REPORT || !ownKinds.contains(value.kind));
         }
 
         private SegmentCall call() {
@@ -145,21 +236,17 @@ final class SegmentFormat implements EventFormat {
             };
         }
 
-        private void takeContext(SegmentFields fields, Use use) {
-            take(fields, SegmentField.CONTEXT_EMAIL, EMAIL, use);
-            take(fields, SegmentField.CONTEXT_PHONE, PHONE, use);
-            take(fields, SegmentField.DEVICE_ID, DEVICE, use);
+        private boolean allowsAdTracking() {
             SegmentFields consent =
                     own.has(SegmentField.AD_TRACKING_ENABLED) || envelope == null ? own : envelope.fields();
-            if (consent.seek(json, SegmentField.AD_TRACKING_ENABLED, 't')) {
-                take(fields, SegmentField.ADVERTISING_ID, DEVICE, use);
-            }
-            if (use == Use.LINK || !own.has(SegmentField.EXTERNAL_IDS)) {
-                takeExternalIds(fields, use);
-            }
+            return consent.seek(json, SegmentField.AD_TRACKING_ENABLED, 't');
         }
 
-        private void takeExternalIds(SegmentFields fields, Use use) {
+        private void walkContext(SegmentFields fields, Taker taker) {
+            taker.take(fields, SegmentField.CONTEXT_EMAIL, EMAIL, Use.LINK);
+            taker.take(fields, SegmentField.CONTEXT_PHONE, PHONE, Use.LINK);
+            taker.take(fields, SegmentField.DEVICE_ID, DEVICE, Use.LINK);
+            taker.take(fields, SegmentField.ADVERTISING_ID, DEVICE, Use.LINK);
             if (!fields.seek(json, SegmentField.EXTERNAL_IDS, '[')) {
                 return;
             }
@@ -174,35 +261,34 @@ final class SegmentFormat implements EventFormat {
                 boolean isUser = hasCollection && json.textIs(USERS);
                 if (!hasCollection || !json.textIs(ACCOUNTS)) {
                     String type = external.readString(json, SegmentField.EXTERNAL_TYPE) ? json.textAsString() : "";
-                    take(external, SegmentField.EXTERNAL_ID, externalType(type), isUser ? use : Use.REPORT);
+                    taker.take(external, SegmentField.EXTERNAL_ID, externalType(type), isUser ? Use.LINK : Use.REPORT);
                 }
                 json.seek(resume);
             }
         }
 
         private void take(SegmentFields fields, SegmentField field, Type type, Use use) {
-            if (!fields.has(field) || (use == Use.INHERIT && ownKinds.contains(type.kind))) {
+            if (!fields.has(field)) {
                 return;
             }
             boolean isText = fields.readString(json, field) || readInteger();
             if (json.textLength() == 0) {
                 return;
             }
-            if (use != Use.INHERIT) {
-                ownKinds.add(type.kind);
-            }
+            ownKinds.add(type.kind);
             if (use == Use.SKIP) {
                 return;
             }
             int valuesBefore = events.valueCount();
             if (!isText) {
                 events.ignore(type.name, json, Flaw.NOT_A_STRING);
-            } else if (use == Use.REPORT) {
+            } else if (use == Use.REPORT || (type.isLaterAddition && mayDateFromFirstEdition)) {
                 events.ignoreUnlessAdded(type.name, json);
             } else {
-                events.addIdentifier(type.name, json);
+                boolean isAdded = events.addIdentifier(type.name, json);
+                namesSendersEmail |= isAdded && type.kind == Kind.EMAIL;
             }
-            if (type.kind == Kind.EMAIL && use != Use.INHERIT) {
+            if (type.kind == Kind.EMAIL) {
                 ownEmails += events.valueCount() - valuesBefore;
             }
         }
@@ -216,11 +302,24 @@ final class SegmentFormat implements EventFormat {
             return false;
         }
 
-        private long ownTime() {
+        private SegmentTime time() {
             long receivedAt = time(SegmentField.RECEIVED_AT);
             long sentAt = receivedAt == Timestamps.ABSENT ? Timestamps.ABSENT : time(SegmentField.SENT_AT);
-            return SegmentTime.own(
-                    time(SegmentField.TIMESTAMP), time(SegmentField.ORIGINAL_TIMESTAMP), sentAt, receivedAt);
+            return new SegmentTime(
+                    senders(SegmentField.TIMESTAMP), senders(SegmentField.ORIGINAL_TIMESTAMP), sentAt, receivedAt);
+        }
+
+        /** Earlier releases saved such a date as a time in 1970, and its redelivery must not outrank a retraction. */
+        private boolean hasDateOfDigits() {
+            return isDigitsOfDate(SegmentField.TIMESTAMP) || isDigitsOfDate(SegmentField.ORIGINAL_TIMESTAMP);
+        }
+
+        private boolean isDigitsOfDate(SegmentField field) {
+            return own.readString(json, field) && Timestamps.isDigitsOfDate(json);
+        }
+
+        private long senders(SegmentField field) {
+            return own.readString(json, field) && json.textLength() == 0 ? Timestamps.ABSENT : time(field);
         }
 
         private long time(SegmentField field) {

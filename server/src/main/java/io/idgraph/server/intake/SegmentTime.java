@@ -3,34 +3,38 @@ package io.idgraph.server.intake;
 import static io.idgraph.server.intake.Timestamps.ABSENT;
 import static io.idgraph.server.intake.Timestamps.INVALID;
 
+import io.idgraph.graph.event.Event;
 import java.time.Duration;
 
 /**
- * Chooses among a Segment event's times. The choice must be the same on every delivery, or a retry could outrank its own
- * retraction. So nothing counts that a vendor's server, which leaves receivedAt, has worked out from its own clock.
+ * Chooses among a Segment event's times, which are as {@link Timestamps} gives them. The choice must be the same on every
+ * delivery, or a retry could outrank its own retraction. So nothing counts that a vendor's server, which leaves receivedAt,
+ * has worked out from its own clock.
+ *
+ * <p>A fast clock looks less so at each later delivery, and a retry can cross any line between refusing and believing it.
+ * So a wide band lies before that line, in which the time is kept but {@linkplain #isUnsure cannot outrank a retraction}.
  */
-final class SegmentTime {
+record SegmentTime(long timestamp, long original, long sentAt, long receivedAt) {
     /** Each of the four times may have been cut to the millisecond. */
     private static final long ROUNDING_MILLIS = 2;
 
-    /**
-     * A clock this fast is not believed. One that is less so gets its events refused until their time has nearly come.
-     * Without that gap, an event saved as untimed could be resent a moment later and believed.
-     */
+    private static final long FAST_CLOCK_MILLIS = Duration.ofHours(6).toMillis();
+
+    /** The time of a clock this fast is not even kept. */
     private static final long WRONG_CLOCK_MILLIS = Duration.ofDays(30).toMillis();
 
-    private SegmentTime() {}
-
-    /** Takes and returns times as {@link Timestamps} gives them. */
-    static long own(long timestamp, long original, long sentAt, long receivedAt) {
+    long own() {
         if (!isTime(receivedAt)) {
             boolean isCorrected = receivedAt != ABSENT && original != ABSENT;
             return isCorrected || timestamp == ABSENT ? original : timestamp;
         }
+        if (original == INVALID) {
+            // The vendor may have read it, and shifted timestamp.
+            return ABSENT;
+        }
         // RudderStack fills a missing originalTimestamp, and Segment a missing timestamp, with the time of receipt.
         long device = original == receivedAt ? ABSENT : original;
-        long caller =
-                timestamp == receivedAt || isCorrected(timestamp, original, sentAt, receivedAt) ? ABSENT : timestamp;
+        long caller = timestamp == receivedAt || isCorrected() ? ABSENT : timestamp;
         if (isTime(device) && Math.max(device, sentAt) > receivedAt + WRONG_CLOCK_MILLIS) {
             return caller;
         }
@@ -38,11 +42,22 @@ final class SegmentTime {
             // A caller who sends an old event again gives the same timestamp, and the SDK a later originalTimestamp.
             return Math.min(device, caller);
         }
-        return isTime(device) || caller == ABSENT ? device : caller;
+        return isTime(device) ? device : caller;
+    }
+
+    /** By today's date the same archive would be refused in one import, and believed in the next. */
+    boolean wasInFutureAtReceipt() {
+        return isTime(receivedAt) && own() > receivedAt + Event.AHEAD_MILLIS_MAX;
+    }
+
+    boolean isUnsure(long nowMillis) {
+        long ts = own();
+        long receipt = isTime(receivedAt) ? Math.min(receivedAt, nowMillis) : nowMillis;
+        return (ts == original ? Math.max(ts, sentAt) : ts) > receipt + FAST_CLOCK_MILLIS;
     }
 
     /** Whether timestamp is the device's time, moved by the difference between the two clocks. */
-    private static boolean isCorrected(long timestamp, long original, long sentAt, long receivedAt) {
+    private boolean isCorrected() {
         if (!isTime(timestamp) || !isTime(original)) {
             return false;
         }

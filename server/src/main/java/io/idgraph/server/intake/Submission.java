@@ -55,7 +55,7 @@ public record Submission(
         SortedMap<Integer, Remark> all = new TreeMap<>();
         remarks.forEach(remark -> all.put(remark.index(), remark));
         for (Doubt doubt : doubts) {
-            if (outcomes.status(doubt.indexInBatch()) == Status.STALE) {
+            if (outcomes.status(doubt.indexInBatch()) == Status.STALE || outcomes.metRetraction(doubt.indexInBatch())) {
                 all.put(doubt.ifStale().index(), doubt.ifStale());
             }
         }

@@ -38,6 +38,7 @@ final class SubmissionBuilder {
 
     private final Normaliser normaliser;
     private final long nowMillis;
+    private final long firstEditionUntil;
     private final EventBatch.Builder batch;
     private final List<Remark> remarks = new ArrayList<>();
     private final List<Submission.Doubt> doubts = new ArrayList<>();
@@ -55,17 +56,27 @@ final class SubmissionBuilder {
     private boolean idInvalid;
     private boolean confirmed;
 
-    SubmissionBuilder(Spelling spelling, long nowMillis, int bodyBytes) {
+    /**
+     * A value that is normalised once, for many links.
+     *
+     * @param identifier null if links leave it out
+     * @param ifLeftOut how it is listed then
+     */
+    record Value(@Nullable Identifier identifier, Remark.Ignored ifLeftOut) {}
+
+    SubmissionBuilder(Spelling spelling, long firstEditionUntil, long nowMillis, int bodyBytes) {
         // Typical events pack to a third of their JSON.
         this.batch = new EventBatch.Builder(64 + bodyBytes / 8 * 3);
         this.normaliser = Normaliser.of(spelling);
+        this.firstEditionUntil = firstEditionUntil;
         this.nowMillis = nowMillis;
         identifiers = new IdentifierSet();
         ignored = new ArrayList<>();
         id = new ByteWriter();
     }
 
-    private SubmissionBuilder(SubmissionBuilder other) {
+    private SubmissionBuilder(SubmissionBuilder other, long firstEditionUntil) {
+this.firstEditionUntil = firstEditionUntil;
         batch = new EventBatch.Builder(SIBLING_BYTES);
         normaliser = other.normaliser;
         nowMillis = other.nowMillis;
@@ -75,8 +86,17 @@ final class SubmissionBuilder {
     }
 
     /** For another tenant of the same spelling and body. They share working space, so their events must not overlap. */
-    SubmissionBuilder sibling() {
-        return new SubmissionBuilder(this);
+    SubmissionBuilder sibling(long itsFirstEditionUntil) {
+        return new SubmissionBuilder(this, itsFirstEditionUntil);
+    }
+
+    long nowMillis() {
+        return nowMillis;
+    }
+
+    /** Whether an event of this time, or of none, may have been delivered to a release of the first edition. */
+    boolean isBeforeUpgrade(long ts) {
+        return firstEditionUntil != 0 && ts < firstEditionUntil;
     }
 
     static void requireRoomAfter(int events) {
@@ -143,17 +163,39 @@ final class SubmissionBuilder {
         }
     }
 
-    /** Adds the scanner's text to a link, as a value of this type. */
-    void addIdentifier(byte[] type, JsonScanner json) {
+    /** Adds the scanner's text to a link, as a value of this type. Returns false if it is left out. */
+    boolean addIdentifier(byte[] type, JsonScanner json) {
         if (isOverfull()) {
-            return;
+            return false;
         }
-        Flaw flaw = normaliser.normalise(type, 0, type.length, json.text(), json.textStart(), json.textEnd());
-        flaw = flaw == null ? normaliser.linkFlaw() : flaw;
+        Flaw flaw = linkFlawOf(type, json);
         if (flaw == null) {
             identifiers.add(normaliser.packed(), 0);
         } else {
             ignore(type, json, flaw);
+        }
+        return flaw == null;
+    }
+
+    /** Normalises the scanner's text as a value of this type. */
+    Value valueOf(byte[] type, JsonScanner json, boolean isText) {
+        Flaw flaw = isText ? linkFlawOf(type, json) : Flaw.NOT_A_STRING;
+        return new Value(
+                flaw == null ? Identifier.at(normaliser.packed(), 0) : null,
+                leftOut(prefixOf(type), json, flaw == null ? Flaw.NOT_READ : flaw));
+    }
+
+    void add(Value value) {
+        if (value.identifier == null) {
+            list(value.ifLeftOut);
+        } else if (!isOverfull()) {
+            identifiers.add(value.identifier.packed(), 0);
+        }
+    }
+
+    void ignoreUnlessAdded(Value value) {
+        if (value.identifier == null || !identifiers.contains(value.identifier.packed(), 0)) {
+            list(value.ifLeftOut);
         }
     }
 
@@ -172,20 +214,25 @@ final class SubmissionBuilder {
     }
 
     void ignore(byte[] type, JsonScanner json, Flaw flaw) {
-        ignore(echo(type, 0, type.length) + ':', json, flaw);
+        ignore(prefixOf(type), json, flaw);
     }
 
     /** Ends the event, which is saved unless it breaks a rule. */
     void accept(Op op, long ts) {
-        accept(op, ts, op == Op.LINK && Timestamps.looksLikeSeconds(ts));
+        accept(op, ts, op == Op.LINK && Timestamps.looksLikeSeconds(ts), Flags.NONE);
     }
 
     /** Any time taken from a clock here would be new at each delivery, and could undo a retraction. */
     void acceptUntimedLink() {
-        accept(Op.LINK, 0, true);
+        accept(Op.LINK, 0, true, Flags.NONE);
     }
 
-    private void accept(Op op, long ts, boolean losesToAnyUnlink) {
+    /** The time is kept, so that a later delivery that is believed changes nothing either. */
+    void acceptUnsureLink(long ts) {
+        accept(Op.LINK, ts, true, Flags.UNSURE);
+    }
+
+    private void accept(Op op, long ts, boolean losesToAnyUnlink, int moreFlags) {
         if (op != Op.LINK) {
             restoreUnfitForLinks();
         }
@@ -198,7 +245,7 @@ final class SubmissionBuilder {
             int bytesBefore = batch.byteSize();
             boolean received = ts == Timestamps.ABSENT;
             int flags = received ? Flags.RECEIVED : confirmed && op == Op.LINK ? Flags.CONFIRMED : Flags.NONE;
-            batch.add(op, flags, id.array(), 0, id.size(), received ? nowMillis : ts, identifiers);
+            batch.add(op, flags | moreFlags, id.array(), 0, id.size(), received ? nowMillis : ts, identifiers);
             hasUnlinks |= op == Op.UNLINK;
             checkSize(batch.byteSize());
             weigh(batch.byteSize() - bytesBefore);
@@ -236,13 +283,29 @@ final class SubmissionBuilder {
         }
     }
 
+    private @Nullable Flaw linkFlawOf(byte[] type, JsonScanner json) {
+        Flaw flaw = normaliser.normalise(type, 0, type.length, json.text(), json.textStart(), json.textEnd());
+        return flaw == null ? normaliser.linkFlaw() : flaw;
+    }
+
     private void ignore(String prefix, JsonScanner json, Flaw flaw) {
         if (!isOverfull()) {
-            var entry = new Remark.Ignored(prefix + echo(json.text(), json.textStart(), json.textLength()), flaw);
-            if (!ignored.contains(entry)) {
-                ignored.add(entry);
-            }
+            list(leftOut(prefix, json, flaw));
         }
+    }
+
+    private void list(Remark.Ignored entry) {
+        if (!isOverfull() && !ignored.contains(entry)) {
+            ignored.add(entry);
+        }
+    }
+
+    private static Remark.Ignored leftOut(String prefix, JsonScanner json, Flaw flaw) {
+        return new Remark.Ignored(prefix + echo(json.text(), json.textStart(), json.textLength()), flaw);
+    }
+
+    private static String prefixOf(byte[] type) {
+        return echo(type, 0, type.length) + ':';
     }
 
     /** Invalid identifiers are limited too, or an answer could be many times the size of its request. */

@@ -41,7 +41,17 @@ final class Timestamps {
     static long readIso8601(JsonScanner json) {
         boolean isString = json.peek() == '"';
         long ts = read(json);
-        return ts == INVALID && isString ? Iso8601.parse(json.textAsString()) : ts;
+        if (!isString || (ts != INVALID && !isDigitsOfDate(json))) {
+            return ts;
+        }
+        long iso = Iso8601.parse(json.textAsString());
+        return iso == INVALID ? ts : iso;
+    }
+
+    /** Whether the scanner's text is as long as 20260302, or 2026061. As milliseconds those are on the first day of 1970. */
+    static boolean isDigitsOfDate(JsonScanner json) {
+        int length = json.textLength();
+        return (length == 7 || length == 8) && digits(json.text(), json.textStart(), length) >= 0;
     }
 
     /** Whether this is a time from 2001 to 2096 in seconds, which makes it one in early 1970. */

@@ -1,5 +1,6 @@
 package io.idgraph.server.api;
 
+import java.time.Duration;
 import static io.idgraph.server.TestClient.json;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -34,7 +35,7 @@ class SegmentCallsTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"/v1/batch", "/v1/import/"})
+    @ValueSource(strings = {"/v1/batch", "/v1/b", "/v1/import/", "/v1/batch?timeout=10000"})
     void takesTheKeyFromTheEndOfTheBody(String path) {
         assertThat(keyless.post(path, "{batch:[" + EVENT + "], writeKey:'" + key + "'}")
                         .ok())
@@ -177,7 +178,7 @@ class SegmentCallsTest {
 
     @ParameterizedTest
     @ValueSource(strings = {"", ", timestamp: 1785000000"})
-    void anEventThatCanNeverOutrankAnUnlinkIsRefusedVisibly(String time) {
+    void anEventThatCanNeverOutrankAnUnlinkIsStaleAndSaysWhy(String time) {
         String event = "{messageId:'m', userId:'a', anonymousId:'c'" + time + "}";
         assertThat(cluster.client(key)
                         .post("/v1/identify", event)
@@ -190,12 +191,14 @@ class SegmentCallsTest {
                 .ok();
 
         assertThat(cluster.client(key).post("/v1/identify", event).ok())
-                .isEqualTo(json("{success:true, saved:0, held:0, refused:1}"));
+                .isEqualTo(json("{success:true, saved:1, held:0, refused:0}"));
         awaitRefusals("stale_without_ts");
         JsonNode results = cluster.admin()
                 .post(tenant + "/events?format=segment", "[" + event + ", {userId:'b'}]")
                 .ok();
-        assertThat(results.findValuesAsText("status")).containsExactly("refused", "applied");
+        assertThat(results.findValuesAsText("status")).containsExactly("stale", "applied");
+assertThat(results.at("/results/0/reason").asText()).isEqualTo("stale_without_ts");
+assertThat(results.at("/results/0/position").isNumber()).isTrue();
         assertThat(sizeOfProfile()).isOne();
     }
 
@@ -219,6 +222,50 @@ class SegmentCallsTest {
                 keyless.post("/v1/batch", "{batch:[], writeKey:'wrong'}").json();
         assertThat(error.path("code").asText()).isEqualTo("unauthorized");
         assertThat(error.path("message").asText()).isNotEmpty();
+    }
+
+    @Test
+    void aRetractedPairIsListedEvenIfAnotherIsHeld() {
+        cluster.admin()
+                .post(tenant + "/events", """
+                        [{ts:1, identifiers:['login:b','cookie:c']},
+                         {op:'unlink', id:'u', identifiers:['login:a','email:a@example.com']}]""")
+                .ok();
+
+        assertThat(cluster.client(key)
+                        .post("/v1/identify", "{userId:'a', anonymousId:'c', traits:{email:'a@example.com'}}")
+                        .ok())
+                .isEqualTo(json("{success:true, saved:0, held:1, refused:0}"));
+        awaitRefusals("stale_without_ts");
+    }
+
+    @Test
+    void noRedeliveryFromAFastClockUndoesAnUnlink() {
+        long now = System.currentTimeMillis();
+        long deviceTime = now + Duration.ofHours(1).toMillis();
+        cluster.admin()
+                .post(tenant + "/events", "{op:'unlink', id:'u', identifiers:['login:a','cookie:c']}")
+                .ok();
+
+        for (int hoursAgo : new int[] {24, 22, 0}) {
+            String event = "{userId:'a', anonymousId:'c', originalTimestamp:%d, sentAt:%1$d, receivedAt:%d}"
+                    .formatted(deviceTime, now - Duration.ofHours(hoursAgo).toMillis());
+            JsonNode answer =
+                    cluster.admin().post(tenant + "/events?format=segment", event).ok();
+            assertThat(answer.findValuesAsText("status")).containsExactly(hoursAgo == 24 ? "refused" : "stale");
+        }
+    }
+
+    @Test
+    void anSdkHearsOfABatchThatErrorsHaveCostEveryEvent() {
+        JsonNode error = cluster.client(key)
+                .post("/v1/batch", "{batch:[{userId:'null'}, {userId:'a', timestamp:'yesterday'}]}")
+                .fails(400, "malformed");
+
+        assertThat(error.get("message").asText()).contains("invalid_ts");
+        assertThat(error.get("refused").intValue()).isEqualTo(2);
+        awaitRefusals("no_identifiers", "placeholder", "invalid_ts");
+        cluster.client(key).post("/v1/batch", "{batch:[{userId:'null'}]}").ok();
     }
 
     private void awaitRefusals(String... reasons) {

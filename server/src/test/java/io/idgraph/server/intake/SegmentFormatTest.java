@@ -1,5 +1,6 @@
 package io.idgraph.server.intake;
 
+import io.idgraph.graph.event.Flags;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -173,6 +174,79 @@ class SegmentFormatTest {
         assertThat(parsed.batch().events())
                 .map(event -> event.identifiers().toString())
                 .containsExactly("[login:a, device:shared]", "[login:b, device:own]", "[device:shared]");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            analytics-kotlin | 1.25.0 | identify |                  | login:u
+            Analytics-CSharp | 2.5.0  | track    |                  | login:u
+            analytics-kotlin | 1.25.0 | identify | ,"device":{}     | login:u, cookie:5d1c7a52-93be-4f06-8c4e-2b7f0a61d3e9
+            analytics-go     | 4.2.3  | track    |                  | login:u
+            analytics-go     | 4.2.3  | identify |                  | login:u, cookie:5d1c7a52-93be-4f06-8c4e-2b7f0a61d3e9
+            analytics-go     | 3.0.0  | track    |                  | login:u, cookie:5d1c7a52-93be-4f06-8c4e-2b7f0a61d3e9
+            """)
+    void leavesOutAnAnonymousIdThatTheSdkMayHaveMadeUp(
+            String library, String version, String type, String moreContext, String expected) {
+        Submission parsed = batch("""
+                {"batch":[{"type":"%s","userId":"u","anonymousId":"5d1c7a52-93be-4f06-8c4e-2b7f0a61d3e9",
+                           "context":{"library":{"name":"%s","version":"%s"}%s}}]}""".formatted(type, library, version, moreContext == null ? "" : moreContext));
+        assertThat(only(parsed).identifiers()).hasToString("[" + expected + "]");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"mara@b.c, mara@b.c", "null, abel@b.c"})
+    void anEmailInThePropertiesIsAFriendsIfTheEventNamesTheSenders(String senders, String expected) {
+        Submission parsed = batch("""
+                {"batch":[{"type":"track","properties":{"email":"abel@b.c"},"context":{"traits":{"email":"%s"}}}]}""".formatted(senders));
+        assertThat(only(parsed).identifiers()).hasToString("[email:" + expected + "]");
+    }
+
+    @Test
+    void anEmptyTimeIsAbsent() {
+        assertThat(only(batch("{\"batch\":[{\"userId\":\"u\",\"timestamp\":\"\",\"originalTimestamp\":7}]}")).ts())
+                .isEqualTo(7);
+    }
+
+    @Test
+    void anUnreadableOriginalTimeLeavesAVendorsEventWithoutOne() {
+        Submission parsed = batch("""
+                {"batch":[{"userId":"u","originalTimestamp":"1970-01-01 00:00:01 +0000 UTC","timestamp":4000,"receivedAt":5000}]}""");
+        assertThat(only(parsed).ts()).isZero();
+    }
+
+    @Test
+    void theFutureIsJudgedByTheVendorsTimeOfReceipt() {
+        Submission parsed = batch("""
+                {"batch":[{"userId":"u","originalTimestamp":90000000,"sentAt":90000000,"timestamp":5000,"receivedAt":5000}]}""");
+        assertThat(parsed.remarks()).map(Remark::refusal).containsExactly(RefusalReason.FUTURE_TS);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            "originalTimestamp":86400000,"sentAt":86400000,"receivedAt":5000 | 86400000  | true
+            "originalTimestamp":9000,"sentAt":2592000000,"receivedAt":5000   | 9000      | true
+            "originalTimestamp":3600000,"sentAt":3600000,"receivedAt":5000   | 3600000   | false
+            "timestamp":180000000                                            | 180000000 | true
+            "timestamp":"19700102"                                           | 86400000  | true
+            "timestamp":"1970-01-02"                                         | 86400000  | false
+            """)
+    void keepsATimeThatAnEarlierDeliveryMayNotHaveHadButMarksItUnsure(String times, long ts, boolean isUnsure) {
+        Event event = only(batch("{\"batch\":[{\"userId\":\"u\"," + times + "}]}"));
+        assertThat(event.ts()).isEqualTo(ts);
+        assertThat(event.is(Flags.UNSURE)).isEqualTo(isUnsure);
+    }
+
+    @Test
+    void aBatchsContextIsNormalisedOnce() {
+        String id = "{\"id\":\"(415) 555-267%d\",\"type\":\"phone\",\"collection\":\"users\"}";
+        Submission parsed = batch("""
+                {"context":{"traits":{"email":"no good"},"externalIds":[%s,%s]},"batch":[{},{}]}""".formatted(id.formatted(1), id.formatted(2)));
+
+        assertThat(parsed.batch().events())
+                .map(event -> event.identifiers().toString())
+                .containsExactly("[phone:+14155552671, phone:+14155552672]", "[phone:+14155552671, phone:+14155552672]");
+        assertThat(parsed.remarks().getLast().ignored().getFirst())
+                .isSameAs(parsed.remarks().getFirst().ignored().getFirst());
     }
 
     private static Event only(Submission parsed) {

@@ -1,0 +1,42 @@
+package io.idgraph.server.intake;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.idgraph.graph.identifier.Flaw;
+import io.idgraph.graph.identifier.Spelling;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A redelivery must not name what the release that first took the event left out. */
+class UpgradedTenantTest {
+    private static final long UPGRADED_AT = 5_000;
+    private static final String BATCH = """
+            {"context":{"traits":{"email":"batch@b.c"}},
+             "batch":[{%s"type":"alias","userId":"u","previousId":"p","context":{"traits":{"email":""},
+                       "externalIds":[{"id":"d","type":"ios.id","collection":"users"}]}}]}""";
+
+    @ParameterizedTest
+    @ValueSource(strings = {"\"timestamp\":4999,", ""})
+    void anEventThatMayBeFromBeforeTheUpgradeNamesOnlyWhatWasReadThen(String time) {
+        Submission parsed = parse(time);
+
+        assertThat(parsed.batch().events().getFirst().identifiers()).hasToString("[login:u]");
+        assertThat(parsed.remarks().getFirst().ignored())
+                .containsExactly(
+                        new Remark.Ignored("cookie:p", Flaw.NOT_READ), new Remark.Ignored("device:d", Flaw.NOT_READ));
+    }
+
+    @Test
+    void aLaterEventNamesAll() {
+        assertThat(parse("\"timestamp\":5000,").batch().events().getFirst().identifiers())
+                .hasToString("[login:u, email:batch@b.c, device:d, cookie:p]");
+    }
+
+    private static Submission parse(String time) {
+        byte[] body = BATCH.formatted(time).getBytes(UTF_8);
+        return new EventParser(body, body.length, new Spelling(null, false), UPGRADED_AT, 10_000)
+                .segmentBatch(new SegmentEnvelope(body, body.length));
+    }
+}
