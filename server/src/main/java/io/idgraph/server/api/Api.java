@@ -51,9 +51,9 @@ public final class Api implements Application {
         routes = Stream.of(
                         new IntakeCalls(tenants, authenticator, metrics, intake).routes(),
                         new MixedEventCalls(tenants, intake).routes(),
-                        new LookupCalls(tenants).routes(),
+                        new LookupCalls(tenants, new LongParses()).routes(),
                         new ProfileCalls(tenants).routes(),
-                        new FeedCalls(tenants, readShares).routes(),
+                        new FeedCalls(tenants, readShares, authenticator).routes(),
                         new RouteCalls(backend.service(), backend.administration()).routes(),
                         new TenantCalls(tenants).routes(),
                         new KeyCalls(backend.administration(), authenticator, health).routes(),
@@ -143,17 +143,31 @@ public final class Api implements Application {
                 hasKey ? route.maxBodyBytes() : Math.min(route.maxBodyBytes(), IntakeCalls.KEYLESS_BYTES_MAX);
         return new Admission(
                 route.kind() == Route.Kind.PROBE ? PROBES : account,
-                hasKey,
+                call.rank(),
                 hasKey ? route.kind().work : Work.OTHER,
                 maxBodyBytes,
-                () -> serve(route, call));
+                () -> authenticator.ifKeyStands(call, () -> serve(route, call)));
+    }
+
+    /** What a read has found after a wait may date from after its key's revocation. */
+    private CompletableFuture<Response> withheldIfRevoked(Call call, CompletableFuture<Response> answer) {
+        if (answer.isDone()) {
+            return answer;
+        }
+        return answer.thenCompose(response -> authenticator
+                .ifKeyStands(call, () -> CompletableFuture.completedFuture(response))
+                .whenComplete((_, thrown) -> {
+                    if (thrown != null) {
+                        response.discard();
+                    }
+                }));
     }
 
     private CompletableFuture<Response> serve(Route route, Call call) {
         Route.Handler handler = route.handler();
         return switch (route.kind()) {
-            case LOOKUP -> readShares.lookup(call, () -> handler.serve(call));
-            case READ -> readShares.read(call, () -> handler.serve(call));
+            case LOOKUP -> withheldIfRevoked(call, readShares.lookup(call, () -> handler.serve(call)));
+            case READ -> withheldIfRevoked(call, readShares.read(call, () -> handler.serve(call)));
             case PROBE, EVENTS -> handler.serve(call);
             case OTHER -> {
                 call.countFromSending(health.nowMillis());

@@ -14,12 +14,14 @@ import java.security.SecureRandom;
 import java.util.Base64;
 import java.util.HexFormat;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Makes keys, and tells whose a key is. Known keys are compared by hash alone, so timing gives none away. */
 final class Authenticator {
     private static final String KEY_PREFIX = "idg_";
     private static final int KEY_BYTES = 24;
+    private static final long LATE_CHECK_MILLIS = 500;
     private static final String BEARER = "Bearer ";
     private static final String BASIC = "Basic ";
 
@@ -94,6 +96,26 @@ final class Authenticator {
         if (!key.startsWith(KEY_PREFIX) || key.length() != KEY_PREFIX.length() + 2 * KEY_BYTES) {
             throw unknownKey();
         }
+        return lookUp(hash, request);
+    }
+
+    /**
+     * Goes on only if the call's key has not been revoked since its head came. A body can be held back for minutes, and a
+     * poll or an export can last as long.
+     */
+    <T> CompletableFuture<T> ifKeyStands(Call call, Supplier<CompletableFuture<T>> next) {
+        KeyHash hash = call.caller() == null ? null : call.caller().key();
+        if (hash == null || administration.cachedKey(hash) != null) {
+            return next.get();
+        }
+        // The key is revoked, or so new that this node's copy lacks it.
+        Request request = call.request();
+        long age = request.ageMillis();
+        long limitMillis = age < call.timeoutMillis() ? call.timeoutMillis() : age + LATE_CHECK_MILLIS;
+        return request.within(limitMillis, lookUp(hash, request)).thenCompose(_ -> next.get());
+    }
+
+    private CompletableFuture<Caller> lookUp(KeyHash hash, Request request) {
         return request.onLoop(() -> administration.key(hash)).handle((entry, thrown) -> {
             if (thrown == null) {
                 return Caller.of(entry);

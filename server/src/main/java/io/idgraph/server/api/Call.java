@@ -2,7 +2,9 @@ package io.idgraph.server.api;
 
 import io.idgraph.cluster.api.IdentityService;
 import io.idgraph.rpc.TimeLimit;
+import io.idgraph.server.http.Application;
 import io.idgraph.server.http.HttpError;
+import io.idgraph.server.http.Rank;
 import io.idgraph.server.http.Request;
 import java.util.List;
 import java.util.Objects;
@@ -27,12 +29,18 @@ record Call(
     /** Clients are promised an answer within 8 seconds. */
     private static final long TIMEOUT_MILLIS_MAX = 7_000;
 
-    /** No tenant can have this name. */
-    private static final String KEYLESS_ACCOUNT = "(keyless)";
-
     /** Whose share of the node the call uses. */
     String account() {
-        return knownTenant != null ? knownTenant : caller != null ? caller.account() : KEYLESS_ACCOUNT;
+        return knownTenant != null ? knownTenant : caller != null ? caller.account() : Application.KEYLESS;
+    }
+
+    Rank rank() {
+        return caller == null ? Rank.KEYLESS : caller.rank();
+    }
+
+    /** For queues, in which an account's stronger keys must not wait behind its weaker. */
+    String line() {
+        return account() + '/' + rank();
     }
 
     String tenant() {
@@ -51,6 +59,11 @@ record Call(
     /** The one limit of all the call's steps, counted from its arrival. */
     TimeLimit limit() {
         return request.limit(timeoutMillis());
+    }
+
+    /** The same for work that goes on after a shorter {@code timeout} has ended the call. */
+    TimeLimit longestLimit() {
+        return request.limit(TIMEOUT_MILLIS_MAX);
     }
 
     /** Runs the work on the loop unless the call's time is over by then, and fails once it is. */

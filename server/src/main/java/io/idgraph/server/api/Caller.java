@@ -1,8 +1,10 @@
 package io.idgraph.server.api;
 
 import io.idgraph.control.api.KeyEntry;
+import io.idgraph.control.api.KeyHash;
 import io.idgraph.control.api.KeyScope;
 import io.idgraph.server.http.HttpError;
+import io.idgraph.server.http.Rank;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
@@ -11,14 +13,28 @@ import org.jspecify.annotations.Nullable;
  *
  * @param tenant null for a key for every tenant, which the cluster's admin key is too
  * @param account whose share of a node is used by a call that names no tenant
+ * @param key null for the cluster's admin key, which cannot be revoked
  */
-record Caller(@Nullable String tenant, KeyScope scope, boolean isClusterAdmin, String account) {
-    static final Caller CLUSTER_ADMIN = new Caller(null, KeyScope.ADMIN, true, "(operator)");
+record Caller(
+        @Nullable String tenant,
+        KeyScope scope,
+        boolean isClusterAdmin,
+        String account,
+        @Nullable KeyHash key) {
+    static final Caller CLUSTER_ADMIN = new Caller(null, KeyScope.ADMIN, true, "(operator)", null);
 
     static Caller of(KeyEntry key) {
         return key.tenant().equals(KeyEntry.EVERY_TENANT)
-                ? new Caller(null, key.scope(), false, "(key " + key.id() + ")")
-                : new Caller(key.tenant(), key.scope(), false, key.tenant());
+                ? new Caller(null, key.scope(), false, "(key " + key.id() + ")", key.hash())
+                : new Caller(key.tenant(), key.scope(), false, key.tenant(), key.hash());
+    }
+
+    Rank rank() {
+        return switch (scope) {
+            case WRITE -> Rank.WRITE;
+            case RESOLVE, READ, METRICS -> Rank.READ;
+            case ADMIN -> isClusterAdmin ? Rank.OPERATOR : Rank.ADMIN;
+        };
     }
 
     boolean mayUse(String wantedTenant) {

@@ -18,13 +18,10 @@ import org.jspecify.annotations.Nullable;
 final class EventIntake {
     static final int BODY_BYTES_MAX = 8 << 20;
 
-    private static final int LONG_BODY_BYTES = 256 << 10;
-    private static final long LONG_BODY_WAIT_MILLIS = 500;
-
     private final IdentityService service;
     private final Metrics metrics;
     private final NodeHealth health;
-    private final LongParses longParses = new LongParses(LONG_BODY_WAIT_MILLIS);
+    private final LongParses longParses = new LongParses();
 
     EventIntake(IdentityService service, Metrics metrics, NodeHealth health) {
         this.health = health;
@@ -50,9 +47,7 @@ final class EventIntake {
 
     /** Completes on the request's thread. Long bodies of one account take turns with those of others. */
     <T> CompletableFuture<T> parse(Call call, int bodyBytes, Supplier<T> parser) {
-        return bodyBytes < LONG_BODY_BYTES
-                ? Futures.attempt(() -> CompletableFuture.completedFuture(parser.get()))
-                : call.request().onOwnThread(longParses.run(call.account(), parser));
+        return longParses.parse(call, bodyBytes, parser);
     }
 
     /** The outcomes are null if every event was refused. */

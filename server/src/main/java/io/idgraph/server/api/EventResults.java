@@ -9,7 +9,6 @@ import io.idgraph.graph.result.Status;
 import io.idgraph.server.http.BodySink;
 import io.idgraph.server.http.JsonFields;
 import io.idgraph.server.http.Response;
-import io.idgraph.server.intake.RefusalReason;
 import io.idgraph.server.intake.Remark;
 import io.idgraph.server.intake.Submission;
 import io.idgraph.wire.ByteWriter;

@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 /** An export's profiles, a line each. The next page is fetched once the client has read the last. */
 final class ExportLines implements BodyStream {
     private final Call call;
+    private final Authenticator authenticator;
     private final IdentityService.Export export;
     private final boolean withEndLine;
     private @Nullable LongBody page;
@@ -33,9 +34,10 @@ final class ExportLines implements BodyStream {
     private boolean hasEnded;
 
     /** @param withEndLine whether a last line says that the export is whole, for proxies that hide a broken connection */
-    ExportLines(Call call, IdentityService.Export export, boolean withEndLine) {
+    ExportLines(Call call, Authenticator authenticator, IdentityService.Export export, boolean withEndLine) {
         this.withEndLine = withEndLine;
         this.call = call;
+        this.authenticator = authenticator;
         this.export = export;
     }
 
@@ -64,7 +66,7 @@ final class ExportLines implements BodyStream {
 
     private CompletableFuture<Optional<ByteWriter>> nextPage() {
         page = null;
-        return call.onLoop(export::next).thenCompose(profiles -> {
+        return authenticator.ifKeyStands(call, () -> call.onLoop(export::next)).thenCompose(profiles -> {
             if (profiles == null) {
                 return completedFuture(endLine());
             }

@@ -4,7 +4,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import io.idgraph.cluster.api.HistoryPage;
-import io.idgraph.cluster.api.IdentityService;
 import io.idgraph.cluster.history.LogEntry;
 import io.idgraph.graph.event.Event;
 import io.idgraph.graph.event.Flags;
@@ -19,7 +18,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** The calls with which a consumer keeps a copy: the log, the changes and the export. */
-record FeedCalls(Tenants tenants, ReadShares shares) {
+record FeedCalls(Tenants tenants, ReadShares shares, Authenticator authenticator) {
     private static final int DEFAULT_PAGE = 1000;
     private static final int PAGE_MAX = 10_000;
     private static final long WAIT_SECONDS_MAX = 30;
@@ -54,6 +53,7 @@ record FeedCalls(Tenants tenants, ReadShares shares) {
         return ReadShares.ifRoom(
                 call.request(),
                 poll(call, after, limit, after, waitMillis)
+                        .thenCompose(page -> authenticator.ifKeyStands(call, () -> completedFuture(page)))
                         .thenApply(page -> answer(
                                 page,
                                 json -> JsonParts.objects(json, "changes", page, change -> write(json, change)))));
@@ -88,13 +88,20 @@ record FeedCalls(Tenants tenants, ReadShares shares) {
 
     private CompletableFuture<Response> export(Call call) {
         boolean withEndLine = call.flag("end");
-        return tenants.onLoop(call, IdentityService::export).thenApply(export -> {
-            ByteWriter firstLine = new ByteWriter();
-            JsonFields asOf = json -> json.writeNumberField("as_of", export.asOf());
-            asOf.appendTo(firstLine);
-            return Response.of("application/x-ndjson", firstLine.u8('\n'))
-                    .followedBy(new ExportLines(call, export, withEndLine));
-        });
+        ReadFloors floors = ReadFloors.of(call);
+        return tenants.onLoop(
+                        call,
+                        (service, tenant) -> service.export(tenant).thenApply(export -> {
+                            floors.raise(call.request(), tenant, export.asOf());
+                            return export;
+                        }))
+                .thenApply(export -> {
+                    ByteWriter firstLine = new ByteWriter();
+                    JsonFields asOf = json -> json.writeNumberField("as_of", export.asOf());
+                    asOf.appendTo(firstLine);
+                    return Response.of("application/x-ndjson", firstLine.u8('\n'))
+                            .followedBy(new ExportLines(call, authenticator, export, withEndLine));
+                });
     }
 
     private static void write(JsonGenerator json, LogEntry entry) throws IOException {

@@ -1,17 +1,16 @@
 package io.idgraph.server.api;
 
-import io.idgraph.server.http.HttpError;
-import io.idgraph.server.http.JsonFields;
-import io.idgraph.graph.identifier.Flaw;
-import java.util.Set;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.idgraph.cluster.api.IdentityService;
 import io.idgraph.cluster.api.Refusal;
+import io.idgraph.graph.identifier.Flaw;
 import io.idgraph.graph.result.Outcomes;
 import io.idgraph.graph.result.Status;
 import io.idgraph.rpc.Futures;
+import io.idgraph.server.http.HttpError;
+import io.idgraph.server.http.JsonFields;
 import io.idgraph.server.http.RequestBody;
 import io.idgraph.server.http.Response;
 import io.idgraph.server.intake.EventParser;
@@ -25,6 +24,7 @@ import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Function;
@@ -73,6 +73,7 @@ final class IntakeCalls {
         return Route.post("/v1/" + path, Access.SEGMENT, call -> segment(call, parse))
                 .withGate(call -> {
                     noteLossOf(call);
+                    call.request().answerStallAsOverload();
                     shedder.checkHead(call);
                 });
     }
@@ -97,8 +98,11 @@ final class IntakeCalls {
             return key == null ? failedFuture(malformed) : allow(call, key).thenCompose(_ -> failedFuture(malformed));
         }
         return allow(call, call.caller() == null ? envelope.writeKey() : null)
-                .thenCompose(allowed ->
-                        save(allowed, "segment", parser -> parse.apply(parser, envelope), saved -> segmentAnswer(call, saved)));
+                .thenCompose(allowed -> save(
+                        allowed,
+                        "segment",
+                        parser -> parse.apply(parser, envelope),
+                        saved -> segmentAnswer(call, saved)));
     }
 
     private CompletableFuture<Call> allow(Call call, @Nullable String keyInBody) {
@@ -109,7 +113,7 @@ final class IntakeCalls {
             caller.require(Access.SEGMENT, null);
             Call allowed = new Call(call.request(), call.parameters(), caller, caller.tenant());
             noteLossOf(allowed);
-            call.request().body().chargeTo(allowed.tenant());
+            call.request().body().chargeTo(allowed.tenant(), caller.rank());
             return allowed;
         });
     }
@@ -193,7 +197,9 @@ final class IntakeCalls {
             return completedFuture(null);
         }
         IdentityService limited = tenants.serviceFor(call);
-        return call.onLoop(() -> limited.write(tenant.entry(), tenant.spellingCode(), submission.batch()));
+        WriteOrder.Turn turn = WriteOrder.turnOf(call);
+        return call.onLoop(() -> turn.take(
+                call.tenant(), () -> limited.write(tenant.entry(), tenant.spellingCode(), submission.batch())));
     }
 
     private interface Answer {

@@ -1,5 +1,6 @@
 package io.idgraph.server.api;
 
+import io.idgraph.rpc.Futures;
 import io.idgraph.server.http.HttpError;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -16,6 +17,8 @@ import java.util.function.Supplier;
  * budget of requests.
  */
 final class LongParses {
+    private static final int LONG_BODY_BYTES = 256 << 10;
+    private static final long WAIT_MILLIS_MAX = 500;
     private static final long IDLE_SECONDS = 60;
 
     private final long waitNanosMax;
@@ -28,8 +31,19 @@ final class LongParses {
             Thread.ofPlatform().name("parser").daemon().factory());
     private final Map<String, CompletableFuture<?>> lastOfTenant = new ConcurrentHashMap<>();
 
+    LongParses() {
+        this(WAIT_MILLIS_MAX);
+    }
+
     LongParses(long waitMillisMax) {
         this.waitNanosMax = TimeUnit.MILLISECONDS.toNanos(waitMillisMax);
+    }
+
+    /** Completes on the request's thread, which also parses a short body. */
+    <T> CompletableFuture<T> parse(Call call, int bodyBytes, Supplier<T> parser) {
+        return bodyBytes < LONG_BODY_BYTES
+                ? Futures.attempt(() -> CompletableFuture.completedFuture(parser.get()))
+                : call.request().onOwnThread(run(call.line(), parser));
     }
 
     /** Completes on the parser's thread. A body that has waited too long is refused with 429. */

@@ -14,7 +14,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** Finds identifiers' profiles. With a least position, on a node that has the answer, all is done within the call. */
-record LookupCalls(Tenants tenants) {
+record LookupCalls(Tenants tenants, LongParses longParses) {
     private static final int BODY_BYTES_MAX = 4 << 20;
 
     List<Route> routes() {
@@ -46,21 +46,33 @@ record LookupCalls(Tenants tenants) {
 
     private CompletableFuture<Response> resolveMany(Call call, Tenant tenant) {
         RequestBody body = call.request().body();
-        LookupRequest asked = LookupRequest.parse(body.array(), body.length(), tenant.normaliser());
-        long atLeast = asked.atLeast().orElse(IdentityService.LATEST);
-        return resolve(call, tenant, LookupRequest.valid(asked.identifiers()), asked.members(), atLeast)
-                .thenApply(found -> LookupResults.of(asked.identifiers(), found, asked.members()));
+        byte[] bytes = body.array();
+        int length = body.length();
+        return longParses
+                .parse(call, length, () -> LookupRequest.parse(bytes, length, tenant.normaliser()))
+                .thenCompose(asked -> {
+                    long atLeast = asked.atLeast().orElse(IdentityService.LATEST);
+                    return resolve(call, tenant, LookupRequest.valid(asked.identifiers()), asked.members(), atLeast)
+                            .thenApply(found -> LookupResults.of(asked.identifiers(), found, asked.members()));
+                });
     }
 
     private CompletableFuture<Response> resolveMixed(Call call) {
         RequestBody body = call.request().body();
-        return new MixedLookups(tenants, call, MixedLookupRequest.parse(body.array(), body.length())).answer();
+        return new MixedLookups(tenants, longParses, call, MixedLookupRequest.parse(body.array(), body.length()))
+                .answer();
     }
 
     private CompletableFuture<Resolution> resolve(
             Call call, Tenant tenant, List<Identifier> identifiers, boolean wantsMembers, long atLeast) {
         boolean members = call.members(wantsMembers);
         IdentityService service = tenants.serviceFor(call);
-        return call.onLoop(() -> service.resolve(tenant.entry(), identifiers, members, atLeast));
+        return ReadFloors.of(call)
+                .read(
+                        call.request(),
+                        tenant.entry(),
+                        atLeast,
+                        least -> call.onLoop(() -> service.resolve(tenant.entry(), identifiers, members, least)),
+                        Resolution::asOf);
     }
 }

@@ -34,6 +34,9 @@ final class LookupResults {
             + "\"code\":\"unknown_identifier\",\"message\":\"no saved event has created this identifier\"");
     private static final int USUAL_PROFILE_BYTES = 84;
 
+    /** The memory of a profile without members, or of an error. */
+    private static final long RESULT_BYTES = 256;
+
     private LookupResults() {}
 
     /** What came of one lookup among those of many tenants. */
@@ -91,20 +94,23 @@ final class LookupResults {
     }
 
     private static Response ofAll(List<Result> results, boolean withMembers, BodySink.Writer asOf) {
-        return Response.written(HttpHeaderValues.APPLICATION_JSON, withMembers ? heldBytes(results) : 0, sink -> {
-            ByteWriter out = sink.bytes();
-            out.reserve(64 + USUAL_PROFILE_BYTES * results.size());
-            out.raw(START);
-            asOf.writeTo(sink);
-            out.raw(PROFILES);
-            for (int i = 0; i < results.size(); i++) {
-                if (i > 0) {
-                    out.u8(',');
-                }
-                write(results.get(i), sink);
-            }
-            out.raw(END);
-        });
+        return Response.written(
+                HttpHeaderValues.APPLICATION_JSON,
+                RESULT_BYTES * results.size() + (withMembers ? heldBytes(results) : 0),
+                sink -> {
+                    ByteWriter out = sink.bytes();
+                    out.reserve(64 + USUAL_PROFILE_BYTES * results.size());
+                    out.raw(START);
+                    asOf.writeTo(sink);
+                    out.raw(PROFILES);
+                    for (int i = 0; i < results.size(); i++) {
+                        if (i > 0) {
+                            out.u8(',');
+                        }
+                        write(results.get(i), sink);
+                    }
+                    out.raw(END);
+                });
     }
 
     private static void write(Result result, BodySink sink) throws IOException {

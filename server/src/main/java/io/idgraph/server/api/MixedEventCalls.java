@@ -107,8 +107,12 @@ final class MixedEventCalls {
                 }
             }
             underWay.add(send(ready));
-            return call.request().within(timeoutMillis, Futures.all(underWay)).handle((_, _) -> {
+            CompletableFuture<?> all = Futures.all(underWay);
+            return call.request().within(timeoutMillis, all.copy()).handle((_, _) -> {
                 isAnswered = true;
+                if (!all.isDone()) {
+                    call.request().body().keepCountedUntil(all);
+                }
                 List<EventResults.Part> results =
                         writes.stream().map(this::resultOf).toList();
                 return new EventResults(results, mixed.partOfEvent(), EventIntake.hasWriteKey(call)).toResponse();
@@ -117,18 +121,19 @@ final class MixedEventCalls {
 
         /** One trip to the loop and back, however many tenants there are. */
         private CompletableFuture<?> send(List<TenantWrite> writes) {
-            IdentityService service = tenants.serviceFor(call);
+            // Cut off at a short timeout, a write would stay in doubt, and nothing could follow it on this connection.
+            IdentityService service = tenants.service().within(call.longestLimit());
+            WriteOrder.Turn turn = WriteOrder.turnOf(call);
             return call.onLoop(() -> {
                 List<CompletableFuture<Outcomes>> outcomes = new ArrayList<>(writes.size());
-                writes.forEach(write -> outcomes.add(write.start(service)));
+                writes.forEach(write -> outcomes.add(write.start(service, turn)));
                 return Futures.allEnded(outcomes);
             });
         }
 
         private CompletableFuture<?> findAndSend(TenantWrite write, MixedSubmission.Unparsed<Tenants.Tenant> events) {
             return tenants.find(call, events.name())
-                    .thenCompose(tenant -> intake.parse(
-                                    call, events.json().length, () -> parse(events, tenant))
+                    .thenCompose(tenant -> intake.parse(call, events.json().length, () -> parse(events, tenant))
                             .thenCompose(submission -> {
                                 write.part = new MixedSubmission.Parsed<>(tenant, submission);
                                 return isAnswered || !write.hasEvents()
@@ -142,7 +147,8 @@ final class MixedEventCalls {
         }
 
         private Submission parse(MixedSubmission.Unparsed<Tenants.Tenant> events, Tenants.Tenant tenant) {
-            var parser = new EventParser(events.json(), events.json().length, tenant.spelling(), firstEditionUntil(tenant), now);
+            var parser = new EventParser(
+                    events.json(), events.json().length, tenant.spelling(), firstEditionUntil(tenant), now);
             return isSegment() ? parser.segmentEvents() : parser.nativeEvents(EventIntake.hasWriteKey(call));
         }
 
@@ -191,11 +197,15 @@ final class MixedEventCalls {
                     && parsed.submission().batch().count() > 0;
         }
 
-        CompletableFuture<Outcomes> start(IdentityService service) {
+        CompletableFuture<Outcomes> start(IdentityService service, WriteOrder.Turn turn) {
             var parsed = (MixedSubmission.Parsed<Tenants.Tenant>) part;
             Tenants.Tenant tenant = parsed.tenant();
-            var started = Futures.attempt(() -> service.write(
-                    tenant.entry(), tenant.spellingCode(), parsed.submission().batch()));
+            var started = turn.take(
+                    tenant.entry().name(),
+                    () -> service.write(
+                            tenant.entry(),
+                            tenant.spellingCode(),
+                            parsed.submission().batch()));
             outcomes = started;
             return started;
         }

@@ -18,13 +18,14 @@ import io.idgraph.server.intake.MixedLookupRequest.Lookup;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** One call that looks up identifiers of many tenants. Each tenant is read at one position, and fails by itself. */
@@ -38,7 +39,11 @@ final class MixedLookups {
     private final List<Lookup> lookups;
     private final boolean members;
     private final long timeoutMillis;
-    private final Map<String, Normaliser> normalisers = new HashMap<>();
+    private final LongParses longParses;
+    private final ReadFloors floors;
+
+    /** By spelling. A tenant's long lookups are normalised on another thread, so each use takes its normaliser out. */
+    private final Map<String, Normaliser> normalisers = new ConcurrentHashMap<>();
 
     // Filled in on the request's thread, as tenants answer.
     private final LookupResults.Result[] results;
@@ -46,7 +51,12 @@ final class MixedLookups {
 
     private long heldBytes;
 
-    MixedLookups(Tenants tenants, Call call, MixedLookupRequest request) {
+    /** A tenant's lookups, with null for each invalid one, and the profiles of the others. */
+    private record Reading(List<@Nullable Identifier> asked, Resolution found) {}
+
+    MixedLookups(Tenants tenants, LongParses longParses, Call call, MixedLookupRequest request) {
+        this.longParses = longParses;
+        floors = ReadFloors.of(call);
         this.tenants = tenants;
         this.call = call;
         service = tenants.serviceFor(call);
@@ -78,36 +88,56 @@ final class MixedLookups {
     }
 
     private CompletableFuture<Void> read(String name, IntArrayList places) {
-        if (!Objects.requireNonNull(call.caller()).mayUse(name)) {
+        if (!Api.isTenantName(name) || !Objects.requireNonNull(call.caller()).mayUse(name)) {
             throw new HttpError(404, "unknown_tenant", "this key has no tenant of that name");
         }
-        Tenant known = tenants.known(name);
-        return known != null
-                ? read(known, places)
-                : tenants.find(call, name).thenCompose(tenant -> read(tenant, places));
+        return tenants.readSpelt(call, name, tenant -> read(tenant, places))
+                .thenAccept(reading -> take(name, places, reading.asked, reading.found));
     }
 
-    private CompletableFuture<Void> read(Tenant tenant, IntArrayList places) {
-        Normaliser normaliser = normalisers.computeIfAbsent(tenant.spellingCode(), _ -> tenant.normaliser());
-        List<@Nullable Identifier> asked = new ArrayList<>(places.size());
-        long atLeast = 0;
+    private CompletableFuture<Reading> read(Tenant tenant, IntArrayList places) {
+        int bytes = 0;
         for (int i = 0; i < places.size(); i++) {
-            Lookup lookup = lookups.get(places.getInt(i));
-            asked.add(lookup.normalised(normaliser));
-            atLeast = atLeast == IdentityService.LATEST || lookup.atLeast().isEmpty()
-                    ? IdentityService.LATEST
-                    : Math.max(atLeast, lookup.atLeast().getAsLong());
+            bytes += lookups.get(places.getInt(i)).identifier().remaining();
         }
-        List<Identifier> valid = LookupRequest.valid(asked);
-        return resolve(tenant, valid, atLeast)
-                .exceptionallyCompose(thrown -> ServiceException.of(thrown).failure() == Failure.POSITION_AHEAD
-                        ? resolve(tenant, valid, IdentityService.LATEST)
-                        : CompletableFuture.failedFuture(thrown))
-                .thenAccept(found -> take(tenant.entry().name(), places, asked, found));
+        return longParses.parse(call, bytes, () -> normalised(tenant, places)).thenCompose(asked -> {
+            List<Identifier> valid = LookupRequest.valid(asked);
+            return resolve(tenant, valid, leastPosition(places))
+                    .exceptionallyCompose(thrown -> ServiceException.of(thrown).failure() == Failure.POSITION_AHEAD
+                            ? resolve(tenant, valid, IdentityService.LATEST)
+                            : CompletableFuture.failedFuture(thrown))
+                    .thenApply(found -> new Reading(asked, found));
+        });
+    }
+
+    private List<@Nullable Identifier> normalised(Tenant tenant, IntArrayList places) {
+        Normaliser normaliser =
+                Objects.requireNonNullElseGet(normalisers.remove(tenant.spellingCode()), tenant::normaliser);
+        List<@Nullable Identifier> asked = new ArrayList<>(places.size());
+        places.forEach((int place) -> asked.add(lookups.get(place).normalised(normaliser)));
+        normalisers.put(tenant.spellingCode(), normaliser);
+        return asked;
+    }
+
+    private long leastPosition(IntArrayList places) {
+        long least = 0;
+        for (int i = 0; i < places.size(); i++) {
+            OptionalLong atLeast = lookups.get(places.getInt(i)).atLeast();
+            if (atLeast.isEmpty()) {
+                return IdentityService.LATEST;
+            }
+            least = Math.max(least, atLeast.getAsLong());
+        }
+        return least;
     }
 
     private CompletableFuture<Resolution> resolve(Tenant tenant, List<Identifier> identifiers, long atLeast) {
-        return call.onLoop(() -> service.resolve(tenant.entry(), identifiers, members, atLeast));
+        return floors.read(
+                call.request(),
+                tenant.entry(),
+                atLeast,
+                least -> call.onLoop(() -> service.resolve(tenant.entry(), identifiers, members, least)),
+                Resolution::asOf);
     }
 
     /** A default read is at the end of the log, so it shows which of the least positions lie beyond that. */

@@ -16,6 +16,7 @@ import java.util.concurrent.CompletableFuture;
 /** The calls about the cluster and this node. */
 record OperatorCalls(Api.Backend backend, Metrics metrics) {
     private static final long HEALTH_MILLIS = 5_000;
+    private static final long LOOP_STILL_MILLIS_MAX = 1_500;
 
     List<Route> routes() {
         return List.of(
@@ -28,7 +29,7 @@ record OperatorCalls(Api.Backend backend, Metrics metrics) {
                 Route.get("/metrics", backend.openMetrics() ? Access.OPEN : Access.METRICS, this::scrape)
                         .as(Route.Kind.PROBE),
                 Route.get("/healthz", Access.OPEN, OperatorCalls::health).as(Route.Kind.PROBE),
-                Route.get("/readyz", Access.OPEN, _ -> readiness()).as(Route.Kind.PROBE));
+                Route.get("/readyz", Access.OPEN, this::readiness).as(Route.Kind.PROBE));
     }
 
     private CompletableFuture<Response> cluster(Call call) {
@@ -126,8 +127,11 @@ record OperatorCalls(Api.Backend backend, Metrics metrics) {
         return call.request().within(HEALTH_MILLIS, call.onLoop(() -> completedFuture(status("alive"))));
     }
 
-    private CompletableFuture<Response> readiness() {
-        String obstacle = backend.health().whyNotReady();
+    private CompletableFuture<Response> readiness(Call call) {
+        // What the node says of itself is worked out on the loop, and is as old as the loop's last turn.
+        String obstacle = call.request().loopStillMillis() > LOOP_STILL_MILLIS_MAX
+                ? "the node's protocol thread is standing still"
+                : backend.health().whyNotReady();
         if (obstacle != null) {
             throw HttpError.unavailable(obstacle);
         }

@@ -1,6 +1,10 @@
 package io.idgraph.server.api;
 
 import io.idgraph.cluster.api.Query;
+import io.idgraph.graph.answer.Explanation;
+import io.idgraph.graph.answer.Hotspots;
+import io.idgraph.graph.answer.ProfileAnswer;
+import io.idgraph.graph.answer.ProfileLinks;
 import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.profile.ProfileView;
 import io.idgraph.server.api.Tenants.Tenant;
@@ -8,6 +12,7 @@ import io.idgraph.server.http.HttpError;
 import io.idgraph.server.http.Response;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.ToLongFunction;
 
 /** Reads of a tenant's graph as it stands. */
 record ProfileCalls(Tenants tenants) {
@@ -27,7 +32,10 @@ record ProfileCalls(Tenants tenants) {
     }
 
     private CompletableFuture<Response> profile(Call call) {
-        return read(call, Query.profile(call.parameters().getLast(), call.members(call.flag("members"))))
+        return read(
+                        call,
+                        Query.profile(call.parameters().getLast(), call.members(call.flag("members"))),
+                        ProfileAnswer::asOf)
                 .thenApply(found -> {
                     ProfileView profile = found.profile();
                     if (profile == null) {
@@ -43,7 +51,10 @@ record ProfileCalls(Tenants tenants) {
     }
 
     private CompletableFuture<Response> explain(Call call, Tenant tenant) {
-        return read(call, Query.explain(tenant.identifier(call, "from"), tenant.identifier(call, "to")))
+        return read(
+                        call,
+                        Query.explain(tenant.identifier(call, "from"), tenant.identifier(call, "to")),
+                        Explanation::asOf)
                 .thenApply(found -> Response.json(JsonParts.linkBytes(found.links()), json -> {
                     json.writeNumberField("as_of", found.asOf());
                     JsonParts.texts(json, "path", found.path());
@@ -52,17 +63,18 @@ record ProfileCalls(Tenants tenants) {
     }
 
     private CompletableFuture<Response> links(Call call, Tenant tenant) {
-        return read(call, Query.links(tenant.identifier(call, "identifier"))).thenApply(found -> {
-            ProfileView profile = found.profile();
-            if (profile == null) {
-                return LookupResults.unknownIdentifier(found.asOf());
-            }
-            return Response.json(json -> {
-                JsonParts.profile(json, profile, found.asOf());
-                JsonParts.links(json, found.links());
-                json.writeBooleanField("truncated", found.truncated());
-            });
-        });
+        return read(call, Query.links(tenant.identifier(call, "identifier")), ProfileLinks::asOf)
+                .thenApply(found -> {
+                    ProfileView profile = found.profile();
+                    if (profile == null) {
+                        return LookupResults.unknownIdentifier(found.asOf());
+                    }
+                    return Response.json(json -> {
+                        JsonParts.profile(json, profile, found.asOf());
+                        JsonParts.links(json, found.links());
+                        json.writeBooleanField("truncated", found.truncated());
+                    });
+                });
     }
 
     private CompletableFuture<Response> held(Call call, Tenant tenant) {
@@ -84,7 +96,7 @@ record ProfileCalls(Tenants tenants) {
     }
 
     private CompletableFuture<Response> hotspots(Call call) {
-        return read(call, Query.hotspots())
+        return read(call, Query.hotspots(), Hotspots::asOf)
                 .thenApply(found -> Response.json(json -> {
                     json.writeNumberField("as_of", found.asOf());
                     JsonParts.objects(json, "largest_profiles", found.largestProfiles(), profile -> {
@@ -99,9 +111,18 @@ record ProfileCalls(Tenants tenants) {
                 }));
     }
 
+    /** For pages, which name no position. */
     private <R> CompletableFuture<R> read(Call call, Query<R> query) {
+        return read(call, query, _ -> 0);
+    }
+
+    private <R> CompletableFuture<R> read(Call call, Query<R> query, ToLongFunction<R> asOf) {
         long atLeast = call.atLeast();
-        return tenants.onLoop(call, (service, tenant) -> service.read(tenant, query, atLeast));
+        ReadFloors floors = ReadFloors.of(call);
+        return tenants.onLoop(
+                call,
+                (service, tenant) -> floors.read(
+                        call.request(), tenant, atLeast, least -> service.read(tenant, query, least), asOf));
     }
 
     private static Response unknown(String code, String message, long asOf) {

@@ -9,6 +9,7 @@ import io.netty.handler.codec.http.HttpMethod;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /** A tenant's policy and recent refusals. */
 record TenantCalls(Tenants tenants) {
@@ -23,9 +24,12 @@ record TenantCalls(Tenants tenants) {
     private CompletableFuture<Response> put(Call call) {
         PolicyChange change = PolicyJson.read(JsonBody.read(call, PolicyJson.FIELDS));
         boolean mayCreate = Objects.requireNonNull(call.caller()).isClusterAdmin();
+        WriteOrder.Turn turn = WriteOrder.turnOf(call);
+        Function<IdentityService, CompletableFuture<TenantInfo>> put =
+                service -> turn.take(call.tenant(), () -> service.putTenant(call.tenant(), change));
         return (mayCreate
-                        ? call.inTime(limit -> tenants.service().within(limit).putTenant(call.tenant(), change))
-                        : tenants.onLoop(call, (service, _) -> service.putTenant(call.tenant(), change)))
+                        ? call.inTime(limit -> put.apply(tenants.service().within(limit)))
+                        : tenants.onLoop(call, (service, _) -> put.apply(service)))
                 .thenApply(info -> tenant(call, info));
     }
 

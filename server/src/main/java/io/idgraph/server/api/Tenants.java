@@ -70,8 +70,30 @@ record Tenants(IdentityService service, Administration administration) {
                                 : find(call, call.tenant()).thenCompose(work));
     }
 
+    /** The same for a call that only reads. */
     Route.Handler withSpelling(BiFunction<Call, Tenant, CompletableFuture<Response>> handler) {
-        return call -> withSpelling(call, tenant -> handler.apply(call, tenant));
+        return call -> call.request()
+                .within(call.timeoutMillis(), readSpelt(call, call.tenant(), tenant -> handler.apply(call, tenant)));
+    }
+
+    /**
+     * Runs a read that takes identifiers, on the request's thread. An empty tenant's spelling can change before the read,
+     * so it is asked for again afterwards. That is enough: had the read seen any identifier, the later spelling is final.
+     */
+    <T> CompletableFuture<T> readSpelt(Call call, String name, Function<Tenant, CompletableFuture<T>> read) {
+        Tenant known = known(name);
+        return known != null
+                ? read.apply(known)
+                : find(call, name).thenCompose(tenant -> readAndCheck(call, tenant, read));
+    }
+
+    private <T> CompletableFuture<T> readAndCheck(
+            Call call, Tenant tenant, Function<Tenant, CompletableFuture<T>> read) {
+        return read.apply(tenant)
+                .thenCompose(result -> find(call, tenant.entry.name())
+                        .thenCompose(later -> later.spellingCode.equals(tenant.spellingCode)
+                                ? CompletableFuture.completedFuture(result)
+                                : readAndCheck(call, later, read)));
     }
 
     /** Null unless this node knows the tenant, and that its spelling can no longer change. Any thread. */

@@ -17,8 +17,6 @@ final class WriteShedder {
     /** A body this small is read even under overload, since it may hold the unlinks or blocks that end it. */
     private static final int CURE_BYTES = 64 << 10;
 
-    private static final int CURE_HEAD_BYTES = 1024;
-
     private final WriteWindows windows = new WriteWindows(() -> System.nanoTime() / 1_000_000);
 
     /** Throws a 429 if the body is not even worth reading. */
@@ -30,14 +28,18 @@ final class WriteShedder {
 
     CompletableFuture<Response> runOrRefuse(Call call, Supplier<CompletableFuture<Response>> write) {
         RequestBody body = call.request().body();
-        WriteWindows.Place place = windows.enter(call.account(), body.length() + 1, () -> mayBeCure(body));
+        WriteWindows.Place place = windows.enter(
+                call.account(), body.length() + 1, () -> !EventIntake.hasWriteKey(call) && mayBeCure(body));
         return Futures.attempt(write).whenComplete((_, thrown) -> windows.leave(place, overloadMessage(thrown)));
     }
 
     /** A wrong guess costs one parse: the home sorts batches by what they really hold. */
     private static boolean mayBeCure(RequestBody body) {
-        String head = new String(body.array(), 0, Math.min(body.length(), CURE_HEAD_BYTES), ISO_8859_1);
-        return body.length() <= CURE_BYTES && (head.contains("\"unlink\"") || head.contains("\"block\""));
+        if (body.length() > CURE_BYTES) {
+            return false;
+        }
+        String text = new String(body.array(), 0, body.length(), ISO_8859_1);
+        return text.contains("\"unlink\"") || text.contains("\"block\"");
     }
 
     private static @Nullable String overloadMessage(@Nullable Throwable thrown) {

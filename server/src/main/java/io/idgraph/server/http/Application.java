@@ -10,6 +10,9 @@ public interface Application {
     /** The account of the calls that tell whether a node is well. They are never refused for want of room. */
     String PROBES = "(probes)";
 
+    /** The account of all other callers that have shown no key. No tenant can have this name. */
+    String KEYLESS = "(keyless)";
+
     /** Judges a request by its head, before any of the body is kept. */
     CompletableFuture<Admission> admit(Request request);
 
@@ -22,10 +25,15 @@ public interface Application {
      * Leave to send a body.
      *
      * @param account whose share of memory the request uses
-     * @param trusted whether the sender has shown a key, and so may reserve memory for bytes it has not yet sent
+     * @param rank that of the sender's key
      * @param work says whether the node's loop may serve the request, if its body is small
      */
-    record Admission(String account, boolean trusted, Work work, int maxBodyBytes, Endpoint endpoint) {}
+    record Admission(String account, Rank rank, Work work, int maxBodyBytes, Endpoint endpoint) {
+        /** Whether the sender has shown a key, and so may reserve memory for bytes it has not yet sent. */
+        boolean trusted() {
+            return rank != Rank.KEYLESS;
+        }
+    }
 
     /** What a request asks for. */
     enum Work {

@@ -19,6 +19,7 @@ final class ConnectionInput {
     private boolean paused;
     private boolean halfClosed;
     private boolean ended;
+    private boolean isCutShort;
 
     ConnectionInput(Channel channel) {
         this.channel = channel;
@@ -39,7 +40,9 @@ final class ConnectionInput {
     }
 
     void add(ByteBuf more) {
-        if (bytes.isReadable()) {
+        if (isCutShort) {
+            more.release();
+        } else if (bytes.isReadable()) {
             bytes = ByteToMessageDecoder.MERGE_CUMULATOR.cumulate(channel.alloc(), bytes.discardSomeReadBytes(), more);
         } else {
             bytes.release();
@@ -72,6 +75,17 @@ final class ConnectionInput {
             channel.config().setAutoRead(!paused);
         }
         return waits ? bytes.capacity() : 0;
+    }
+
+    /** Drops what waits, and all that comes later. */
+    void cutShort() {
+        isCutShort = true;
+        drop();
+        settle(false);
+    }
+
+    boolean isCutShort() {
+        return isCutShort;
     }
 
     void drop() {

@@ -4,6 +4,7 @@ import io.netty.channel.Channel;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SequencedSet;
 import org.jspecify.annotations.Nullable;
 
@@ -58,8 +59,8 @@ final class Connections {
     }
 
     private synchronized @Nullable Seat add(Seat seat) {
+        Seat displaced = seated < limit ? null : Objects.requireNonNullElse(leastDeserving(), seat);
         enter(seat);
-        Seat displaced = seated > limit ? leastDeserving() : null;
         if (displaced != null) {
             leave(displaced);
         }

@@ -33,7 +33,7 @@ final class Deadline {
         millis = now + limits.stallMillis();
     }
 
-    void awaitRestOfBody(long now, int bytesSoFar) {
+    void awaitRestOfBody(long now, long bytesSoFar) {
         millis = Math.min(bodyBeganMillis + limits.transferMillis(bytesSoFar), now) + limits.stallMillis();
     }
 

@@ -1,26 +1,40 @@
 package io.idgraph.server.http;
 
 import io.idgraph.server.http.Application.Admission;
+import io.netty.channel.Channel;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** What a connection knows of its current request, and the share of the node that this holds. */
 final class Exchange {
+    /** For requests that are refused, or whose key is still being looked up. */
+    private static final String UNADMITTED = "(unadmitted)";
+
+    /** What the reads before a pause can bring, which the limit on connections allows for. */
+    private static final int USUAL_BACKLOG_BYTES = 128 << 10;
+
     final Request request;
     final long startNanos;
     boolean keepAlive;
     boolean awaitsContinue;
+    long discardedBytes;
 
     /** When the client was given leave to send its body. */
     long openedNanos;
 
+    private final MemoryBudget budget;
+    private final Channel channel;
+    private volatile boolean waitsForClient;
     private @Nullable Admission admission;
     private MemoryBudget.@Nullable Lease lease;
+    private MemoryBudget.@Nullable Lease unadmitted;
 
-    /** An account's lookups never wait behind its own writes. */
-    private record Line(String account, Application.Work work) {}
+    /** An account's lookups never wait behind its own writes, nor its stronger keys behind its weaker. */
+    private record Line(String account, Rank rank, Application.Work work) {}
 
-    Exchange(Request request, long startNanos) {
+    Exchange(Request request, long startNanos, MemoryBudget budget, Channel channel) {
+        this.budget = budget;
+        this.channel = channel;
         this.request = request;
         this.startNanos = startNanos;
         keepAlive = request.head().keepsAlive();
@@ -28,9 +42,13 @@ final class Exchange {
     }
 
     /** Throws if the account has no room, or the body is not one that the call takes. */
-    void open(Admission admitted, MemoryBudget budget, Connections.Seat seat) {
+    void open(Admission admitted, Connections.Seat seat) {
         admission = admitted;
-        lease = budget.lease(admitted.account(), RequestBody.OVERHEAD_BYTES);
+        endUnadmitted();
+        lease = budget.lease(admitted.account(), admitted.rank(), RequestBody.OVERHEAD_BYTES);
+        if (admitted.account().equals(Application.KEYLESS)) {
+            lease.giveWayBy(this::hangUpIfWaiting);
+        }
         if (!admitted.account().equals(Application.PROBES)) {
             seat.setBusy(true);
             if (admitted.trusted()) {
@@ -45,7 +63,7 @@ final class Exchange {
     }
 
     Object line() {
-        return new Line(admission().account(), admission().work());
+        return new Line(admission().account(), admission().rank(), admission().work());
     }
 
     /** The answer has taken the request's place in memory. */
@@ -55,10 +73,24 @@ final class Exchange {
         }
     }
 
-    void holdBacklog(int bytes) {
+    /** Says whether it is the client's turn, to send the body or to read the answer. */
+    void setWaitingForClient(boolean waits) {
+        waitsForClient = waits;
+    }
+
+    /** Counts input that waits behind this request. Returns false if there is no room for it. */
+    boolean tryHoldBacklog(int bytes) {
         if (lease != null) {
-            lease.setBacklog(bytes);
+            return lease.trySetBacklog(bytes);
         }
+        if (unadmitted == null && bytes > USUAL_BACKLOG_BYTES) {
+            try {
+                unadmitted = budget.lease(UNADMITTED, Rank.KEYLESS, 0);
+            } catch (HttpError noRoom) {
+                return false;
+            }
+        }
+        return unadmitted == null || unadmitted.trySetBacklog(bytes);
     }
 
     boolean isProbeBeyondShare() {
@@ -66,11 +98,28 @@ final class Exchange {
     }
 
     void release(Connections.Seat seat) {
+        endUnadmitted();
         if (lease != null) {
             request.dropBody();
             lease.end();
             lease = null;
             seat.setBusy(false);
         }
+    }
+
+    private void endUnadmitted() {
+        if (unadmitted != null) {
+            unadmitted.end();
+            unadmitted = null;
+        }
+    }
+
+    /** The close waits for a task of its own, since the caller may be in the midst of the budget's work. */
+    private boolean hangUpIfWaiting() {
+        boolean waits = waitsForClient;
+        if (waits) {
+            channel.eventLoop().execute(channel::close);
+        }
+        return waits;
     }
 }

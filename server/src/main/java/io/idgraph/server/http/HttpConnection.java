@@ -51,6 +51,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Respo
     private State state = State.IDLE;
     private boolean advancing;
     private boolean isUnreadable;
+    private volatile boolean endsWhenDrained;
     private @Nullable Exchange exchange;
 
     HttpConnection(
@@ -113,6 +114,15 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Respo
         return worker.bridge();
     }
 
+    long loopStillMillis() {
+        return threads.loopStillMillis();
+    }
+
+    /** Any thread. */
+    void endWhenDrained() {
+        endsWhenDrained = true;
+    }
+
     boolean isLate(long nowMillis) {
         return deadline.hasPassed(nowMillis);
     }
@@ -120,7 +130,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Respo
     void expire() {
         if (state == State.RECEIVING) {
             current().keepAlive = false;
-            answer(new HttpError(408, "timeout", "the body came too slowly; nothing was saved").toResponse());
+            answer(current().request.stallError().toResponse());
         } else {
             channel.close();
         }
@@ -130,6 +140,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Respo
     public void sending(int bytes, long heldBytes) {
         deadline.awaitReading(worker.millis(), bytes);
         current().hold(bytes + heldBytes);
+        current().setWaitingForClient(true);
         if (current().isProbeBeyondShare()) {
             channel.close();
         }
@@ -156,6 +167,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Respo
 
     @Override
     public void producing() {
+        current().setWaitingForClient(false);
         deadline.suspend();
     }
 
@@ -165,7 +177,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Respo
         ended.release(seat);
         if (!whole) {
             close();
-        } else if (bodies.isDone() && !isUnreadable) {
+        } else if (bodies.isDone() && !isUnreadable && (ended.keepAlive || !endsWhenDrained)) {
             awaitNextRequest();
         } else {
             state = ended.keepAlive ? State.DISCARDING : State.CLOSING;
@@ -188,8 +200,11 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Respo
             advancing = false;
         }
         int backlogBytes = input.settle(state == State.BUSY);
-        if (backlogBytes > 0) {
-            current().holdBacklog(backlogBytes);
+        if (backlogBytes > 0 && !current().tryHoldBacklog(backlogBytes)) {
+            // The current request still gets its answer, which is the connection's last.
+            input.cutShort();
+            isUnreadable = true;
+            current().keepAlive = false;
         } else if (input.hasEnded() && state != State.BUSY) {
             channel.close();
         }
@@ -219,9 +234,14 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Respo
         if (!bytes.isReadable()) {
             return false;
         }
-        deadline.awaitRestOfHead(worker.millis());
         RequestHead head = heads.read(bytes);
         if (head == null) {
+            // A line break after a body is passed over, and begins no head.
+            if (bytes.isReadable()) {
+                deadline.awaitRestOfHead(worker.millis());
+            } else {
+                deadline.awaitRequest(worker.millis());
+            }
             return false;
         }
         bodies.begin(head);
@@ -243,7 +263,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Respo
 
     private Exchange open(RequestHead head, long now) {
         becomeBusy();
-        exchange = new Exchange(new Request(head, this, channel, now), now);
+        exchange = new Exchange(new Request(head, this, channel, now), now, budget, channel);
         return exchange;
     }
 
@@ -267,12 +287,16 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Respo
     }
 
     private void openBody(Admission admission) {
+        Exchange open = current();
         if (!channel.isActive()) {
+            open.release(seat);
             return;
         }
-        Exchange open = current();
         try {
-            open.open(admission, budget, seat);
+            if (input.isCutShort()) {
+                throw HttpError.overloaded("the node had no room for the request; nothing was saved");
+            }
+            open.open(admission, seat);
         } catch (HttpError refusal) {
             answer(refusal.toResponse());
             return;
@@ -283,6 +307,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Respo
         }
         open.openedNanos = advancing ? open.startNanos : System.nanoTime();
         state = State.RECEIVING;
+        open.setWaitingForClient(true);
         deadline.awaitBody(worker.millis());
         advance();
     }
@@ -293,6 +318,10 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Respo
             bytes.skipBytes(count);
             if (bodies.isDone()) {
                 awaitNextRequest();
+            } else if (count > 0) {
+                // Some clients read the early answer only once they have sent everything.
+                current().discardedBytes += count;
+                deadline.awaitRestOfBody(worker.millis(), current().discardedBytes);
             }
             return count > 0 || bodies.isDone();
         }
@@ -314,6 +343,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Respo
     }
 
     private void serveInTurn(Exchange open) {
+        open.setWaitingForClient(false);
         becomeBusy();
         long now = open.request.body().length() == 0 ? open.openedNanos : System.nanoTime();
         open.request.bodyTook(now - open.openedNanos);
@@ -349,12 +379,14 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Respo
     private void answer(Response response) {
         Exchange open = current();
         becomeBusy();
+        open.request.letGoOfBody();
         application.answered(open.request, response.status().code(), System.nanoTime() - open.startNanos);
         int status = response.status().code();
         long delay = status == 429 || status == 413 ? worker.refusalDelayNanos(open.request.declaredLength()) : 0;
         if (delay > 0) {
             open.release(seat);
             channel.eventLoop().schedule(() -> send(open, response), delay, NANOSECONDS);
+            advance();
         } else {
             send(open, response);
         }
@@ -363,6 +395,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Respo
     private void send(Exchange open, Response response) {
         // A client that waits for leave to send may now either send its body or drop it.
         open.keepAlive &= !open.awaitsContinue && seat.mayKeepAlive();
+        open.keepAlive &= !endsWhenDrained || input.bytes().isReadable();
         whenWritable(() -> writer.send(open.request.head(), response, open.keepAlive, worker.scratch()));
     }
 

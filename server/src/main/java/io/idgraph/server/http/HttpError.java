@@ -8,14 +8,19 @@ import java.util.Collection;
 
 /** Ends a request with {@code {"error": code, "message": ...}}. */
 public final class HttpError extends RuntimeException {
+    public static final String UNAVAILABLE = "unavailable";
+
     private static final long serialVersionUID = 1;
+
+    /** A message may quote what the client sent, and stays in memory until its answer has been read. */
+    private static final int MESSAGE_CHARS_MAX = 1000;
 
     private final int status;
     private final String code;
     private String allowedMethods = "";
 
     public HttpError(int status, String code, String message) {
-        super(message, null, false, false);
+        super(shortened(message), null, false, false);
         this.status = status;
         this.code = code;
     }
@@ -40,11 +45,15 @@ public final class HttpError extends RuntimeException {
     }
 
     public static HttpError unavailable(String message) {
-        return new HttpError(503, "unavailable", message);
+        return new HttpError(503, UNAVAILABLE, message);
     }
 
     public int status() {
         return status;
+    }
+
+    public String code() {
+        return code;
     }
 
     public Response toResponse() {
@@ -72,5 +81,13 @@ public final class HttpError extends RuntimeException {
             case 429, 503 -> response.withHeader("retry-after", "1");
             default -> response;
         };
+    }
+
+    private static String shortened(String message) {
+        if (message.length() <= MESSAGE_CHARS_MAX) {
+            return message;
+        }
+        boolean splitsPair = Character.isLowSurrogate(message.charAt(MESSAGE_CHARS_MAX));
+        return message.substring(0, MESSAGE_CHARS_MAX - (splitsPair ? 1 : 0)) + "...";
     }
 }

@@ -24,7 +24,7 @@ public final class HttpListener implements AutoCloseable {
 
     public HttpListener(SystemLoop loop, HttpLimits limits) {
         this.limits = limits;
-        this.budget = new MemoryBudget(limits.inFlightBytes(), limits.requests());
+        this.budget = new MemoryBudget(limits.inFlightBytes(), limits.requests(), System::nanoTime);
         this.connections = new Connections(limits.connections());
         this.threads = new HttpThreads(loop, limits);
     }

@@ -1,5 +1,7 @@
 package io.idgraph.server.http;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.idgraph.platform.system.SystemLoop;
@@ -12,6 +14,7 @@ import io.netty.util.concurrent.EventExecutor;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.Future;
 
 /**
  * Says which thread serves a request. Every connection starts on an HTTP thread. One that makes small lookups or writes
@@ -25,6 +28,8 @@ final class HttpThreads implements AutoCloseable {
     /** About a hundred events, or three hundred lookups: a third of a millisecond. */
     private static final int SMALL_BODY_BYTES = 16 << 10;
 
+    private static final long PULSE_MILLIS = 100;
+
     /** A thread that also served would take only 16 new connections each time round its hundreds of busy ones. */
     private final EventLoopGroup acceptor =
             new MultiThreadIoEventLoopGroup(1, new DefaultThreadFactory("accept"), Transport.BEST.ioHandlers());
@@ -32,12 +37,20 @@ final class HttpThreads implements AutoCloseable {
     private final EventLoopGroup group;
     private final Map<EventExecutor, HttpWorker> workers = new HashMap<>();
     private final HttpWorker onLoop;
+    private final Future<?> pulse;
+    private volatile long loopSeenNanos = System.nanoTime();
 
     HttpThreads(SystemLoop loop, HttpLimits limits) {
         int count = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, THREADS_MAX);
         group = new MultiThreadIoEventLoopGroup(count, new DefaultThreadFactory("http"), Transport.BEST.ioHandlers());
         group.forEach(thread -> workers.put(thread, new HttpWorker((EventLoop) thread, loop, limits)));
         onLoop = new HttpWorker(loop.eventLoop(), loop, limits);
+        pulse = loop.eventLoop()
+                .scheduleWithFixedDelay(() -> loopSeenNanos = System.nanoTime(), 0, PULSE_MILLIS, MILLISECONDS);
+    }
+
+    long loopStillMillis() {
+        return NANOSECONDS.toMillis(System.nanoTime() - loopSeenNanos);
     }
 
     EventLoopGroup acceptor() {
@@ -56,13 +69,15 @@ final class HttpThreads implements AutoCloseable {
         boolean isSmall =
                 head.contentLength() < SMALL_BODY_BYTES && !head.isChunked() && head.contentEncoding() == null;
         if (isSmall && work != Application.Work.OTHER) {
-            return onLoop;
+            // A request's timers are on its thread, so on a loop that stands still it would pass its time limit.
+            return current.equals(onLoop) || loopStillMillis() < 2 * PULSE_MILLIS ? onLoop : current;
         }
         return current.equals(onLoop) ? workerOf(group.next()) : current;
     }
 
     @Override
     public void close() {
+        pulse.cancel(false);
         acceptor.shutdownGracefully(0, 5, SECONDS).syncUninterruptibly();
         group.shutdownGracefully(0, 5, SECONDS).syncUninterruptibly();
     }

@@ -1,28 +1,42 @@
 package io.idgraph.server.http;
 
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.SequencedSet;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Bounds the requests in flight, and the memory that they and their answers hold. Of either, an account may use no more
- * than it leaves free, so one takes at most half, a second half of the rest, and a quiet tenant always finds room.
- * Probes are counted, but never refused.
+ * than it leaves free, so one takes at most half, a second half of the rest, and a quiet tenant always finds room. Where
+ * its weaker keys have taken that, its stronger ones get a quarter of what is left. Probes are counted, but never refused.
+ *
+ * <p>Callers without a key cannot be told apart, so they share one account. When it is full, those that have kept the node
+ * waiting longest give way.
  */
 final class MemoryBudget {
+    static final long DISPLACE_AFTER_NANOS = 250_000_000;
+
     private static final int PROBES_ONE_IN = 16;
+    private static final int FREE_PER_STRONGER = 3;
+    private static final int RANKS = Rank.values().length;
 
     private final long bytesMax;
     private final int requestsMax;
+    private final LongSupplier nanos;
     private final Map<String, Account> accounts = new HashMap<>();
-    private long usedBytes;
-    private volatile int requests;
+    private final SequencedSet<Lease> displaceable = new LinkedHashSet<>();
+    private final Tally usedBytes = new Tally();
+    private final Tally usedRequests = new Tally();
     private long requestsEver;
 
     private static final class Account {
         final String name;
         final boolean isProbes;
-        long bytes;
-        int requests;
+        final Tally bytes = new Tally();
+        final Tally requests = new Tally();
 
         Account(String name) {
             this.name = name;
@@ -30,17 +44,44 @@ final class MemoryBudget {
         }
     }
 
-    MemoryBudget(long bytesMax, int requestsMax) {
+    /** An amount, by the rank of those who hold it. */
+    private static final class Tally {
+        final long[] byRank = new long[RANKS];
+        long total;
+
+        void add(Rank rank, long amount) {
+            byRank[rank.ordinal()] += amount;
+            total += amount;
+        }
+
+        long ofWeakerThan(Rank rank) {
+            long sum = 0;
+            for (int weaker = 0; weaker < rank.ordinal(); weaker++) {
+                sum += byRank[weaker];
+            }
+            return sum;
+        }
+
+        /** Whether an account, which has {@code own} of this, may take more. */
+        boolean allows(Tally own, Rank rank, long more, long room) {
+            long upToRank = ofWeakerThan(rank) + byRank[rank.ordinal()];
+            long free = Math.min(room - total, rank.capOf(room) - upToRank) - more;
+            return own.total + more <= free || own.total - own.ofWeakerThan(rank) + more <= free / FREE_PER_STRONGER;
+        }
+    }
+
+    MemoryBudget(long bytesMax, int requestsMax, LongSupplier nanos) {
         this.bytesMax = bytesMax;
         this.requestsMax = requestsMax;
+        this.nanos = nanos;
     }
 
     synchronized long usedBytes() {
-        return usedBytes;
+        return usedBytes.total;
     }
 
-    int leaseCount() {
-        return requests;
+    synchronized int leaseCount() {
+        return (int) usedRequests.total;
     }
 
     synchronized long leasesEver() {
@@ -48,41 +89,44 @@ final class MemoryBudget {
     }
 
     /** Throws a 429 if there is no room. */
-    Lease lease(String account, long bytes) {
-        return new Lease(open(account, bytes), bytes);
-    }
-
-    private synchronized Account open(String name, long bytes) {
-        Account account = accounts.computeIfAbsent(name, Account::new);
-        account.requests++;
+    synchronized Lease lease(String name, Rank rank, long bytes) {
+        Account account = accountWithRoom(name, rank, bytes);
         requestsEver += account.isProbes ? 0 : 1;
-        requests = requests + (account.isProbes ? 0 : 1);
-        if (!(account.isProbes || account.requests <= requestsMax - requests) || !tryCharge(account, bytes)) {
-            close(account, 0);
-            throw refusal();
-        }
-        return account;
+        return new Lease(account, rank, bytes);
     }
 
-    private synchronized void close(Account account, long bytes) {
-        charge(account, -bytes);
-        requests = requests - (account.isProbes ? 0 : 1);
-        if (--account.requests == 0) {
-            accounts.remove(account.name);
-        }
+    private Account accountWithRoom(String name, Rank rank, long bytes) {
+        Account account;
+        do {
+            account = accounts.get(name);
+            account = account == null ? new Account(name) : account;
+            boolean takesRequest = account.isProbes || usedRequests.allows(account.requests, rank, 1, requestsMax);
+            if (takesRequest && fits(account, rank, bytes)) {
+                return account;
+            }
+        } while (displaceOne(account, null));
+        throw refusal();
     }
 
-    private synchronized boolean tryCharge(Account account, long bytes) {
-        boolean fits = account.isProbes || account.bytes + bytes <= bytesMax - usedBytes - bytes;
-        if (fits) {
-            charge(account, bytes);
-        }
-        return fits;
+    private boolean fits(Account account, Rank rank, long bytes) {
+        return account.isProbes || usedBytes.allows(account.bytes, rank, bytes, bytesMax);
     }
 
-    private synchronized void charge(Account account, long bytes) {
-        usedBytes += bytes;
-        account.bytes += bytes;
+    /** Takes a lease of the account that is older than the one in need. */
+    private boolean displaceOne(Account account, @Nullable Lease inNeed) {
+        if (!account.name.equals(Application.KEYLESS)) {
+            return false;
+        }
+        for (Lease lease : displaceable) {
+            if (lease.equals(inNeed) || nanos.getAsLong() - lease.sinceNanos < DISPLACE_AFTER_NANOS) {
+                break;
+            }
+            if (lease.giveWay.getAsBoolean()) {
+                lease.end();
+                return true;
+            }
+        }
+        return false;
     }
 
     private static HttpError refusal() {
@@ -92,22 +136,38 @@ final class MemoryBudget {
     /** One request's part of the budget. Once it has ended, work that outlived the request can charge nothing. */
     final class Lease {
         private Account account;
+        private Rank rank;
         private long bytes;
         private long backlogBytes;
         private boolean ended;
+        private BooleanSupplier giveWay = () -> false;
+        private long sinceNanos;
 
-        private Lease(Account account, long bytes) {
+        private Lease(Account account, Rank rank, long bytes) {
             this.account = account;
+            this.rank = rank;
             this.bytes = bytes;
+            enter();
+        }
+
+        /** @param hangUp is called on any thread, and says whether it has ended a wait for the client */
+        void giveWayBy(BooleanSupplier hangUp) {
+            synchronized (MemoryBudget.this) {
+                giveWay = hangUp;
+                sinceNanos = nanos.getAsLong();
+                displaceable.add(this);
+            }
         }
 
         /** Throws a 429 if there is no room. */
         void growTo(long newBytes) {
-            if (newBytes > bytes && !ended) {
-                if (!tryCharge(account, newBytes - bytes)) {
-                    throw refusal();
+            if (newBytes > bytes) {
+                synchronized (MemoryBudget.this) {
+                    if (!ended && !makeRoom(newBytes - bytes)) {
+                        throw refusal();
+                    }
+                    set(newBytes);
                 }
-                bytes = newBytes;
             }
         }
 
@@ -117,46 +177,107 @@ final class MemoryBudget {
         }
 
         /** Throws a 429 if the other account has no room. */
-        void moveTo(String other) {
-            if (!other.equals(account.name) && !ended) {
-                long held = bytes;
-                set(0);
-                setBacklog(0);
-                Account opened = open(other, held);
-                close(account, 0);
-                account = opened;
-                bytes = held;
+        void moveTo(String other, Rank otherRank) {
+            synchronized (MemoryBudget.this) {
+                if (other.equals(account.name) || ended) {
+                    return;
+                }
+                leave();
+                try {
+                    account = accountWithRoom(other, otherRank, bytes + backlogBytes);
+                    rank = otherRank;
+                } finally {
+                    enter();
+                }
+            }
+        }
+
+        /** Hands all but this much over to a lease that can outlive the request. */
+        Lease splitOff(long bytesToKeep) {
+            synchronized (MemoryBudget.this) {
+                long handed = ended ? 0 : Math.max(0, bytes - bytesToKeep);
+                set(bytes - handed);
+                return new Lease(accounts.getOrDefault(account.name, account), rank, handed);
             }
         }
 
         /** For memory that is already in use, where refusing would free nothing. */
         void set(long newBytes) {
-            if (newBytes != bytes && !ended) {
-                charge(account, newBytes - bytes);
-                bytes = newBytes;
+            if (newBytes != bytes) {
+                synchronized (MemoryBudget.this) {
+                    if (!ended) {
+                        charge(newBytes - bytes);
+                        bytes = newBytes;
+                    }
+                }
             }
         }
 
-        /** For later requests that have been read, and wait behind this one. */
-        void setBacklog(long newBytes) {
-            if (newBytes != backlogBytes && !ended) {
-                charge(account, newBytes - backlogBytes);
+        /** For later requests that have been read, and wait behind this one. Returns false if they have no room. */
+        boolean trySetBacklog(long newBytes) {
+            synchronized (MemoryBudget.this) {
+                long more = newBytes - backlogBytes;
+                if (ended || (more > 0 && (isProbeBeyondShare() || !makeRoom(more)))) {
+                    return false;
+                }
+                charge(more);
                 backlogBytes = newBytes;
+                return true;
             }
         }
 
         /** Since probes are never refused, their unread answers must be bounded by hanging up. */
         boolean isProbeBeyondShare() {
             synchronized (MemoryBudget.this) {
-                return account.isProbes && account.bytes > bytesMax / PROBES_ONE_IN;
+                return account.isProbes && account.bytes.total > bytesMax / PROBES_ONE_IN;
             }
         }
 
         void end() {
-            if (!ended) {
-                ended = true;
-                close(account, bytes + backlogBytes);
+            synchronized (MemoryBudget.this) {
+                if (!ended) {
+                    ended = true;
+                    leave();
+                }
             }
+        }
+
+        private boolean makeRoom(long more) {
+            while (!fits(account, rank, more)) {
+                if (!displaceOne(account, this)) {
+                    return false;
+                }
+            }
+            return true;
+        }
+
+        private void enter() {
+            if (account.requests.total == 0) {
+                accounts.put(account.name, account);
+            }
+            count(1);
+            charge(bytes + backlogBytes);
+        }
+
+        private void leave() {
+            charge(-bytes - backlogBytes);
+            count(-1);
+            if (account.requests.total == 0) {
+                accounts.remove(account.name);
+            }
+            if (rank == Rank.KEYLESS) {
+                displaceable.remove(this);
+            }
+        }
+
+        private void count(int requests) {
+            account.requests.add(rank, requests);
+            usedRequests.add(rank, account.isProbes ? 0 : requests);
+        }
+
+        private void charge(long more) {
+            usedBytes.add(rank, more);
+            account.bytes.add(rank, more);
         }
     }
 }

@@ -22,6 +22,7 @@ public final class Request {
     private @Nullable Parameters parameters;
     private @Nullable RequestBody body;
     private @Nullable IntConsumer answerListener;
+    private boolean isStallAnOverload;
     private String label = "unknown";
 
     Request(RequestHead head, HttpConnection connection, Channel channel, long startNanos) {
@@ -129,6 +130,16 @@ public final class Request {
         return channel.attr(key);
     }
 
+    /** Makes the connection end with the first answer behind which no request waits. Any thread. */
+    public void endConnection() {
+        connection.endWhenDrained();
+    }
+
+    /** For how long the node's loop has not been seen to run. Below a tenth of a second it means nothing. */
+    public long loopStillMillis() {
+        return connection.loopStillMillis();
+    }
+
     /** What the request is counted as in metrics. */
     public String label() {
         return label;
@@ -137,6 +148,11 @@ public final class Request {
     /** Hears the status of the answer, also of one that is given before the endpoint is called. */
     public void onAnswer(IntConsumer listener) {
         answerListener = listener;
+    }
+
+    /** For senders that repeat a request after 429, but drop it after 408. */
+    public void answerStallAsOverload() {
+        isStallAnOverload = true;
     }
 
     public void answered(int status) {
@@ -149,6 +165,11 @@ public final class Request {
         this.label = label;
     }
 
+    HttpError stallError() {
+        String message = "the body came too slowly; nothing was saved";
+        return isStallAnOverload ? HttpError.overloaded(message) : new HttpError(408, "timeout", message);
+    }
+
     RequestHead head() {
         return head;
     }
@@ -159,6 +180,13 @@ public final class Request {
 
     void bodyTook(long nanos) {
         waitingSinceNanos += nanos;
+    }
+
+    /** An answer may lie unread for minutes, and is all that the request is then charged for. */
+    void letGoOfBody() {
+        if (body != null) {
+            body.letGo();
+        }
     }
 
     void dropBody() {

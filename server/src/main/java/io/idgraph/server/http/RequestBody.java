@@ -5,6 +5,7 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Arrays;
+import java.util.concurrent.CompletableFuture;
 import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 import org.jspecify.annotations.Nullable;
 
@@ -40,8 +41,7 @@ public final class RequestBody {
 
     /** Lets go of the bytes, in favour of what was made of them. Throws a 429 if that is larger and has no room. */
     public void replaceWith(long parsedBytes) {
-        bytes = EMPTY;
-        length = 0;
+        letGo();
         lease.growTowards(OVERHEAD_BYTES + parsedBytes);
         lease.set(OVERHEAD_BYTES + parsedBytes);
     }
@@ -56,16 +56,25 @@ public final class RequestBody {
         try {
             lease.growTowards(answer.heldBytes());
         } catch (HttpError refusal) {
-            if (answer.rest() != null) {
-                answer.rest().close();
-            }
+            answer.discard();
             throw refusal;
         }
     }
 
     /** Moves the memory to another account, once the body has told whose it is. Throws a 429 if that has no room. */
-    public void chargeTo(String account) {
-        lease.moveTo(account);
+    public void chargeTo(String account, Rank rank) {
+        lease.moveTo(account, rank);
+    }
+
+    /** Keeps the memory counted until this work has ended, though the request is answered before. */
+    public void keepCountedUntil(CompletableFuture<?> work) {
+        MemoryBudget.Lease apart = lease.splitOff(OVERHEAD_BYTES);
+        var _ = work.whenComplete((_, _) -> apart.end());
+    }
+
+    void letGo() {
+        bytes = EMPTY;
+        length = 0;
     }
 
     /** If it throws, it has taken nothing. */

@@ -59,6 +59,13 @@ public record Response(
         return body.size() + (rest == null ? 0 : rest.heldBytes());
     }
 
+    /** For an answer that will not be sent. */
+    public void discard() {
+        if (rest != null) {
+            rest.close();
+        }
+    }
+
     public Response withStatus(HttpResponseStatus other) {
         return new Response(other, contentType, headers, body, rest);
     }

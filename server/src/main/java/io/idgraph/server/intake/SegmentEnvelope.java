@@ -50,7 +50,10 @@ public final class SegmentEnvelope {
     int contextBytes() {
         int bytes = 0;
         for (SegmentField field : FIELDS) {
-            if (field.isWithin(SegmentField.CONTEXT) && !field.isWithin(SegmentField.LIBRARY) && field.isLeaf() && fields.seek(json, field)) {
+            if (field.isWithin(SegmentField.CONTEXT)
+                    && !field.isWithin(SegmentField.LIBRARY)
+                    && field.isLeaf()
+                    && fields.seek(json, field)) {
                 json.readRaw();
                 bytes += json.textLength();
             }

@@ -1,6 +1,5 @@
 package io.idgraph.server.intake;
 
-import java.util.LinkedHashSet;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -9,6 +8,7 @@ import io.idgraph.graph.identifier.Flaw;
 import io.idgraph.graph.identifier.Kind;
 import io.idgraph.graph.identifier.VendorTypes;
 import java.util.EnumSet;
+import java.util.LinkedHashSet;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.Set;
@@ -51,7 +51,8 @@ final class SegmentFormat implements EventFormat {
     }
 
     /** A value of the batch's context. It is normalised once, however many events inherit it. */
-    private record Inherited(SegmentField field, Kind kind, boolean isLaterAddition, Use use, SubmissionBuilder.Value value) {}
+    private record Inherited(
+            SegmentField field, Kind kind, boolean isLaterAddition, Use use, SubmissionBuilder.Value value) {}
 
     /** What becomes of a field's value. */
     private enum Use {

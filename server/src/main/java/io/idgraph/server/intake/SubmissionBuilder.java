@@ -76,7 +76,7 @@ final class SubmissionBuilder {
     }
 
     private SubmissionBuilder(SubmissionBuilder other, long firstEditionUntil) {
-this.firstEditionUntil = firstEditionUntil;
+        this.firstEditionUntil = firstEditionUntil;
         batch = new EventBatch.Builder(SIBLING_BYTES);
         normaliser = other.normaliser;
         nowMillis = other.nowMillis;

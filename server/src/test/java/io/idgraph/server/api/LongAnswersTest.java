@@ -7,7 +7,11 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.idgraph.server.TestClient;
 import io.idgraph.server.TestCluster;
+import io.idgraph.server.http.RawClient;
 import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.net.URI;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
@@ -123,6 +127,22 @@ class LongAnswersTest {
                 .hasSize(4)
                 .endsWith("{\"end\":true,\"profiles\":2}");
         assertThat(admin.get(tenant + "/export").body().lines()).hasSize(3);
+    }
+
+    @Test
+    void aPollWhoseKeyIsRevokedWhileItWaitsGetsNoChange() throws IOException {
+        String tenant = cluster.newTenant("{}");
+        JsonNode key = admin.post(tenant + "/keys", "{scope:'read'}").ok();
+        URI node = URI.create(admin.url());
+        try (var poll = new RawClient(new Socket(), new InetSocketAddress(node.getHost(), node.getPort()))) {
+            poll.send(StandInNode.request(
+                    "GET", tenant + "/changes?wait=30", key.get("key").asText(), ""));
+            admin.send("DELETE", tenant + "/keys/" + key.get("key_id").asText(), "{}")
+                    .ok();
+            chain(tenant, 0, 1, 1);
+
+            assertThat(poll.read().status()).isEqualTo(401);
+        }
     }
 
     private void chain(String tenant, int from, int links, int padding) {

@@ -1,6 +1,5 @@
 package io.idgraph.server.api;
 
-import java.time.Duration;
 import static io.idgraph.server.TestClient.json;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -11,6 +10,7 @@ import io.idgraph.server.TestCluster;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.net.http.HttpRequest.BodyPublishers;
+import java.time.Duration;
 import java.util.Base64;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
@@ -197,8 +197,8 @@ class SegmentCallsTest {
                 .post(tenant + "/events?format=segment", "[" + event + ", {userId:'b'}]")
                 .ok();
         assertThat(results.findValuesAsText("status")).containsExactly("stale", "applied");
-assertThat(results.at("/results/0/reason").asText()).isEqualTo("stale_without_ts");
-assertThat(results.at("/results/0/position").isNumber()).isTrue();
+        assertThat(results.at("/results/0/reason").asText()).isEqualTo("stale_without_ts");
+        assertThat(results.at("/results/0/position").isNumber()).isTrue();
         assertThat(sizeOfProfile()).isOne();
     }
 
@@ -226,11 +226,9 @@ assertThat(results.at("/results/0/position").isNumber()).isTrue();
 
     @Test
     void aRetractedPairIsListedEvenIfAnotherIsHeld() {
-        cluster.admin()
-                .post(tenant + "/events", """
+        cluster.admin().post(tenant + "/events", """
                         [{ts:1, identifiers:['login:b','cookie:c']},
-                         {op:'unlink', id:'u', identifiers:['login:a','email:a@example.com']}]""")
-                .ok();
+                         {op:'unlink', id:'u', identifiers:['login:a','email:a@example.com']}]""").ok();
 
         assertThat(cluster.client(key)
                         .post("/v1/identify", "{userId:'a', anonymousId:'c', traits:{email:'a@example.com'}}")
@@ -250,8 +248,9 @@ assertThat(results.at("/results/0/position").isNumber()).isTrue();
         for (int hoursAgo : new int[] {24, 22, 0}) {
             String event = "{userId:'a', anonymousId:'c', originalTimestamp:%d, sentAt:%1$d, receivedAt:%d}"
                     .formatted(deviceTime, now - Duration.ofHours(hoursAgo).toMillis());
-            JsonNode answer =
-                    cluster.admin().post(tenant + "/events?format=segment", event).ok();
+            JsonNode answer = cluster.admin()
+                    .post(tenant + "/events?format=segment", event)
+                    .ok();
             assertThat(answer.findValuesAsText("status")).containsExactly(hoursAgo == 24 ? "refused" : "stale");
         }
     }

@@ -7,8 +7,7 @@ import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.idgraph.cluster.api.IdentityService;
-import io.idgraph.control.api.Administration;
+import io.idgraph.server.TestCluster;
 import io.idgraph.control.api.KeyEntry;
 import io.idgraph.control.api.KeyHash;
 import io.idgraph.control.api.KeyScope;
@@ -18,19 +17,11 @@ import io.idgraph.graph.answer.Resolution;
 import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.profile.ProfileView;
 import io.idgraph.graph.result.Outcomes;
-import io.idgraph.platform.system.SystemLoop;
 import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.ServiceException;
 import io.idgraph.server.TestClient;
-import io.idgraph.server.http.HttpLimits;
-import io.idgraph.server.http.HttpListener;
 import io.idgraph.server.http.RawClient;
 import java.io.IOException;
-import java.lang.reflect.Proxy;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
-import java.net.Socket;
-import java.net.URI;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -38,9 +29,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AutoClose;
@@ -53,34 +42,13 @@ class StrainedClusterTest {
     private static final String EVENTS = "/v1/tenants/t/events";
     private static final String BLOCK = "{op:'block', id:'b', identifiers:['device:k']}";
 
-    private final Map<String, Object> returns = new ConcurrentHashMap<>(Map.of(
-            "cachedTenant",
-            new TenantEntry(1, "t", 0, 1, 1, List.of(1)),
-            "tenant",
-            completedFuture(new TenantEntry(1, "t", 0, 1, 1, List.of(1))),
-            "fixedSpelling",
-            ""));
-
-    private final Semaphore writesBegun = new Semaphore(0);
-
     @AutoClose
-    private final SystemLoop loop = new SystemLoop();
+    private final StandInNode node = new StandInNode();
 
-    @AutoClose
-    private final HttpListener listener = new HttpListener(loop, HttpLimits.forMemory(0));
+    private final Map<String, Object> returns = node.returns;
+    private final TestClient client = node.client("key");
 
-    private final String url;
-    private final TestClient client;
-
-    StrainedClusterTest() throws IOException {
-        var backend = new Api.Backend(
-                standIn(IdentityService.class), standIn(Administration.class), new Healthy(), "key", false);
-        var loopback = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
-        int port =
-                listener.bind(loopback, null, new Api(backend, new Metrics())).getPort();
-        url = "http://localhost:" + port;
-        client = new TestClient(url, "key");
-    }
+    StrainedClusterTest() throws IOException {}
 
     @ParameterizedTest
     @CsvSource({"OVERLOADED, 429, overloaded", "UNAVAILABLE, 503, unavailable", "HOME_MOVED, 503, unavailable"})
@@ -123,7 +91,11 @@ class StrainedClusterTest {
     @Test
     void behindAFullWindowBodiesAreNotParsedButCuresGetThrough() throws InterruptedException {
         var stuck = new CompletableFuture<Outcomes>();
-        returns.put("write", stuck);
+        var writesBegun = new Semaphore(0);
+        node.answer("write", _ -> {
+            writesBegun.release();
+            return stuck;
+        });
         String nearlyLargest = "{ts:1, identifiers:['device:k'], unknown:'" + "x".repeat(6 << 20) + "'}";
         List<Thread> senders = new ArrayList<>();
         for (int i = 0; i < 3; i++) {
@@ -139,6 +111,8 @@ class StrainedClusterTest {
         assertThat(client.post(EVENTS, Collections.nCopies(500, BLOCK).toString())
                         .body())
                 .contains("reached the cluster");
+        String opLast = "{identifiers:['device:k'], note:'" + "x".repeat(2_000) + "', id:'b', op:'block'}";
+        assertThat(client.post(EVENTS, opLast).body()).contains("reached the cluster");
 
         stuck.completeExceptionally(new ServiceException(Failure.UNAVAILABLE, "over"));
         for (Thread sender : senders) {
@@ -162,7 +136,7 @@ class StrainedClusterTest {
     @Test
     void aCallsOwnTimeoutEndsTheWaitForItsKey() {
         returns.put("key", new CompletableFuture<KeyEntry>());
-        new TestClient(url, "idg_" + "0".repeat(48))
+        node.client("idg_" + "0".repeat(48))
                 .get("/v1/tenants/t/resolve?identifier=a:b&timeout=50")
                 .fails(503, "unavailable");
     }
@@ -171,12 +145,12 @@ class StrainedClusterTest {
     void findingTheKeyCountsTowardsTheTimeLimit() {
         String key = "idg_" + "0".repeat(48);
         var entry = new KeyEntry(KeyHash.of(key), "t", KeyScope.ADMIN, 0, "");
-        returns.put("key", CompletableFuture.supplyAsync(() -> entry, delayedExecutor(4, SECONDS, loop)));
+        returns.put("key", CompletableFuture.supplyAsync(() -> entry, delayedExecutor(4, SECONDS, node.loop)));
         var refused = new CompletableFuture<Outcomes>();
-        delayedExecutor(10, SECONDS, loop)
+        delayedExecutor(10, SECONDS, node.loop)
                 .execute(() -> refused.completeExceptionally(new ServiceException(Failure.OVERLOADED, "too late")));
         returns.put("write", refused);
-        new TestClient(url, key).post(EVENTS, BLOCK).fails(503, "unavailable");
+        node.client(key).post(EVENTS, BLOCK).fails(503, "unavailable");
     }
 
     @Test
@@ -210,50 +184,28 @@ class StrainedClusterTest {
         var pages = new ArrayDeque<CompletableFuture<List<ProfileView>>>();
         pages.add(completedFuture(List.of(new ProfileView("p", 1, 2, List.of(Identifier.of("login:a"))))));
         pages.add(ServiceException.failed(Failure.UNAVAILABLE, "the source has gone"));
-        returns.put("export", completedFuture(exportOf(pages::remove)));
+        returns.put("export", completedFuture(StandInNode.exportOf(pages::remove)));
 
-        try (RawClient reader =
-                connect().send("GET /v1/tenants/t/export?end=true HTTP/1.0\r\nAuthorization: Bearer key\r\n\r\n")) {
+        try (RawClient reader = node.connect()
+                .send("GET /v1/tenants/t/export?end=true HTTP/1.0\r\nAuthorization: Bearer key\r\n\r\n")) {
             assertThat(reader.readToEnd().lines()).last().asString().startsWith("{\"error\":\"unavailable\"");
         }
     }
 
-    private RawClient connect() throws IOException {
-        return new RawClient(
-                new Socket(),
-                new InetSocketAddress(
-                        InetAddress.getLoopbackAddress(), URI.create(url).getPort()));
-    }
+    @Test
+    void aNodeWhoseLoopStandsStillIsNotReadyAndKeepsToItsTimeLimits() throws IOException {
+        String lookup = StandInNode.request("GET", "/v1/tenants/t/resolve?identifier=login:a&timeout=50", "key", "");
+        returns.put("resolve", new CompletableFuture<Resolution>());
+        var thawed = new CompletableFuture<Void>();
+        try (RawClient connection = node.connect()) {
+            assertThat(connection.send(lookup).read().status()).isEqualTo(503);
+            node.loop.execute(thawed::join);
 
-    private static IdentityService.Export exportOf(Supplier<CompletableFuture<List<ProfileView>>> pages) {
-        return new IdentityService.Export() {
-            @Override
-            public long asOf() {
-                return 1;
-            }
-
-            @Override
-            public CompletableFuture<List<ProfileView>> next() {
-                return pages.get();
-            }
-
-            @Override
-            public void close() {}
-        };
-    }
-
-    private <T> T standIn(Class<T> type) {
-        return type.cast(Proxy.newProxyInstance(
-                type.getClassLoader(),
-                new Class<?>[] {type},
-                (self, method, _) -> method.getName().equals("within") ? self : call(method.getName())));
-    }
-
-    private Object call(String method) {
-        Object result = returns.get(method);
-        if (method.equals("write")) {
-            writesBegun.release();
+            TestCluster.await(() -> client.get("/readyz").status() == 503);
+            assertThat(connection.send(lookup).read().status()).isEqualTo(503);
+        } finally {
+            thawed.complete(null);
         }
-        return result;
+        TestCluster.await(() -> client.get("/readyz").status() == 200);
     }
 }

@@ -45,7 +45,11 @@ class HttpConnectionTest implements Application {
     @Override
     public CompletableFuture<Admission> admit(Request request) {
         return completedFuture(new Admission(
-                "", true, Work.LOOKUP, 100, () -> completedFuture(Response.of("text/plain", new ByteWriter()))));
+                "",
+                Rank.OPERATOR,
+                Work.LOOKUP,
+                100,
+                () -> completedFuture(Response.of("text/plain", new ByteWriter()))));
     }
 
     @Override
@@ -57,7 +61,7 @@ class HttpConnectionTest implements Application {
     public void answered(Request request, int status, long nanos) {}
 
     private Channel connect(ServerSocket peer, HttpThreads threads) {
-        var budget = new MemoryBudget(LIMITS.inFlightBytes(), LIMITS.requests());
+        var budget = new MemoryBudget(LIMITS.inFlightBytes(), LIMITS.requests(), System::nanoTime);
         return new Bootstrap()
                 .group(threads.group())
                 .channel(Transport.BEST.clientChannel())

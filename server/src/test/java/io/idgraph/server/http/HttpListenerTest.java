@@ -48,6 +48,7 @@ class HttpListenerTest implements Application {
     private final AtomicInteger partsMade = new AtomicInteger();
     private final AtomicInteger streamsClosed = new AtomicInteger();
     private SocketFactory sockets = SocketFactory.getDefault();
+    private volatile RequestBody lastBody;
     private SslContext tls;
     private HttpListener listener;
     private InetSocketAddress address;
@@ -306,6 +307,26 @@ class HttpListenerTest implements Application {
     }
 
     @Test
+    void aLineBreakAfterABodyDoesNotStartTheNextHeadsClock() throws IOException {
+        RawClient idle = connect(IMPATIENT).send(post("/echo", "a") + "\r\n");
+        assertThat(idle.read().body()).isEqualTo("a");
+        // This lets the time for a head pass by the listener's own clock.
+        for (int stall = 0; stall < 3; stall++) {
+            assertThat(connect(IMPATIENT).send("POST /e").readToEnd()).isEmpty();
+        }
+
+        assertThat(idle.send("GET /echo HTTP/1.1\r\n\r\n").read().status()).isEqualTo(200);
+    }
+
+    @Test
+    void anUnreadAnswerDoesNotKeepItsRequestsBody() throws IOException {
+        connect(PATIENT).send(post("/long", "x".repeat(100_000)));
+        await(() -> partsMade.get() > 0);
+
+        assertThat(lastBody.array()).isEmpty();
+    }
+
+    @Test
     void streamsNoFasterThanTheClientReads() throws IOException {
         connect(IMPATIENT).send(post("/stream?parts=100000", ""));
         await(() -> streamsClosed.get() == 1);
@@ -345,7 +366,7 @@ class HttpListenerTest implements Application {
             String account = Objects.requireNonNullElse(request.query().text("account"), "");
             return new Admission(
                     account,
-                    true,
+                    Rank.OPERATOR,
                     request.query().raw().equals("slow") ? Work.OTHER : Work.LOOKUP,
                     BODY_BYTES_MAX,
                     () -> serve(request));
@@ -361,6 +382,7 @@ class HttpListenerTest implements Application {
     public void answered(Request request, int status, long nanos) {}
 
     private CompletableFuture<Response> serve(Request request) {
+        lastBody = request.body();
         served.incrementAndGet();
         Response echo = Response.of(
                 "text/plain",

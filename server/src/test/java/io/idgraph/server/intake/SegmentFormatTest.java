@@ -1,10 +1,10 @@
 package io.idgraph.server.intake;
 
-import io.idgraph.graph.event.Flags;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.idgraph.graph.event.Event;
+import io.idgraph.graph.event.Flags;
 import io.idgraph.graph.identifier.Flaw;
 import io.idgraph.graph.identifier.Spelling;
 import org.junit.jupiter.api.Test;
@@ -203,7 +203,8 @@ class SegmentFormatTest {
 
     @Test
     void anEmptyTimeIsAbsent() {
-        assertThat(only(batch("{\"batch\":[{\"userId\":\"u\",\"timestamp\":\"\",\"originalTimestamp\":7}]}")).ts())
+        assertThat(only(batch("{\"batch\":[{\"userId\":\"u\",\"timestamp\":\"\",\"originalTimestamp\":7}]}"))
+                        .ts())
                 .isEqualTo(7);
     }
 
@@ -244,7 +245,8 @@ class SegmentFormatTest {
 
         assertThat(parsed.batch().events())
                 .map(event -> event.identifiers().toString())
-                .containsExactly("[phone:+14155552671, phone:+14155552672]", "[phone:+14155552671, phone:+14155552672]");
+                .containsExactly(
+                        "[phone:+14155552671, phone:+14155552672]", "[phone:+14155552671, phone:+14155552672]");
         assertThat(parsed.remarks().getLast().ignored().getFirst())
                 .isSameAs(parsed.remarks().getFirst().ignored().getFirst());
     }

@@ -1,0 +1,74 @@
+package io.idgraph.server.api;
+
+import io.idgraph.rpc.Futures;
+import io.idgraph.rpc.TimeLimit;
+import io.idgraph.server.http.HttpError;
+import io.idgraph.server.http.Request;
+import io.netty.util.Attribute;
+import io.netty.util.AttributeKey;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Saves one connection's writes to a tenant in the order of their requests, also where one was answered before its fate was
+ * known. The next waits for it. One that ends in doubt may land at any time, so no later one is sent, and the connection
+ * ends. Only the loop uses the state.
+ */
+final class WriteOrder {
+    private static final AttributeKey<WriteOrder> OF_CONNECTION = AttributeKey.valueOf("write order");
+
+    /** By tenant, a write that is under way or has ended in doubt. It completes with whether its fate is known. */
+    private final Map<String, CompletableFuture<Boolean>> unsettled = new HashMap<>();
+
+    private WriteOrder() {}
+
+    /** To be called on the request's thread. */
+    static Turn turnOf(Call call) {
+        Attribute<WriteOrder> kept = call.request().ofConnection(OF_CONNECTION);
+        if (kept.get() == null) {
+            kept.set(new WriteOrder());
+        }
+        return new Turn(kept.get(), call.request(), call.limit());
+    }
+
+    /** One request's place in the order. */
+    record Turn(WriteOrder order, Request request, TimeLimit limit) {
+        /** To be called on the loop. Once the request's time is over, the next may have begun, so nothing is sent. */
+        <T> CompletableFuture<T> take(String tenant, Supplier<CompletableFuture<T>> write) {
+            CompletableFuture<Boolean> earlier = order.unsettled.get(tenant);
+            if (limit.millisLeft() < 0) {
+                return notSent("the request has waited too long to begin");
+            }
+            if (earlier == null) {
+                return send(tenant, write);
+            }
+            return earlier.thenCompose(isKnown ->
+                    isKnown ? take(tenant, write) : notSent("an earlier write on this connection may still be saved"));
+        }
+
+        private <T> CompletableFuture<T> send(String tenant, Supplier<CompletableFuture<T>> write) {
+            var settled = new CompletableFuture<Boolean>();
+            order.unsettled.put(tenant, settled);
+            return Futures.attempt(write).whenComplete((_, thrown) -> {
+                boolean isKnown = !mayStillLand(thrown);
+                if (isKnown) {
+                    order.unsettled.remove(tenant);
+                } else {
+                    request.endConnection();
+                }
+                settled.complete(isKnown);
+            });
+        }
+    }
+
+    private static boolean mayStillLand(@Nullable Throwable thrown) {
+        return thrown != null && Api.errorOf(thrown).code().equals(HttpError.UNAVAILABLE);
+    }
+
+    private static <T> CompletableFuture<T> notSent(String why) {
+        return CompletableFuture.failedFuture(HttpError.unavailable(why + "; send this one again"));
+    }
+}

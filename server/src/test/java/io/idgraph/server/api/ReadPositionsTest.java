@@ -1,0 +1,87 @@
+package io.idgraph.server.api;
+
+import static io.idgraph.server.api.StandInNode.request;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.idgraph.graph.answer.Resolution;
+import io.idgraph.graph.identifier.Identifier;
+import io.idgraph.graph.identifier.Normaliser;
+import io.idgraph.graph.identifier.Spelling;
+import io.idgraph.graph.profile.ProfileView;
+import io.idgraph.rpc.Failure;
+import io.idgraph.rpc.ServiceException;
+import io.idgraph.server.http.RawClient;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A read is of one position, by the policy of that position, and no older than its connection's last. */
+class ReadPositionsTest {
+    private static final String MIXED =
+            "{\"lookups\":[{\"tenant\":\"t\",\"identifier\":\"email:a@b.c\",\"at_least\":1}]}";
+    private static final List<String> LOOKUPS = List.of(
+            request("GET", "/v1/tenants/t/resolve?identifier=email:a@b.c&at_least=1", "key", ""),
+            request("POST", "/v1/tenants/t/resolve", "key", "{\"identifiers\":[\"email:a@b.c\"],\"at_least\":1}"),
+            request("POST", "/v1/resolve", "key", MIXED));
+
+    @AutoClose
+    private final StandInNode node = new StandInNode();
+
+    ReadPositionsTest() throws IOException {}
+
+    @Test
+    void aConnectionNeverAsksForLessThanItHasSeen() throws IOException {
+        List<Long> asked = new CopyOnWriteArrayList<>();
+        node.answer("resolve", arguments -> {
+            asked.add((Long) arguments[3]);
+            return completedFuture(resolution(10L * asked.size(), null));
+        });
+        node.answer("read", arguments -> {
+            asked.add((Long) arguments[2]);
+            return ServiceException.failed(Failure.UNAVAILABLE, "asked");
+        });
+
+        try (RawClient connection = node.connect();
+                RawClient other = node.connect()) {
+            for (String lookup : LOOKUPS) {
+                connection.send(lookup).read();
+            }
+            connection
+                    .send(request("GET", "/v1/tenants/t/profiles/p?at_least=1", "key", ""))
+                    .read();
+            other.send(LOOKUPS.getFirst()).read();
+        }
+
+        assertThat(asked).containsExactly(1L, 10L, 20L, 30L, 1L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void aLookupIsMadeAgainIfAnEmptyTenantsSpellingHasChangedMeanwhile(int lookup) throws IOException {
+        var apart = new Spelling(null, false);
+        byte[] stored = Normaliser.of(apart).parse("email:a@b.c").packed();
+        node.returns.remove("fixedSpelling");
+        node.returns.put("spelling", completedFuture(new Spelling(null, true).code()));
+        node.answer("resolve", arguments -> {
+            node.returns.put("spelling", completedFuture(apart.code()));
+            Identifier asked = (Identifier) ((List<?>) arguments[1]).getFirst();
+            boolean isFound = Arrays.equals(asked.packed(), stored);
+            return completedFuture(resolution(3, isFound ? new ProfileView("found", 3, 1, null) : null));
+        });
+
+        try (RawClient connection = node.connect()) {
+            assertThat(connection.send(LOOKUPS.get(lookup)).read().body()).contains("found");
+        }
+    }
+
+    private static Resolution resolution(long asOf, ProfileView profile) {
+        return new Resolution(asOf, Collections.singletonList(profile));
+    }
+}

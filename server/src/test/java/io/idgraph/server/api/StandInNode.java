@@ -1,0 +1,118 @@
+package io.idgraph.server.api;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.idgraph.cluster.api.IdentityService;
+import io.idgraph.control.api.Administration;
+import io.idgraph.control.api.KeyEntry;
+import io.idgraph.control.api.KeyHash;
+import io.idgraph.control.api.KeyScope;
+import io.idgraph.control.api.TenantEntry;
+import io.idgraph.graph.profile.ProfileView;
+import io.idgraph.platform.system.SystemLoop;
+import io.idgraph.server.TestClient;
+import io.idgraph.server.http.HttpLimits;
+import io.idgraph.server.http.HttpListener;
+import io.idgraph.server.http.RawClient;
+import java.io.IOException;
+import java.lang.reflect.Proxy;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+
+/** The real API in front of a stand-in for the cluster, which has the one tenant {@code t}, and the admin key {@code key}. */
+final class StandInNode implements AutoCloseable {
+    private static final TenantEntry TENANT = new TenantEntry(1, "t", 0, 1, 1, List.of(1));
+
+    /** By the name of a method of the cluster, what it returns, or an {@link Answer}. */
+    final Map<String, Object> returns = new ConcurrentHashMap<>(Map.of(
+            "cachedTenant", TENANT, "tenant", completedFuture(TENANT), "fixedSpelling", "", "firstEditionUntil", 0L));
+
+    final SystemLoop loop = new SystemLoop();
+    final HttpListener listener;
+    private final InetSocketAddress address;
+
+    interface Answer {
+        Object to(Object[] arguments);
+    }
+
+    StandInNode() throws IOException {
+        this(HttpLimits.forMemory(0));
+    }
+
+    StandInNode(HttpLimits limits) throws IOException {
+        listener = new HttpListener(loop, limits);
+        var backend = new Api.Backend(
+                standIn(IdentityService.class), standIn(Administration.class), new Healthy(), "key", false);
+        address = listener.bind(
+                new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), null, new Api(backend, new Metrics()));
+    }
+
+    static String request(String method, String path, String key, String body) {
+        return head(method, path, key, body.length()) + body;
+    }
+
+    static String head(String method, String path, String key, int length) {
+        String authorization = key == null ? "" : "Authorization: Bearer " + key + "\r\n";
+        return method + " " + path + " HTTP/1.1\r\n" + authorization + "Content-Length: " + length + "\r\n\r\n";
+    }
+
+    static IdentityService.Export exportOf(Supplier<CompletableFuture<List<ProfileView>>> pages) {
+        return new IdentityService.Export() {
+            @Override
+            public long asOf() {
+                return 1;
+            }
+
+            @Override
+            public CompletableFuture<List<ProfileView>> next() {
+                return pages.get();
+            }
+
+            @Override
+            public void close() {}
+        };
+    }
+
+    void answer(String method, Answer answer) {
+        returns.put(method, answer);
+    }
+
+    /** Makes keys of the tenant, which are named by their scopes. */
+    void knowKeysOfEachScope() {
+        Map<KeyHash, KeyEntry> keys = new HashMap<>();
+        for (KeyScope scope : KeyScope.values()) {
+            KeyHash hash = KeyHash.of(Caller.textOf(scope));
+            keys.put(hash, new KeyEntry(hash, "t", scope, 0, ""));
+        }
+        answer("cachedKey", arguments -> keys.get((KeyHash) arguments[0]));
+    }
+
+    TestClient client(String key) {
+        return new TestClient("http://localhost:" + address.getPort(), key);
+    }
+
+    RawClient connect() throws IOException {
+        return new RawClient(new Socket(), address);
+    }
+
+    @Override
+    public void close() {
+        listener.close();
+        loop.close();
+    }
+
+    private <T> T standIn(Class<T> type) {
+        return type.cast(Proxy.newProxyInstance(
+                type.getClassLoader(), new Class<?>[] {type}, (self, method, arguments) -> {
+                    Object result = method.getName().equals("within") ? self : returns.get(method.getName());
+                    return result instanceof Answer answer ? answer.to(arguments) : result;
+                }));
+    }
+}

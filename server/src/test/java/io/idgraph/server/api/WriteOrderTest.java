@@ -1,0 +1,106 @@
+package io.idgraph.server.api;
+
+import static io.idgraph.server.api.StandInNode.request;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.idgraph.server.TestCluster;
+import io.idgraph.graph.result.Outcomes;
+import io.idgraph.graph.result.Status;
+import io.idgraph.rpc.Failure;
+import io.idgraph.rpc.ServiceException;
+import io.idgraph.server.http.RawClient;
+import java.io.IOException;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+/** A write that was answered in doubt may still land, and must not land after the connection's next. */
+class WriteOrderTest {
+    private static final String LINK = "{\"tenant\":\"t\",\"ts\":1,\"identifiers\":[\"login:a\",\"cookie:c\"]}";
+    private static final String EVENTS = request("POST", "/v1/tenants/t/events", "key", LINK);
+
+    @AutoClose
+    private final StandInNode node = new StandInNode();
+
+    @AutoClose
+    private final RawClient connection = node.connect();
+
+    private final BlockingQueue<CompletableFuture<Outcomes>> writes = new LinkedBlockingQueue<>();
+
+    WriteOrderTest() throws IOException {
+        StandInNode.Answer pending = _ -> {
+            var write = new CompletableFuture<Outcomes>();
+            writes.add(write);
+            return write;
+        };
+        node.answer("write", pending);
+        node.answer("putTenant", pending);
+    }
+
+    @Test
+    void aWriteWaitsForOneThatHasOutlivedItsTimeout() throws Exception {
+        CompletableFuture<Outcomes> first = outliveATimeout();
+        assertThat(connection.send(mixed(50)).read().body()).contains("\"retry\":1");
+        assertThat(writes).isEmpty();
+        assertThat(node.listener.requestsInFlight()).isPositive();
+
+        connection.send(EVENTS);
+        node.loop.execute(() -> first.complete(applied()));
+        CompletableFuture<Outcomes> third = writes.take();
+        node.loop.execute(() -> third.complete(applied()));
+
+        assertThat(connection.read().head()).contains(" 200 ").doesNotContain("close");
+        assertThat(writes).isEmpty();
+        TestCluster.await(() -> node.listener.inFlightBytes() == 0);
+    }
+
+    @Test
+    void nothingThatIsPipelinedBehindAWriteInDoubtIsSent() throws Exception {
+        connection.send(EVENTS + mixed(7_000) + request("PUT", "/v1/tenants/t", "key", "{}") + EVENTS);
+        fail(writes.take(), Failure.UNAVAILABLE);
+
+        assertThat(connection.read().status()).isEqualTo(503);
+        assertThat(connection.read().body()).contains("\"retry\":1");
+        assertThat(connection.read().status()).isEqualTo(503);
+        assertThat(connection.read().head()).contains(" 503 ", "connection: close");
+        assertThat(writes).isEmpty();
+    }
+
+    @Test
+    void onlyAnAnswerInDoubtEndsTheConnection() throws Exception {
+        connection.send(EVENTS);
+        fail(writes.take(), Failure.SET_ASIDE);
+        assertThat(connection.read().head()).doesNotContain("close");
+
+        connection.send(EVENTS);
+        fail(writes.take(), Failure.UNAVAILABLE);
+        assertThat(connection.read().head()).contains("connection: close");
+        assertThat(connection.readToEnd()).isEmpty();
+    }
+
+    /** On a busy machine the time can be over before the write is sent. */
+    private CompletableFuture<Outcomes> outliveATimeout() throws IOException {
+        for (int millis = 100; writes.isEmpty(); millis *= 2) {
+            assertThat(connection.send(mixed(millis)).read().body()).contains("\"retry\":1");
+            CompletableFuture.runAsync(() -> {}, node.loop).join();
+        }
+        return writes.remove();
+    }
+
+    private void fail(CompletableFuture<?> write, Failure failure) {
+        node.loop.execute(() -> write.completeExceptionally(new ServiceException(failure, "why")));
+    }
+
+    private static String mixed(int timeoutMillis) {
+        return request("POST", "/v1/events?timeout=" + timeoutMillis, "key", LINK);
+    }
+
+    private static Outcomes applied() {
+        var outcomes = new Outcomes.Builder();
+        outcomes.start(1);
+        outcomes.add(Status.APPLIED);
+        return outcomes.build();
+    }
+}

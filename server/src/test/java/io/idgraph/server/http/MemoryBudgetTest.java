@@ -1,0 +1,73 @@
+package io.idgraph.server.http;
+
+import static io.idgraph.server.http.Application.KEYLESS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class MemoryBudgetTest {
+    private static final int ROOM = 32_000;
+
+    private long nanos;
+    private final MemoryBudget budget = new MemoryBudget(ROOM, 1_000_000, () -> nanos);
+
+    @Test
+    void theWriteKeysOfAllTenantsTogetherLeaveRoomForStrongerOnes() {
+        for (int tenant = 0; tenant < 30; tenant++) {
+            fill("t" + tenant, Rank.WRITE);
+        }
+
+        assertThat(fill("t0", Rank.ADMIN)).isGreaterThan(ROOM / 50);
+        assertThat(fill("t0", Rank.OPERATOR)).isGreaterThan(ROOM / 50);
+    }
+
+    @Test
+    void aTenantWithKeysOfEveryRankLeavesRoomForOthers() {
+        for (Rank rank : List.of(Rank.WRITE, Rank.READ, Rank.ADMIN)) {
+            fill("greedy", rank);
+        }
+
+        assertThat(fill("quiet", Rank.WRITE)).isGreaterThan(ROOM / 8);
+    }
+
+    @Test
+    void onlyAKeylessLeaseThatHasLongWaitedForItsClientGivesWay() {
+        List<String> hungUp = new ArrayList<>();
+        budget.lease(KEYLESS, Rank.KEYLESS, 4_000).giveWayBy(() -> false);
+        budget.lease(KEYLESS, Rank.KEYLESS, 4_000).giveWayBy(() -> hungUp.add("oldest"));
+        budget.lease(KEYLESS, Rank.KEYLESS, 4_000).giveWayBy(() -> hungUp.add("younger"));
+        assertThatThrownBy(() -> budget.lease(KEYLESS, Rank.KEYLESS, 4_000)).isInstanceOf(HttpError.class);
+
+        nanos += MemoryBudget.DISPLACE_AFTER_NANOS;
+        budget.lease(KEYLESS, Rank.KEYLESS, 4_000);
+
+        assertThat(hungUp).containsExactly("oldest");
+        assertThat(budget.usedBytes()).isEqualTo(12_000);
+    }
+
+    @Test
+    void aLeaseThatCannotMoveStaysWhereItWas() {
+        MemoryBudget.Lease lease = budget.lease(KEYLESS, Rank.KEYLESS, 10_000);
+        long filled = fill("t", Rank.WRITE);
+
+        assertThatThrownBy(() -> lease.moveTo("t", Rank.WRITE)).isInstanceOf(HttpError.class);
+
+        lease.end();
+        assertThat(budget.usedBytes()).isEqualTo(filled);
+    }
+
+    /** Returns how much the account could take. */
+    private long fill(String account, Rank rank) {
+        long before = budget.usedBytes();
+        assertThatThrownBy(() -> {
+                    for (int i = 0; i < ROOM; i++) {
+                        budget.lease(account, rank, 10);
+                    }
+                })
+                .isInstanceOf(HttpError.class);
+        return budget.usedBytes() - before;
+    }
+}
