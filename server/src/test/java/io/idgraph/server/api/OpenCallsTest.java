@@ -5,7 +5,6 @@ import static io.idgraph.server.api.StandInNode.request;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.idgraph.server.TestCluster;
 import io.idgraph.control.api.KeyEntry;
 import io.idgraph.control.api.KeyHash;
 import io.idgraph.control.api.KeyScope;
@@ -14,6 +13,7 @@ import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.profile.ProfileView;
 import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.ServiceException;
+import io.idgraph.server.TestCluster;
 import io.idgraph.server.http.RawClient;
 import java.io.IOException;
 import java.util.ArrayDeque;

@@ -4,11 +4,11 @@ import static io.idgraph.server.api.StandInNode.head;
 import static io.idgraph.server.api.StandInNode.request;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.idgraph.server.TestCluster;
 import io.idgraph.graph.result.Outcomes;
 import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.ServiceException;
 import io.idgraph.server.TestClient;
+import io.idgraph.server.TestCluster;
 import io.idgraph.server.http.HttpLimits;
 import io.idgraph.server.http.RawClient;
 import java.io.IOException;

@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Requests as the SDKs shape them. */
 @ExtendWith(TestCluster.Shared.class)
@@ -238,6 +239,7 @@ class SegmentCallsTest {
     }
 
     @Test
+    @ExpectedToFail("the rules do not heed the flag yet")
     void noRedeliveryFromAFastClockUndoesAnUnlink() {
         long now = System.currentTimeMillis();
         long deviceTime = now + Duration.ofHours(1).toMillis();

@@ -3,11 +3,11 @@ package io.idgraph.server.api;
 import static io.idgraph.server.api.StandInNode.request;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.idgraph.server.TestCluster;
 import io.idgraph.graph.result.Outcomes;
 import io.idgraph.graph.result.Status;
 import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.ServiceException;
+import io.idgraph.server.TestCluster;
 import io.idgraph.server.http.RawClient;
 import java.io.IOException;
 import java.util.concurrent.BlockingQueue;
