@@ -110,7 +110,7 @@ record FeedCalls(Tenants tenants, ReadShares shares, Authenticator authenticator
             case LogEntry.OfPolicy change -> {
                 json.writeStringField("op", "policy");
                 if (change.isUpgrade()) {
-                    json.writeNumberField("ts", change.policy().upgradedAt());
+                    json.writeNumberField("ts", change.policy().editionSince());
                 }
                 PolicyJson.write(json, change.policy());
             }

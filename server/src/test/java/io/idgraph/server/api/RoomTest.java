@@ -72,10 +72,13 @@ class RoomTest {
         var waited = new CompletableFuture<Outcomes>();
         node.returns.put("write", waited);
         String waiting = request("POST", EVENTS, "admin", TestClient.json(BLOCK).toString());
-        int count = 200;
-        for (int i = 0; i < count; i++) {
-            connect()
-                    .send(waiting + request("POST", EVENTS, "admin", " ".repeat(30_000)))
+        for (int i = 0; i < 200; i++) {
+            connect().send(waiting);
+        }
+        TestCluster.await(() -> node.listener.requestsInFlight() == connections.size());
+        for (RawClient connection : connections) {
+            connection
+                    .send(request("POST", EVENTS, "admin", " ".repeat(30_000)))
                     .endOutput();
         }
         TestCluster.await(() -> node.listener.inFlightBytes() > ROOM_BYTES / 3);
@@ -84,7 +87,7 @@ class RoomTest {
         assertThat(node.listener.inFlightBytes()).isLessThan(ROOM_BYTES * 2 / 3);
         node.loop.execute(() -> waited.completeExceptionally(new ServiceException(Failure.GONE, "over")));
         for (RawClient connection : connections) {
-            assertThat(connection.read().status()).isIn(410, 429);
+            assertThat(connection.read().status()).isEqualTo(410);
         }
     }
 

@@ -16,7 +16,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Requests as the SDKs shape them. */
 @ExtendWith(TestCluster.Shared.class)
@@ -239,7 +238,6 @@ class SegmentCallsTest {
     }
 
     @Test
-    @ExpectedToFail("the rules do not heed the flag yet")
     void noRedeliveryFromAFastClockUndoesAnUnlink() {
         long now = System.currentTimeMillis();
         long deviceTime = now + Duration.ofHours(1).toMillis();

@@ -12,10 +12,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** A redelivery must not name what the release that first took the event left out. */
 class UpgradedTenantTest {
     private static final long UPGRADED_AT = 5_000;
-    private static final String BATCH = """
-            {"context":{"traits":{"email":"batch@b.c"}},
-             "batch":[{%s"type":"alias","userId":"u","previousId":"p","context":{"traits":{"email":""},
-                       "externalIds":[{"id":"d","type":"ios.id","collection":"users"}]}}]}""";
 
     @ParameterizedTest
     @ValueSource(strings = {"\"timestamp\":4999,", ""})
@@ -35,7 +31,10 @@ class UpgradedTenantTest {
     }
 
     private static Submission parse(String time) {
-        byte[] body = BATCH.formatted(time).getBytes(UTF_8);
+        byte[] body = """
+            {"context":{"traits":{"email":"batch@b.c"}},
+             "batch":[{%s"type":"alias","userId":"u","previousId":"p","context":{"traits":{"email":""},
+                       "externalIds":[{"id":"d","type":"ios.id","collection":"users"}]}}]}""".formatted(time).getBytes(UTF_8);
         return new EventParser(body, body.length, new Spelling(null, false), UPGRADED_AT, 10_000)
                 .segmentBatch(new SegmentEnvelope(body, body.length));
     }
