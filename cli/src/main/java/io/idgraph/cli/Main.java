@@ -34,6 +34,7 @@ import io.idgraph.cli.testing.TrainCommand;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.PrintWriter;
+import java.util.stream.Stream;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ScopeType;
@@ -90,6 +91,8 @@ import picocli.CommandLine.ScopeType;
             StormsCommand.class,
         })
 public final class Main {
+    private static final char UNDECODABLE = '\uFFFD';
+
     private Main() {}
 
     public static void main(String[] args) {
@@ -101,6 +104,12 @@ public final class Main {
 
     /** Runs one command and returns its exit code. */
     public static int run(PrintWriter out, PrintWriter err, String... args) {
+        // Two values that were garbled alike would be one identifier.
+        if (Stream.of(args).anyMatch(argument -> argument.indexOf(UNDECODABLE) >= 0)) {
+            err.println("idgraph: an argument is not text in this locale's encoding; is LANG right?");
+            err.flush();
+            return CommandLine.ExitCode.USAGE;
+        }
         int exitCode = new CommandLine(new Main())
                 .setOut(out)
                 .setErr(err)

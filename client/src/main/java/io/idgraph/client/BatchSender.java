@@ -54,6 +54,11 @@ final class BatchSender {
         try {
             answered = Json.read(exchange.apply(lines(events)), Results.class).results();
         } catch (IdgraphException e) {
+            // A node refuses a body as a whole if it can read none of its events.
+            if (e.code().equals("malformed") && events.stream().noneMatch(Json::isOneObject)) {
+                results.addAll(Collections.nCopies(events.size(), EventJson.MALFORMED));
+                return;
+            }
             // A proxy's refusal says nothing about the event itself.
             if (e.status() != 413 || (events.size() == 1 && !e.code().equals("too_large"))) {
                 throw e;
@@ -79,8 +84,8 @@ final class BatchSender {
                 events.stream().mapToInt(event -> event.length + 1).sum());
         for (byte[] event : events) {
             for (byte b : event) {
-                // In valid JSON a line break can only be white space.
-                body.put(b == '\n' || b == '\r' ? (byte) ' ' : b);
+                // A tab is white space too, and as wrong as a line break inside a string that is read.
+                body.put(b == '\n' || b == '\r' ? (byte) '\t' : b);
             }
             body.put((byte) '\n');
         }

@@ -8,11 +8,15 @@ import java.util.HashSet;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeoutException;
 
 /** Repeats a call, on other nodes if need be, until it succeeds, is rejected for good, or has taken too long. */
 final class Caller {
     private static final long FIRST_BACKOFF_MILLIS = 25;
     private static final long BACKOFF_MILLIS_MAX = 2_000;
+
+    /** The slowest upload that a node accepts. */
+    private static final int SLOWEST_BYTES_PER_SECOND = 32 << 10;
 
     private static final Request NODE_TIME = Request.get("v1", "key");
 
@@ -48,12 +52,13 @@ final class Caller {
     <T> T call(RoutedCall<T> call) {
         IdgraphException last = null;
         Set<URI> blamed = new HashSet<>();
+        Duration upload = Duration.ZERO;
         for (long backoff = FIRST_BACKOFF_MILLIS; ; backoff = Math.min(2 * backoff, BACKOFF_MILLIS_MAX)) {
             URI node = call.way().pick(blamed);
             if (blamed.contains(node)) {
                 blamed.clear();
             }
-            Http.Answer<T> answer = attempt(node, call);
+            Http.Answer<T> answer = attempt(node, call, upload);
             IdgraphException failure = answer.failure();
             if (failure == null) {
                 router.servedInPlaceOf(node, blamed);
@@ -64,6 +69,10 @@ final class Caller {
             }
             if (failure.blamesNode()) {
                 blamed.add(node);
+            }
+            // Only then, so that the first node that falls silent is left as soon as ever.
+            if (failure.getCause() instanceof TimeoutException) {
+                upload = Duration.ofSeconds(call.request().body().length / SLOWEST_BYTES_PER_SECOND);
             }
             // What one node said tells more than another's silence, or an attempt that the deadline cut short.
             if (last == null || failure.status() != IdgraphException.NO_ANSWER) {
@@ -79,13 +88,14 @@ final class Caller {
         }
     }
 
-    private <T> Http.Answer<T> attempt(URI node, RoutedCall<T> call) {
+    private <T> Http.Answer<T> attempt(URI node, RoutedCall<T> call, Duration upload) {
         Deadline end = Deadline.in(policy.timeout())
+                .plus(upload)
                 .orSooner(call.deadline())
                 .plus(call.request().longPoll());
         return call.request().isAdministrative()
                 ? attemptExpiring(node, call, end)
-                : send(node, call.requestUntil(end), call.handler(), end);
+                : send(node, call.requestUntil(end).takingLonger(upload), call.handler(), end);
     }
 
     /**

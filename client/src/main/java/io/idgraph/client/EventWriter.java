@@ -50,9 +50,9 @@ public final class EventWriter implements AutoCloseable {
      * once, as {@code malformed_json}.
      */
     public CompletableFuture<Result> addJson(byte[] event) {
-        return Json.isOneObject(event)
+        return EventJson.isOneObject(event)
                 ? scheduler.add(tenant, event)
-                : CompletableFuture.completedFuture(Result.MALFORMED);
+                : CompletableFuture.completedFuture(EventJson.MALFORMED);
     }
 
     /** Waits until every event added so far has its result. Throws if the writer has failed. */

@@ -64,11 +64,15 @@ final class Json {
 
     /** Whether the bytes are exactly one JSON object in UTF-8. */
     static boolean isOneObject(byte[] json) {
+        return isOneObject(json, PARSERS);
+    }
+
+    static boolean isOneObject(byte[] json, JsonFactory parsers) {
         // Jackson would also accept UTF-16, UTF-32 and a byte-order mark, none of which can be a line of a request.
         if (json.length < 2 || json[0] <= 0 || json[1] == 0) {
             return false;
         }
-        try (JsonParser parser = MAPPER.createParser(json)) {
+        try (JsonParser parser = parsers.createParser(json)) {
             return parser.nextToken() == JsonToken.START_OBJECT
                     && parser.skipChildren().nextToken() == null;
         } catch (IOException e) {

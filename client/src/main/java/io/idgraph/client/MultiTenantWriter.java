@@ -28,7 +28,8 @@ public final class MultiTenantWriter implements AutoCloseable {
 
         @Override
         public List<Result> send(WriteScheduler.Group group, List<byte[]> events) {
-            boolean mayWait = group.retrying() || !caller.policy().allowsRetries();
+            boolean mayWait = group.trouble() != TenantBacklog.Trouble.NONE
+                    || !caller.policy().allowsRetries();
             Request request = format.request().under(Request.get("v1"));
             return new BatchSender(body -> caller.call(new RoutedCall<>(
                             caller.router().toCell(group.cell()),
@@ -65,7 +66,9 @@ public final class MultiTenantWriter implements AutoCloseable {
      * one JSON object is refused at once, as {@code malformed_json}.
      */
     public CompletableFuture<Result> addJson(String tenant, byte[] event) {
-        return Json.isOneObject(event) ? enqueue(tenant, event) : CompletableFuture.completedFuture(Result.MALFORMED);
+        return EventJson.isOneObject(event)
+                ? enqueue(tenant, event)
+                : CompletableFuture.completedFuture(EventJson.MALFORMED);
     }
 
     /** Lets a tenant that has failed take events again. To keep its order, first add again those that failed. */

@@ -60,6 +60,10 @@ public record Request(String method, String target, byte[] body, Duration longPo
         return new Request(method, parent.target + target, body, longPoll);
     }
 
+    Request takingLonger(Duration more) {
+        return new Request(method, target, body, longPoll.plus(more));
+    }
+
     /** Whether it changes something, and is not events: only those carry what makes a late copy harmless. */
     boolean isAdministrative() {
         return !method.equals("GET") && ADMINISTRATIVE.matcher(target).matches();

@@ -24,8 +24,6 @@ public record Result(
         List<Ignored> ignored,
         boolean stillConnected) {
 
-    static final Result MALFORMED = refused("malformed_json", "an event is one JSON object");
-
     /** All but {@link #REFUSED} mean that the event is saved. A write key sees {@link #SAVED} for all but a hold. */
     public enum Status {
         APPLIED,

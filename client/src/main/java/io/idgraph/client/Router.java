@@ -175,9 +175,11 @@ final class Router {
         return isSafe(node) && standingOf(node, false) == Standing.GOOD;
     }
 
-    /** An advertised address is never allowed to take the key from TLS to plain HTTP. */
+    /** An advertised address must be one that the JDK can call, and never takes the key from TLS to plain HTTP. */
     private boolean isSafe(URI node) {
-        return Objects.equals(node.getScheme(), seeds.get(0).getScheme()) || seeds.contains(node);
+        return seeds.contains(node)
+                || (node.getHost() != null
+                        && Objects.equals(node.getScheme(), seeds.get(0).getScheme()));
     }
 
     private boolean isSeed(URI node) {

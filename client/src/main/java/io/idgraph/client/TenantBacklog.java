@@ -14,6 +14,14 @@ final class TenantBacklog {
     /** What an event costs in memory besides its JSON. */
     private static final int EVENT_OVERHEAD_BYTES = 64;
 
+    enum Trouble {
+        NONE,
+        /** Its last attempt failed. */
+        NEW,
+        /** So did the one before. It sends one event at a time, so that such tenants do not wait for each other's. */
+        LASTING
+    }
+
     /** {@code number} counts all of a writer's events. */
     record Pending(long number, byte[] json, CompletableFuture<Result> result) {
         static long cost(byte[] json) {
@@ -27,22 +35,25 @@ final class TenantBacklog {
 
     private @Nullable Deadline giveUpAt;
     private long pauseMillis;
+    private Trouble trouble = Trouble.NONE;
 
     TenantBacklog(String tenant) {
         this.tenant = tenant;
     }
 
-    boolean isRetrying() {
-        return giveUpAt != null;
+    Trouble trouble() {
+        return trouble;
     }
 
     void progressed() {
         giveUpAt = null;
+        trouble = Trouble.NONE;
     }
 
     /** How long to wait before the next attempt, or null if it is time to give up. */
     @Nullable
     Duration nextPause(RetryPolicy policy) {
+        trouble = trouble == Trouble.NONE ? Trouble.NEW : Trouble.LASTING;
         if (giveUpAt == null) {
             giveUpAt = Deadline.in(policy.retryFor());
             pauseMillis = FIRST_PAUSE_MILLIS;

@@ -26,9 +26,9 @@ final class WriteScheduler {
     /**
      * Tenants that may share a request.
      *
-     * @param retrying those in trouble travel apart, so that they can be waited for without holding up the others
+     * @param trouble those that have any travel apart, so that they can be waited for without holding up the others
      */
-    record Group(int cell, boolean retrying) {}
+    record Group(int cell, TenantBacklog.Trouble trouble) {}
 
     /** The first events of one tenant's backlog. */
     record Part(TenantBacklog backlog, List<Pending> events) {}
@@ -67,7 +67,7 @@ final class WriteScheduler {
     }
 
     private void queue(TenantBacklog backlog) {
-        Group group = new Group(target.cellOf(backlog.tenant), backlog.isRetrying());
+        Group group = new Group(target.cellOf(backlog.tenant), backlog.trouble());
         synchronized (buffer) {
             Line line = lines.computeIfAbsent(group, unused -> new Line());
             line.ready.add(backlog);
@@ -119,6 +119,7 @@ final class WriteScheduler {
 
     private List<Part> take(Group group, Line line) {
         List<Part> parts = new ArrayList<>();
+        int eventsMax = group.trouble() == TenantBacklog.Trouble.LASTING ? 1 : Integer.MAX_VALUE;
         int count = 0;
         int bytes = 0;
         synchronized (buffer) {
@@ -126,7 +127,7 @@ final class WriteScheduler {
                 Part part = new Part(line.ready.removeFirst(), new ArrayList<>());
                 parts.add(part);
                 for (Iterator<Pending> next = part.backlog().events.iterator();
-                        next.hasNext() && !BatchSender.isFull(count, bytes);
+                        next.hasNext() && part.events().size() < eventsMax && !BatchSender.isFull(count, bytes);
                         count++) {
                     Pending event = next.next();
                     part.events().add(event);

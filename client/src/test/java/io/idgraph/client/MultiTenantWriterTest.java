@@ -78,6 +78,37 @@ class MultiTenantWriterTest {
     }
 
     @Test
+    void aTenantInLastingTroubleSendsOneEventAtATime() {
+        node.behaviour = call -> save(call, tenant -> node.calls.size() <= 3);
+        MultiTenantWriter writer = node.client().build().writer();
+        writer.add("sick", Event.link(1, "cookie:c"));
+        writer.add("sick", Event.link(2, "cookie:c"));
+
+        writer.close();
+
+        assertThat(node.calls.get(3).body().lines()).hasSize(1);
+        assertThat(logs.get("sick")).containsExactly(1L, 2L);
+    }
+
+    @Test
+    void anEventIsNotRefusedForWhatANodeDoesNotRead() {
+        node.behaviour = call -> call.body().contains("\\q")
+                ? Reply.error(400, "malformed")
+                : Reply.ok("{'results':[{'status':'saved','position':1}]}");
+
+        try (MultiTenantWriter writer = node.client().build().writer()) {
+            for (String value : List.of("NaN", "-Infinity", "\"a\tb\"", "[".repeat(2_000) + "]".repeat(2_000))) {
+                assertThat(writer.addJson("shop", ("{\"unread\":" + value + "}").getBytes(UTF_8))
+                                .join())
+                        .matches(Result::isSaved);
+            }
+            assertThat(writer.addJson("shop", "{\"id\":\"\\q\"}".getBytes(UTF_8))
+                            .join())
+                    .isEqualTo(EventJson.MALFORMED);
+        }
+    }
+
+    @Test
     void aTenantThatFailsForGoodTakesNoMoreUntilItIsResumed() {
         node.behaviour = call -> save(call, "sick"::equals);
         MultiTenantWriter writer = node.client().retryFor(Duration.ZERO).build().writer();

@@ -90,6 +90,33 @@ class RoutingTest {
     }
 
     @Test
+    void aRouteThatTheJdkCannotCallIsPassedOver() {
+        first.behaviour = call -> isForRoutes(call)
+                ? Reply.ok(Reply.routes(second).body().replace("127.0.0.1", "node_0"))
+                : Reply.applied(call);
+        IdgraphClient client = first.client().routeToLeaders(true).build();
+        client.routes();
+
+        assertThat(client.tenant("shop").send(ONE_LINK).get(0).isSaved()).isTrue();
+    }
+
+    @Test
+    void aLargeRequestThatTimedOutGetsTimeForASlowUplink() {
+        first.behaviour = call -> {
+            Thread.sleep(400);
+            return Reply.applied(call);
+        };
+        Tenant tenant = first.client()
+                .timeout(Duration.ofMillis(100))
+                .retryFor(Duration.ofSeconds(30))
+                .build()
+                .tenant("shop");
+
+        assertThat(tenant.send(List.of(Event.link(7, "cookie:" + "c".repeat(1 << 20)))))
+                .allMatch(Result::isSaved);
+    }
+
+    @Test
     void aRevokedKeyIsFinalOnceAGivenUrlSaysSo() {
         second.behaviour = call -> Reply.error(401, "unauthorized");
         first.behaviour = call -> isForRoutes(call) ? Reply.routes(second) : Reply.error(401, "unauthorized");

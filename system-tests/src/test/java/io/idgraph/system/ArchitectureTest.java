@@ -70,7 +70,7 @@ class ArchitectureTest {
         "client,      ''",
         "connectors,  graph client",
         "testkit,     client",
-        "cli,         platform replication control cluster server client connectors testkit"
+        "cli,         platform replication graph control cluster server client connectors testkit"
     })
     void aModuleUsesOnlyThoseBelowIt(String module, String allowed) {
         String[] packages = Stream.of((module + " " + allowed).split(" "))

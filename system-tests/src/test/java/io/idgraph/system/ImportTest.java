@@ -103,6 +103,34 @@ class ImportTest {
     }
 
     @Test
+    void aDryRunRefusesWhatTheImportWould() throws IOException {
+        SharedCluster.newTenant("dry-json", Map.of());
+        String events = """
+                {"identifiers": ["login:a"]}
+                {"ts": "2999-01-01T00:00:00Z", "identifiers": ["login:a"]}
+                {"op": "unlink", "identifiers": ["login:a", "cookie:c"]}
+                {"ts": 1767225600000, "identifiers": ["login:a"], "score": NaN}
+                """;
+
+        Run dry = importing("dry-json", events, "--dry-run");
+
+        assertThat(dry.err().lines()).hasSize(3);
+        assertThat(importing("dry-json", events).err().lines().filter(line -> line.startsWith("line")))
+                .containsExactlyElementsOf(dry.err().lines().toList());
+    }
+
+    @Test
+    void anUnlinkReachesThePhoneThatItsLinkStored() throws IOException {
+        Tenant tenant = SharedCluster.newTenant("repaired-unlink", Map.of("phone_region", "US"));
+        String pair = "\"identifiers\": [\"login:ines\", \"phone:'+14155550141\"]}";
+
+        importing("repaired-unlink", "{\"ts\": 1767225600000, " + pair + "\n{\"op\": \"unlink\", \"id\": 1, " + pair)
+                .succeeded();
+
+        assertThat(tenant.info().profiles()).isEqualTo(2);
+    }
+
+    @Test
     void readsEveryMemberOfAGzipFile() throws IOException {
         Tenant tenant = SharedCluster.newTenant("members", Map.of());
 

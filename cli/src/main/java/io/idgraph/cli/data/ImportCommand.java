@@ -2,6 +2,7 @@ package io.idgraph.cli.data;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.idgraph.cli.remote.TenantScoped;
 import io.idgraph.cli.terminal.Exit;
 import io.idgraph.client.EventFormat;
@@ -11,15 +12,17 @@ import io.idgraph.client.Request;
 import io.idgraph.connectors.file.ColumnChoice;
 import io.idgraph.connectors.file.CsvOptions;
 import io.idgraph.connectors.file.CsvRows;
-import io.idgraph.connectors.file.DryRun;
 import io.idgraph.connectors.file.ImportSource;
 import io.idgraph.connectors.file.Importer;
 import io.idgraph.connectors.file.JsonLines;
 import io.idgraph.connectors.file.Rows;
 import io.idgraph.connectors.file.TextFile;
 import io.idgraph.connectors.file.Times;
+import io.idgraph.graph.identifier.Normaliser;
+import io.idgraph.graph.identifier.Spelling;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.nio.charset.Charset;
 import java.time.Duration;
 import java.time.ZoneId;
@@ -88,6 +91,8 @@ public final class ImportCommand extends TenantScoped {
     @Option(names = "--format", paramLabel = "FORMAT", description = "JSON events are native (default) or segment.")
     private EventFormat format = EventFormat.NATIVE;
 
+    private @Nullable Spelling spelling;
+
     @Override
     public Integer call() throws IOException {
         try (InputStream bytes = ImportSource.open(file)) {
@@ -101,19 +106,32 @@ public final class ImportCommand extends TenantScoped {
 
     private int rehearse(Rows rows, EventFormat eventFormat) throws IOException {
         ImportReport report = new ImportReport(terminal);
-        new DryRun(phoneRegion(), eventFormat).run(rows, report);
+        new DryRun(spelling(Duration.ZERO), eventFormat).run(rows, report);
         return report.rehearsed() ? Exit.OK : Exit.REFUSED;
     }
 
-    private @Nullable String phoneRegion() throws IOException {
+    private Spelling spelling(Duration retryFor) throws IOException {
+        if (spelling == null) {
+            try {
+                JsonNode policy = patientTenant(retryFor).call(Request.get());
+                spelling = new Spelling(
+                        policy.path("phone_region").textValue(),
+                        policy.path("hashed_emails").asBoolean());
+            } catch (IdgraphException e) {
+                terminal.remark(
+                        "Phones are judged without a region, since the tenant's cannot be read: " + e.getMessage());
+                spelling = new Spelling(null, false);
+            }
+        }
+        return spelling;
+    }
+
+    private boolean isValid(String identifier) {
+        byte[] text = identifier.getBytes(UTF_8);
         try {
-            return patientTenant(Duration.ZERO)
-                    .call(Request.get())
-                    .path("phone_region")
-                    .textValue();
-        } catch (IdgraphException e) {
-            terminal.remark("Phones are judged without a region, since the tenant's cannot be read: " + e.getMessage());
-            return null;
+            return Normaliser.of(spelling(RETRY_FOR)).normalise(text, 0, text.length) == null;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
     }
 
@@ -136,7 +154,7 @@ public final class ImportCommand extends TenantScoped {
         if (!renames.isEmpty() || !only.isEmpty() || !ignored.isEmpty() || !accepted.isEmpty()) {
             throw new IOException("the file is JSON, which has no columns to choose");
         }
-        return new JsonLines(text, format);
+        return new JsonLines(text, format, this::isValid);
     }
 
     private Rows csv(TextFile text) throws IOException {

@@ -2,6 +2,7 @@ package io.idgraph.cli.local;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** Where the local cluster is. */
@@ -10,11 +11,16 @@ public final class DirectoryOption {
             names = "--dir",
             order = 103,
             paramLabel = "DIR",
-            defaultValue = "${env:IDGRAPH_DIR:-.idgraph}",
             description = "The local cluster's directory. Default: IDGRAPH_DIR, or else .idgraph")
-    private Path path = Path.of("");
+    private @Nullable Path path;
+
+    /** Whether the command line itself names it. */
+    public boolean isGiven() {
+        return path != null;
+    }
 
     public ClusterDirectory directory() throws IOException {
-        return new ClusterDirectory(path);
+        return new ClusterDirectory(
+                path != null ? path : Path.of(System.getenv().getOrDefault("IDGRAPH_DIR", ".idgraph")));
     }
 }

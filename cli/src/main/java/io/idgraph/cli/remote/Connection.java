@@ -9,15 +9,17 @@ import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The options by which every client command finds its cluster. */
 public final class Connection {
-    /** Long enough for one node to time out and another to answer. */
-    private static final Duration INTERACTIVE_RETRIES = Duration.ofSeconds(12);
+    /** Long enough for two nodes of a zone that is cut off to time out, and another to answer. */
+    private static final Duration INTERACTIVE_RETRIES = Duration.ofSeconds(22);
 
     private static final long RETRY_REMARK_NANOS = Duration.ofSeconds(5).toNanos();
 
@@ -26,8 +28,7 @@ public final class Connection {
             order = 100,
             paramLabel = "URL",
             split = ",",
-            defaultValue = "${env:IDGRAPH_URL}",
-            description = "One or more nodes. Default: IDGRAPH_URL, or else the local cluster.")
+            description = "One or more nodes. Default without --dir: IDGRAPH_URL, or else the local cluster.")
     private @Nullable List<URI> urls;
 
     @Option(
@@ -35,13 +36,12 @@ public final class Connection {
             order = 101,
             paramLabel = "KEY",
             description = "Default: IDGRAPH_KEY, which other users cannot see, or else the local cluster's admin key.")
-    private @Nullable String key = System.getenv("IDGRAPH_KEY");
+    private @Nullable String key;
 
     @Option(
             names = "--ca-file",
             order = 102,
             paramLabel = "FILE",
-            defaultValue = "${env:IDGRAPH_CA_FILE}",
             description = "The cluster's ca.crt, for https. Default: IDGRAPH_CA_FILE.")
     private @Nullable Path caFile;
 
@@ -51,6 +51,10 @@ public final class Connection {
     public List<URI> urls() throws IOException {
         if (urls != null) {
             return urls;
+        }
+        Optional<String> exported = exported("IDGRAPH_URL");
+        if (exported.isPresent()) {
+            return Stream.of(exported.get().split(",")).map(URI::create).toList();
         }
         ClusterDirectory directory = local.directory();
         List<URI> running = directory.runningUrls();
@@ -62,8 +66,9 @@ public final class Connection {
     }
 
     public String key() throws IOException {
-        if (key != null && !key.isBlank()) {
-            return key.strip();
+        String given = key != null ? key : exported("IDGRAPH_KEY").orElse("");
+        if (!given.isBlank()) {
+            return given.strip();
         }
         // The local admin key is never sent anywhere else.
         ClusterDirectory directory = local.directory();
@@ -74,13 +79,16 @@ public final class Connection {
     }
 
     public @Nullable Path caFile() {
-        return caFile;
+        return caFile != null
+                ? caFile
+                : exported("IDGRAPH_CA_FILE").map(Path::of).orElse(null);
     }
 
     /** For a command that makes many calls. */
     public IdgraphClient.Builder builder() throws IOException {
         IdgraphClient.Builder builder = IdgraphClient.builder(urls(), key());
-        return caFile == null ? builder : builder.caFile(caFile);
+        Path authority = caFile();
+        return authority == null ? builder : builder.caFile(authority);
     }
 
     /** For long work: routes to leaders, and waits out trouble while saying so now and then. */
@@ -100,5 +108,12 @@ public final class Connection {
     /** For a command that makes a call or two, and would gain nothing from finding leaders first. */
     public IdgraphClient client() throws IOException {
         return builder().routeToLeaders(false).retryFor(INTERACTIVE_RETRIES).build();
+    }
+
+    /** With a URL among them the variables describe one cluster, and a --dir on the command line means another. */
+    private Optional<String> exported(String variable) {
+        boolean isOtherCluster = urls == null && local.isGiven() && System.getenv("IDGRAPH_URL") != null;
+        return Optional.ofNullable(isOtherCluster ? null : System.getenv(variable))
+                .filter(value -> !value.isBlank());
     }
 }

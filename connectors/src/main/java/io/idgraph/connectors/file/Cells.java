@@ -5,8 +5,21 @@ import java.util.regex.Pattern;
 
 /** What spreadsheets do to values. Those that many rows end up sharing would merge strangers. */
 final class Cells {
-    private static final Set<String> NO_VALUE =
-            Set.of("", "\\N", "#N/A", "#REF!", "#VALUE!", "#NAME?", "#DIV/0!", "#NUM!", "#NULL!", "#ERROR!");
+    private static final Set<String> NO_VALUE = Set.of(
+            "",
+            "\\N",
+            "#N/A",
+            "#REF!",
+            "#VALUE!",
+            "#NAME?",
+            "#DIV/0!",
+            "#NUM!",
+            "#NULL!",
+            "#ERROR!",
+            "#SPILL!",
+            "#CALC!",
+            "#GETTING_DATA");
+    private static final Pattern NUMBERED_ERROR = Pattern.compile("Err:5\\d\\d");
     private static final Pattern ROUNDED = Pattern.compile("[+-]?\\d([.,]\\d+)?[Ee]\\+\\d{1,3}");
 
     private static final Pattern GROUPED =
@@ -33,7 +46,8 @@ final class Cells {
 
     /** Empty, a formula's error, or a database's null. */
     static boolean isMissing(String text) {
-        return NO_VALUE.contains(text);
+        return NO_VALUE.contains(text)
+                || (text.startsWith("Err:") && NUMBERED_ERROR.matcher(text).matches());
     }
 
     /** A file that was joined to another brings its byte-order mark along. */
@@ -50,6 +64,10 @@ final class Cells {
 
     static boolean isTotal(String text) {
         return TOTAL.matcher(text).matches();
+    }
+
+    static boolean isCount(String text) {
+        return text.matches("\\d{1,9}");
     }
 
     /** A long number that has lost digits, as in 4.15556E+09. */

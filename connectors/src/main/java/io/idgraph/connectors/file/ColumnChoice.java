@@ -31,7 +31,8 @@ public record ColumnChoice(Map<String, String> types, Set<String> only, Set<Stri
                 .map(name -> {
                     String type = typeOf(name);
                     boolean isOtherLogin = "login".equals(type) && rankAsLogin(name) > bestLogin;
-                    return new Column(name, isOtherLogin ? null : type, has(verbatim, name));
+                    boolean isShared = KnownColumns.isShared(name, names) && named().noneMatch(name::equalsIgnoreCase);
+                    return new Column(name, isOtherLogin || isShared ? null : type, has(verbatim, name));
                 })
                 .toList();
     }
@@ -39,6 +40,15 @@ public record ColumnChoice(Map<String, String> types, Set<String> only, Set<Stri
     /** Whether a row with this cell may be the header. */
     boolean recognises(String name) {
         return KnownColumns.typeOf(name) != null || named().anyMatch(name::equalsIgnoreCase);
+    }
+
+    /** As after a join of customers with those who referred them. Unless the user names them, one is somebody else's. */
+    List<String> rivalLogins(List<Column> columns) {
+        List<String> logins = columns.stream()
+                .filter(column -> "login".equals(column.type()) && !has(types.keySet(), column.name()))
+                .map(Column::name)
+                .toList();
+        return logins.size() > 1 ? logins : List.of();
     }
 
     List<String> missingFrom(List<String> names) {

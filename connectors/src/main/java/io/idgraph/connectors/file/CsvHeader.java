@@ -68,6 +68,10 @@ public final class CsvHeader {
         if (!untyped.isEmpty()) {
             problems.add("give " + quoted(untyped) + " a type that matches " + TYPE + ", with --column 'NAME=TYPE'");
         }
+        List<String> rivals = choice.rivalLogins(columns);
+        if (!rivals.isEmpty()) {
+            problems.add("each of " + quoted(rivals) + " could be the login; rename the one that is somebody else's");
+        }
         if (columns.stream().filter(Column::isTime).count() > 1) {
             problems.add("there may be at most one ts column");
         }

@@ -20,13 +20,12 @@ public final class CsvRows implements Rows {
     private final CSVParser parser;
     private final Iterator<CSVRecord> records;
     private final int linesAbove;
-    private final int namedWidth;
-    /** That of the first row, since some programs end every row but the header with a delimiter. */
-    private int usualWidth;
+    private final RowShape shape;
 
     public CsvRows(TextFile file, CsvOptions options) throws IOException {
         this.file = file;
         this.header = new CsvHeader(HeadRow.findHeader(file.head(), options), options.columns());
+        this.shape = new RowShape(header, header.row().rowsBelow(file.head()));
         this.times = options.times();
         this.linesAbove = header.row().line() - 1;
         for (int i = 0; i < linesAbove; i++) {
@@ -35,11 +34,6 @@ public final class CsvRows implements Rows {
         this.parser = header.row().format().parse(file.reader());
         this.records = parser.iterator();
         nextCells(header.row().line());
-        int width = header.columns().size();
-        while (header.columns().get(width - 1).name().isEmpty()) {
-            width--;
-        }
-        this.namedWidth = width;
     }
 
     public CsvHeader header() {
@@ -55,12 +49,15 @@ public final class CsvRows implements Rows {
             if (cells == null) {
                 return null;
             }
-            // Files that were joined end to end repeat their header.
-            if (!cells.stream().allMatch(String::isEmpty)
-                    && !cells.equals(header.row().cells())) {
-                String problem = problemWithShape(cells);
-                return problem == null ? toRow(line, cells) : new Row.Unusable(line, problem);
+            if (shape.isBlankOrHeader(cells)) {
+                continue;
             }
+            if (shape.isOtherHeader(cells)) {
+                throw new BadFileException(
+                        line, "this header differs from the first; import the rest as a file of its own");
+            }
+            String problem = shape.problemWith(cells);
+            return problem == null ? toRow(line, cells) : new Row.Unusable(line, problem);
         }
     }
 
@@ -75,27 +72,10 @@ public final class CsvRows implements Rows {
         }
     }
 
-    /** A delimiter inside a cell moves the later values into other columns. */
-    private @Nullable String problemWithShape(List<String> cells) {
-        if (cells.size() == 1 && header.columns().size() > 1) {
-            return "the line has no delimiter; is it a note or a total?";
-        }
-        if (usualWidth == 0) {
-            usualWidth = Math.max(cells.size(), header.columns().size());
-        }
-        for (int column = namedWidth; column < cells.size(); column++) {
-            if (!cells.get(column).isEmpty() || column >= usualWidth) {
-                return "column " + (column + 1)
-                        + ": a value under no column name; quote any cell that contains the delimiter";
-            }
-        }
-        return null;
-    }
-
     private Row toRow(long line, List<String> cells) {
         List<String> identifiers = new ArrayList<>();
         long ts = 0;
-        for (int i = 0; i < Math.min(cells.size(), namedWidth); i++) {
+        for (int i = 0; i < shape.namedWidth(); i++) {
             Column column = header.columns().get(i);
             String type = column.type();
             String cell = cells.get(i);
@@ -112,7 +92,8 @@ public final class CsvRows implements Rows {
                     return new Row.Unusable(
                             line,
                             "cannot read the time \"" + cell + "\"; use epoch milliseconds or ISO 8601,"
-                                    + " or describe it as in --time-format 'dd/MM/yyyy HH:mm'");
+                                    + " or describe it as in --time-format 'dd/MM/yyyy HH:mm'."
+                                    + " A zone is an offset or a name such as Europe/Berlin");
                 }
                 ts = millis.getAsLong();
             } else {
@@ -120,12 +101,21 @@ public final class CsvRows implements Rows {
                 values.forEach(value -> identifiers.add(type + ":" + value));
             }
         }
-        if (identifiers.size() == 1 && header.columns().size() > 1 && Cells.isTotal(cells.getFirst())) {
+        if (header.columns().size() > 1 && Cells.isTotal(cells.getFirst()) && areTotals(identifiers)) {
             return new Row.Unusable(line, "this is a row of totals");
         }
         return identifiers.isEmpty()
                 ? new Row.Unusable(line, "the row has no identifier")
                 : new Row.Link(line, new Event("link", null, ts, identifiers).asConfirmed());
+    }
+
+    /** A person named Total has something besides counts. */
+    private static boolean areTotals(List<String> identifiers) {
+        return identifiers.size() == 1
+                || (identifiers.size() > 1
+                        && identifiers.stream()
+                                .map(identifier -> identifier.substring(identifier.indexOf(':') + 1))
+                                .allMatch(value -> Cells.isTotal(value) || Cells.isCount(value)));
     }
 
     private static @Nullable String problemWith(String cell, Column column) {

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVParser;
@@ -38,6 +39,21 @@ record HeadRow(int line, char delimiter, List<String> cells) {
             throw new BadFileException(1, "found no header; the first row must name the columns, as in login,email,ts");
         }
         return above.getFirst().checked();
+    }
+
+    /** The rows below this one, as far as the file's head can be read. */
+    List<List<String>> rowsBelow(String head) {
+        String fromHere = head.lines().skip(line - 1L).collect(Collectors.joining("\n"));
+        List<List<String>> rows = new ArrayList<>();
+        try (CSVParser parser = CSVParser.parse(fromHere, format())) {
+            parser.stream()
+                    .skip(1)
+                    .forEach(row -> rows.add(row.stream().map(Cells::text).toList()));
+        } catch (IOException | UncheckedIOException endsInAQuote) {
+            return rows;
+        }
+        // The head may end in the middle of a row.
+        return head.length() < TextFile.HEAD_CHARS || rows.isEmpty() ? rows : rows.subList(0, rows.size() - 1);
     }
 
     CSVFormat format() {

@@ -1,135 +1,130 @@
 package io.idgraph.connectors.file;
 
-import com.fasterxml.jackson.core.JacksonException;
-import com.fasterxml.jackson.core.JsonPointer;
-import com.fasterxml.jackson.databind.DeserializationFeature;
-import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.ObjectMapper;
-import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
-import com.fasterxml.jackson.databind.json.JsonMapper;
-import com.fasterxml.jackson.databind.node.ArrayNode;
-import com.fasterxml.jackson.databind.node.ObjectNode;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonStreamContext;
+import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.databind.node.TextNode;
 import io.idgraph.client.EventFormat;
+import io.idgraph.client.EventJson;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** Finds and repairs the identifiers in a JSON event. */
+/** Repairs the identifiers in a JSON event. The rest keeps its text: written anew, a number or a string could change. */
 final class JsonEvents {
-    private static final ObjectMapper JSON = JsonMapper.builder()
-            .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS, DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
-            .disable(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES)
-            .build();
+    private static final Map<String, String> SEGMENT_TYPES = Map.of(
+            "/userId", "login",
+            "/traits/email", "email",
+            "/context/traits/email", "email",
+            "/properties/email", "email",
+            "/traits/phone", "phone",
+            "/context/traits/phone", "phone",
+            "/context/device/id", "device",
+            "/anonymousId", "cookie",
+            "/previousId", "cookie");
 
-    private static final List<Map.Entry<String, String>> SEGMENT_TYPES = List.of(
-            Map.entry("/userId", "login"),
-            Map.entry("/traits/email", "email"),
-            Map.entry("/context/traits/email", "email"),
-            Map.entry("/properties/email", "email"),
-            Map.entry("/traits/phone", "phone"),
-            Map.entry("/context/traits/phone", "phone"),
-            Map.entry("/context/device/id", "device"),
-            Map.entry("/anonymousId", "cookie"),
-            Map.entry("/previousId", "cookie"));
+    private static final String NATIVE_PLACE = "/identifiers/";
+    private static final int DEPTH_MAX = 4;
+    private static final Pattern MAY_BE_READ = Pattern.compile("(?i).*(id|email|phone|identifiers/)");
+    private static final Set<String> REACH_BOTH_SPELLINGS = Set.of("unlink", "block", "unblock");
 
-    private JsonEvents() {}
+    /** A string or number, by its path without places in arrays, and where it stands in the line. */
+    private record Value(String place, String text, int start, int end) {}
 
-    static String repaired(String line, EventFormat format) {
-        ObjectNode event = mayNeedRepair(line) ? parse(line) : null;
-        if (event == null) {
-            return line;
-        }
-        boolean changed = format == EventFormat.SEGMENT ? repairSegment(event) : repairNative(event);
-        return changed ? event.toString() : line;
+    private final EventFormat format;
+    private final Predicate<String> isValid;
+
+    JsonEvents(EventFormat format, Predicate<String> isValid) {
+        this.format = format;
+        this.isValid = isValid;
     }
 
-    /** Null unless the line is one JSON object. */
-    static @Nullable List<String> identifiers(String line, EventFormat format) {
-        ObjectNode event = parse(line);
-        if (event == null) {
-            return null;
-        }
-        if (format != EventFormat.SEGMENT) {
-            return event.path("identifiers").valueStream().map(JsonNode::asText).toList();
-        }
-        return SEGMENT_TYPES.stream()
-                .filter(field -> !event.at(field.getKey()).asText("").isEmpty())
-                .map(field -> field.getValue() + ':' + event.at(field.getKey()).asText())
-                .toList();
-    }
-
-    /** Spares nearly every line a parse. A pattern for this cost half as much as the rest of the import. */
-    private static boolean mayNeedRepair(String line) {
-        for (int i = 0; i < line.length(); i++) {
-            char c = line.charAt(i);
-            boolean isSuspect = switch (c) {
-                case '\\', '%', '\'', '&', '<', ';' -> true;
-                case ':' -> line.regionMatches(true, i - "mailto".length(), "mailto", 0, "mailto".length());
-                case '.' ->
-                    line.startsWith("\"", i + 1) || (line.startsWith("0", i + 1) && !line.startsWith("000", i + 1));
-                case '+' -> line.startsWith("0", i + 3) || line.startsWith("0", i + 4);
-                default -> c > 0x7F;
-            };
-            if (isSuspect) {
-                return true;
-            }
-        }
-        return false;
-    }
-
-    private static boolean repairSegment(ObjectNode event) {
-        boolean changed = false;
-        for (Map.Entry<String, String> field : SEGMENT_TYPES) {
-            JsonPointer place = JsonPointer.compile(field.getKey());
-            JsonNode value = event.at(place);
-            String text = value.isTextual() || value.isNumber() ? value.asText() : "";
-            String repair = repair(field.getValue(), text);
-            if (!repair.equals(text)) {
-                event.withObject(place.head()).put(place.last().getMatchingProperty(), repair);
-                changed = true;
-            }
-        }
-        return changed;
-    }
-
-    private static boolean repairNative(ObjectNode event) {
-        if (!(event.get("identifiers") instanceof ArrayNode identifiers)) {
-            return false;
+    Row toRow(long line, String text) {
+        List<Value> values = valuesOf(text);
+        if (values.stream()
+                .anyMatch(value -> TextFile.isGarbled(value.text())
+                        && MAY_BE_READ.matcher(value.place()).matches())) {
+            return new Row.Unusable(line, "an identifier was garbled before this file was written");
         }
         // The damaged spelling may be stored too, and a retraction must reach both.
-        boolean keepsBoth =
-                List.of("unlink", "block", "unblock").contains(event.path("op").asText(""));
-        List<JsonNode> given = new ArrayList<>(identifiers.valueStream().toList());
-        boolean changed = false;
-        for (int i = 0; i < given.size(); i++) {
-            String[] parts = given.get(i).asText("").split(":", 2);
-            String repair = parts.length < 2 ? null : repair(parts[0].strip().toLowerCase(Locale.ROOT), parts[1]);
-            if (repair == null || repair.equals(parts[1])) {
-                continue;
+        boolean keepsBoth = format != EventFormat.SEGMENT
+                && values.stream()
+                        .anyMatch(value -> value.place().equals("/op") && REACH_BOTH_SPELLINGS.contains(value.text()));
+        StringBuilder repaired = new StringBuilder(text);
+        for (Value value : values.reversed()) {
+            String repair = repairOf(value);
+            if (repair != null) {
+                String quoted = TextNode.valueOf(repair).toString();
+                if (keepsBoth && isValid.test(value.text())) {
+                    repaired.insert(value.end(), "," + quoted);
+                } else {
+                    repaired.replace(value.start(), value.end(), quoted);
+                }
             }
-            if (keepsBoth) {
-                identifiers.add(parts[0] + ':' + repair);
-            } else {
-                identifiers.set(i, parts[0] + ':' + repair);
-            }
-            changed = true;
         }
-        return changed;
+        return new Row.Json(line, repaired.toString().getBytes(UTF_8));
     }
 
-    /** A list of addresses stays as it is: in an event it is more often an invitation's than one person's. */
-    private static String repair(String type, String value) {
-        List<String> repaired = Repairs.apply(type, value);
-        return repaired.size() == 1 ? repaired.getFirst() : value;
-    }
-
-    private static @Nullable ObjectNode parse(String line) {
-        try {
-            return JSON.readTree(line) instanceof ObjectNode event ? event : null;
-        } catch (JacksonException | NumberFormatException notJson) {
+    private @Nullable String repairOf(Value value) {
+        if (format == EventFormat.SEGMENT) {
+            String type = SEGMENT_TYPES.get(value.place());
+            return type == null ? null : repairOf(type, value.text());
+        }
+        int colon = value.text().indexOf(':');
+        if (colon < 0 || !value.place().equals(NATIVE_PLACE)) {
             return null;
         }
+        String type = value.text().substring(0, colon);
+        String repair =
+                repairOf(type.strip().toLowerCase(Locale.ROOT), value.text().substring(colon + 1));
+        return repair == null ? null : type + ':' + repair;
+    }
+
+    /**
+     * A list of addresses stays as it is: in an event it is more often an invitation's than one person's. So does a
+     * value with half a character, which UTF-8 would turn into a question mark.
+     */
+    private static @Nullable String repairOf(String type, String value) {
+        List<String> repaired = Repairs.apply(type, value);
+        boolean isRepaired = repaired.size() == 1 && !repaired.getFirst().equals(value);
+        return isRepaired && UTF_8.newEncoder().canEncode(value) ? repaired.getFirst() : null;
+    }
+
+    /** Empty if the line is not JSON, which its writer then says. */
+    private static List<Value> valuesOf(String line) {
+        List<Value> values = new ArrayList<>();
+        try (JsonParser json = EventJson.PARSERS.createParser(line.toCharArray())) {
+            for (JsonToken token = json.nextToken(); token != null; token = json.nextToken()) {
+                if (token.isStructStart() && json.getParsingContext().getNestingDepth() > DEPTH_MAX) {
+                    json.skipChildren();
+                } else if (token == JsonToken.VALUE_STRING || token.isNumeric()) {
+                    int start = (int) json.currentTokenLocation().getCharOffset();
+                    String text = json.getText();
+                    int end = token.isNumeric()
+                            ? start + text.length()
+                            : (int) json.currentLocation().getCharOffset();
+                    values.add(new Value(placeOf(json.getParsingContext()), text, start, end));
+                }
+            }
+            return values;
+        } catch (IOException notJson) {
+            return List.of();
+        }
+    }
+
+    private static String placeOf(JsonStreamContext context) {
+        if (context.inRoot()) {
+            return "";
+        }
+        String name = context.inArray() ? "" : context.getCurrentName().replace("/", "~1");
+        return placeOf(context.getParent()) + '/' + name;
     }
 }

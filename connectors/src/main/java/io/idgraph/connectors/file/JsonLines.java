@@ -1,19 +1,19 @@
 package io.idgraph.connectors.file;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.idgraph.client.EventFormat;
 import java.io.IOException;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** One event on each line. Their identifiers are repaired, and the cluster judges the rest. */
 public final class JsonLines implements Rows {
     private final TextFile file;
-    private final EventFormat format;
+    private final JsonEvents events;
     private long line;
 
-    public JsonLines(TextFile file, EventFormat format) throws IOException {
-        this.format = format;
+    /** {@code isValid} says whether the tenant could have stored an identifier. */
+    public JsonLines(TextFile file, EventFormat format, Predicate<String> isValid) throws IOException {
+        this.events = new JsonEvents(format, isValid);
         this.file = file;
         if (file.head().stripLeading().startsWith("[")) {
             throw new BadFileException(1, "this is a JSON array; write one event on each line, as jq -c '.[]' does");
@@ -30,8 +30,8 @@ public final class JsonLines implements Rows {
                 return null;
             }
         } while (text.isBlank());
-        return TextFile.isGarbled(text)
+        return TextFile.isUndecodable(text)
                 ? new Row.Unusable(line, TextFile.WRONG_ENCODING)
-                : new Row.Json(line, JsonEvents.repaired(text, format).getBytes(UTF_8));
+                : events.toRow(line, text);
     }
 }

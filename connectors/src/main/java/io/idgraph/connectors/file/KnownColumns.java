@@ -47,6 +47,20 @@ final class KnownColumns {
         return TYPES.get(fold(name));
     }
 
+    /** Whether a well-known name means, in an export with these columns, something that strangers share. */
+    static boolean isShared(String name, List<String> names) {
+        List<String> all = names.stream().map(KnownColumns::fold).toList();
+        return switch (fold(name)) {
+            // In Shopify's orders it is the shop's till.
+            case "deviceid" -> all.containsAll(List.of("employee", "location"));
+            // Mixpanel's is the model.
+            case "device" -> name.startsWith("$");
+            // In Segment's table of groups they are the company's.
+            case "email", "phone" -> all.containsAll(List.of("groupid", "receivedat"));
+            default -> false;
+        };
+    }
+
     /** Lower is better. */
     static int rankAsLogin(String name) {
         return LOGINS.indexOf(fold(name));

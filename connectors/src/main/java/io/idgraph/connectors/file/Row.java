@@ -12,7 +12,7 @@ public sealed interface Row {
     record Json(long line, byte[] event) implements Row {}
 
     record Unusable(long line, String reason) implements Row {
-        Result result() {
+        public Result result() {
             return Result.refused("bad_row", reason);
         }
     }

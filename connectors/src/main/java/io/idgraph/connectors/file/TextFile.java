@@ -7,17 +7,23 @@ import java.io.InputStream;
 import java.io.InputStreamReader;
 import java.io.Reader;
 import java.nio.charset.Charset;
+import java.nio.charset.CharsetDecoder;
+import java.nio.charset.CodingErrorAction;
 import org.apache.commons.io.ByteOrderMark;
 import org.apache.commons.io.IOUtils;
 import org.apache.commons.io.input.BOMInputStream;
 
 /** A file as text, with a bound on the length of a row so that a missing quote cannot fill the memory. */
 public final class TextFile {
+    static final int HEAD_CHARS = 1 << 16;
     static final int ROW_CHARS_MAX = 1 << 20;
     static final String WRONG_ENCODING = "the text is not in the expected encoding; name it with --encoding";
 
-    /** What the decoder puts in place of bytes that it cannot read. */
-    private static final char UNDECODABLE = '\uFFFD';
+    /** What our decoder puts in place of bytes that it cannot read. No text file has it. */
+    private static final String UNDECODABLE = "\0";
+
+    /** What other programs put there. */
+    private static final char REPLACEMENT = '\uFFFD';
 
     private final BufferedReader reader;
     private long rowLine = 1;
@@ -30,7 +36,11 @@ public final class TextFile {
                 .setByteOrderMarks(ByteOrderMark.UTF_8, ByteOrderMark.UTF_16LE, ByteOrderMark.UTF_16BE)
                 .get();
         Charset charset = marked.hasBOM() ? Charset.forName(marked.getBOMCharsetName()) : encoding;
-        this.reader = new BufferedReader(new Metered(new InputStreamReader(marked, charset)), 1 << 16);
+        CharsetDecoder decoder = charset.newDecoder()
+                .onMalformedInput(CodingErrorAction.REPLACE)
+                .onUnmappableCharacter(CodingErrorAction.REPLACE)
+                .replaceWith(UNDECODABLE);
+        this.reader = new BufferedReader(new Metered(new InputStreamReader(marked, decoder)), 1 << 16);
     }
 
     /** Whether the file starts as JSON does. Consumes nothing. */
@@ -41,7 +51,7 @@ public final class TextFile {
 
     /** The first 64K characters. Consumes nothing. */
     String head() throws IOException {
-        char[] head = new char[1 << 16];
+        char[] head = new char[HEAD_CHARS];
         reader.mark(head.length + 1);
         int length = IOUtils.read(reader, head);
         reader.reset();
@@ -59,7 +69,11 @@ public final class TextFile {
 
     /** Two different values that are garbled alike would be taken for one identifier. */
     static boolean isGarbled(String text) {
-        return text.indexOf(UNDECODABLE) >= 0 || text.indexOf('\0') >= 0;
+        return isUndecodable(text) || text.indexOf(REPLACEMENT) >= 0;
+    }
+
+    static boolean isUndecodable(String text) {
+        return text.contains(UNDECODABLE);
     }
 
     private final class Metered extends FilterReader {

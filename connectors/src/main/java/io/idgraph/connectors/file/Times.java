@@ -4,6 +4,7 @@ import java.time.DateTimeException;
 import java.time.LocalDate;
 import java.time.LocalTime;
 import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.time.ZonedDateTime;
 import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeFormatterBuilder;
@@ -15,12 +16,18 @@ import java.util.Locale;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the cells of a {@code ts} column. A form such as 01/02/2026 is never guessed at. */
 public final class Times {
-    /** Shorter numbers are epoch seconds, 20260102 or a spreadsheet's day count far more often than early 1970. */
-    private static final Pattern EPOCH_MILLIS = Pattern.compile("0|-?\\d{11,15}");
+    /**
+     * Shorter numbers are epoch seconds, 20260102 or a spreadsheet's day count far more often than early 1970, and
+     * 202601021030 is a date far more often than a time in 1976.
+     */
+    private static final Pattern EPOCH_MILLIS = Pattern.compile("0|(?!(19|20)\\d{10}$)-?\\d{11,15}");
+
+    private static final Pattern UNIVERSAL = Pattern.compile("(?i)(?<![a-z])(UTC|GMT)(?![a-z])");
 
     private static final DateTimeFormatter ISO = strict(new DateTimeFormatterBuilder()
             .parseCaseInsensitive()
@@ -53,6 +60,9 @@ public final class Times {
         }
         try {
             TemporalAccessor parsed = Objects.requireNonNullElse(custom, ISO).parse(cell);
+            if (custom != null && (hasPartOfATime(parsed) || hasGuessedZone(parsed, cell))) {
+                return OptionalLong.empty();
+            }
             ZoneId unnamed = cell.regionMatches(true, cell.length() - 3, "UTC", 0, 3) ? ZoneId.of("UTC") : zone;
             return OptionalLong.of(ZonedDateTime.of(
                             LocalDate.from(parsed),
@@ -63,6 +73,22 @@ public final class Times {
         } catch (DateTimeException | ArithmeticException e) {
             return OptionalLong.empty();
         }
+    }
+
+    /** As with an hour of the half day that has no AM or PM. */
+    private static boolean hasPartOfATime(TemporalAccessor parsed) {
+        return parsed.query(TemporalQueries.localTime()) == null
+                && Stream.of(ChronoField.values()).anyMatch(field -> field.isTimeBased() && parsed.isSupported(field));
+    }
+
+    /** IST is India, Ireland or Israel, and Java picks Iceland. */
+    private static boolean hasGuessedZone(TemporalAccessor parsed, String cell) {
+        ZoneId named = parsed.query(TemporalQueries.zoneId());
+        if (named == null || named instanceof ZoneOffset) {
+            return false;
+        }
+        return !(named.getId().contains("/") && cell.contains(named.getId()))
+                && !UNIVERSAL.matcher(cell).find();
     }
 
     private static DateTimeFormatter strict(DateTimeFormatterBuilder format) {

@@ -134,6 +134,6 @@ final class Backlog {
     }
 
     private static long bytesOf(ConsumerRecord<byte[], byte[]> record) {
-        return (long) RECORD_OVERHEAD_BYTES + record.value().length;
+        return (long) RECORD_OVERHEAD_BYTES + record.value().length + Math.max(0, record.serializedKeySize());
     }
 }

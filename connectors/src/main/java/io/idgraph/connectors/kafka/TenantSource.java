@@ -2,13 +2,13 @@ package io.idgraph.connectors.kafka;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonPointer;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.filter.FilteringParserDelegate;
 import com.fasterxml.jackson.core.filter.JsonPointerBasedFilter;
 import com.fasterxml.jackson.core.filter.TokenFilter;
+import io.idgraph.client.EventJson;
 import java.io.IOException;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.header.Header;
@@ -32,12 +32,10 @@ public sealed interface TenantSource {
     }
 
     record InField(JsonPointer path) implements TenantSource {
-        private static final JsonFactory JSON = new JsonFactory();
-
         @Override
         public @Nullable String tenantOf(ConsumerRecord<byte[], byte[]> record, byte[] event) {
             try (JsonParser field = new FilteringParserDelegate(
-                    JSON.createParser(event),
+                    EventJson.PARSERS.createParser(event),
                     new JsonPointerBasedFilter(path),
                     TokenFilter.Inclusion.ONLY_INCLUDE_ALL,
                     false)) {

@@ -13,6 +13,7 @@ import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -32,7 +33,8 @@ class CsvRowsTest {
                 "login,email,,\n\n=\"007\",zoë@example.com,,\nlogin,email,,\n",
                 "sep=;\nlogin;email\n007;zoë@example.com\n",
                 "Customers,\nMarch, 2026\n,\nlogin,email\n007,zoë@example.com\n",
-                "login,email,phone,device\n007,zoë@example.com,#N/A\n"
+                "login,email,phone,device\n007,zoë@example.com,#N/A,Err:502\n",
+                "login,email\n007,zoë@example.com,\nLOGIN,Email\n"
             })
     void readsFilesAsSpreadsheetsSaveThem(String file) throws IOException {
         assertThat(read(file)).singleElement().asString().endsWith(" 0 [login:007, email:zoë@example.com]");
@@ -105,7 +107,7 @@ class CsvRowsTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"1767225600", "46023", "20260101", "2026-02-30", "1/1/26", "1.76723E+12"})
+    @ValueSource(strings = {"1767225600", "46023", "20260101", "202601011030", "2026-02-30", "1/1/26", "1.76723E+12"})
     void refusesTimesThatWouldBeMisread(String time) throws IOException {
         assertThat(read("login,ts\na," + time))
                 .singleElement()
@@ -127,6 +129,9 @@ class CsvRowsTest {
                 "web,2026-03-01 18:01:12,view/web,2026-03-01 18:02:12,login | line 1: this row holds data",
                 "web,2026-03-01 18:02:12,login/web,2026-03-01 18:03:12,view | line 1: this row holds data",
                 "ts                      | no column of identifiers",
+                "user_id,email,User ID   | could be the login",
+                "login,cookie/a,b/cookie,login/c,d | line 3: this header differs from the first",
+                "login,note,email/a,,b/Email,Plan,user_id | line 3: this header differs from the first",
                 "login,ts,TS             | at most one ts",
                 "login,email/a,b/c,\"d/e | line 3: a quoted cell does not end"
             })
@@ -168,9 +173,70 @@ class CsvRowsTest {
     }
 
     @Test
+    void aShiftedFirstRowDoesNotExcuseLaterOnes() throws IOException {
+        assertThat(read("name,login,cookie,email\nLee, Ines,17,c1,i@x.org\nRay, Ann,18,c2,\n"))
+                .hasSize(2)
+                .allMatch(row -> row.contains("quote any cell"));
+    }
+
+    @Test
+    void refusesRowsThatAreCutShortOrBrokenInTwo() throws IOException {
+        assertThat(read("login,address,phone,email\n17,4 Mill Lane\nFlat 2,,a@x.org\n12"))
+                .satisfiesExactly(
+                        row -> assertThat(row).startsWith("2 the row has 2 cells and the header 4"),
+                        row -> assertThat(row).startsWith("3 the row has 3 cells"),
+                        row -> assertThat(row).startsWith("4 the line has no delimiter"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "2\tfine\tb@x.org\n"})
+    void refusesASkippedCellThatStrayQuotesMadeOfRows(String between) throws IOException {
+        assertThat(read("login\tnote\temail\n1\t\"Never\ta@x.org\n" + between + "3\tthe 12\"\tc@x.org\n"))
+                .singleElement()
+                .asString()
+                .contains("lines that look like rows");
+    }
+
+    @Test
+    void anAddressOfSeveralLinesIsNoRow() throws IOException {
+        assertThat(read("login,address,email\n1,\"4, Mill Lane\nFlat 2, Leeds\",a@x.org\n"))
+                .containsExactly("2 0 [login:1, email:a@x.org]");
+    }
+
+    @Test
+    void readsAShopsTillOnlyIfItIsNamed() throws IOException {
+        byte[] file = "Email,Employee,Location,Device ID\na@x.org,Pat,High Street,3".getBytes(UTF_8);
+        var named = new ColumnChoice(Map.of("Device ID", "device"), Set.of(), Set.of(), Set.of());
+
+        assertThat(read(file, UTF_8, CsvOptions.DEFAULT)).containsExactly("2 0 [email:a@x.org]");
+        assertThat(read(file, UTF_8, new CsvOptions(null, named, CsvOptions.DEFAULT.times())))
+                .containsExactly("2 0 [email:a@x.org, device:3]");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "HH:mm z, 10:00 IST,",
+        "HH:mm z, 10:00 BST,",
+        "HH:mm z, 10:00 CST,",
+        "hh:mm,   10:00,",
+        "HH:mm z, 10:00 UTC, 1782900000000",
+        "HH:mm z, 10:00 GMT, 1782900000000",
+        "HH:mm z, 15:30 +05:30, 1782900000000",
+        "HH:mm z, 12:00 Europe/Berlin, 1782900000000",
+        "hh:mm a, 10:00 AM, 1782900000000"
+    })
+    void guessesNeitherAZoneFromLettersNorAHalfOfTheDay(String pattern, String time, Long expected) {
+        var times = new Times("yyyy-MM-dd " + pattern, ZoneId.of("UTC"));
+
+        assertThat(times.millis("2026-07-01 " + time))
+                .isEqualTo(expected == null ? OptionalLong.empty() : OptionalLong.of(expected));
+    }
+
+    @Test
     void takesNoRowOfTotalsForAPerson() throws IOException {
-        assertThat(read("login,email,Spent\nTotal,t@x.org,1\nTotal,,1"))
-                .containsExactly("2 0 [login:Total, email:t@x.org]", "3 this is a row of totals");
+        assertThat(read("login,email,Spent\nTotal,t@x.org,1\nTotal,,1\nTotal,2,1"))
+                .containsExactly(
+                        "2 0 [login:Total, email:t@x.org]", "3 this is a row of totals", "4 this is a row of totals");
     }
 
     @Test

@@ -48,7 +48,9 @@ class FileFuzzTest {
 
     private static Rows open(byte[] file) throws IOException {
         var text = new TextFile(new ByteArrayInputStream(file), UTF_8);
-        return text.looksLikeJson() ? new JsonLines(text, EventFormat.NATIVE) : new CsvRows(text, CsvOptions.DEFAULT);
+        return text.looksLikeJson()
+                ? new JsonLines(text, EventFormat.NATIVE, _ -> true)
+                : new CsvRows(text, CsvOptions.DEFAULT);
     }
 
     private static int count(Rows rows, long linesMax) throws IOException {

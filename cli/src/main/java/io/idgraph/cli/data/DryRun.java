@@ -1,0 +1,57 @@
+package io.idgraph.cli.data;
+
+import io.idgraph.client.EventFormat;
+import io.idgraph.client.EventJson;
+import io.idgraph.client.Result;
+import io.idgraph.connectors.file.Importer;
+import io.idgraph.connectors.file.Row;
+import io.idgraph.connectors.file.Rows;
+import io.idgraph.graph.identifier.Spelling;
+import io.idgraph.server.intake.EventParser;
+import io.idgraph.server.intake.MalformedJsonException;
+import io.idgraph.server.intake.RefusalReason;
+import io.idgraph.server.intake.Remark;
+import io.idgraph.server.intake.RequestTooLargeException;
+import java.io.IOException;
+import java.util.List;
+
+/** Judges a file's rows with a node's own parser, and sends nothing. It cannot know what would be held. */
+record DryRun(Spelling spelling, EventFormat format) {
+    void run(Rows rows, Importer.Listener listener) throws IOException {
+        for (Row row = rows.next(); row != null; row = rows.next()) {
+            listener.finished(row.line(), judge(row));
+        }
+    }
+
+    private Result judge(Row row) {
+        return switch (row) {
+            case Row.Link link -> judge(EventJson.of(link.event()));
+            case Row.Json json -> EventJson.isOneObject(json.event()) ? judge(json.event()) : EventJson.MALFORMED;
+            case Row.Unusable unusable -> unusable.result();
+        };
+    }
+
+    private Result judge(byte[] event) {
+        var parser = new EventParser(event, event.length, spelling, System.currentTimeMillis());
+        try {
+            List<Remark> remarks =
+                    (format == EventFormat.SEGMENT ? parser.segmentEvents() : parser.nativeEvents(false)).remarks();
+            return resultOf(remarks.isEmpty() ? new Remark(0, null, null, List.of()) : remarks.getFirst());
+        } catch (MalformedJsonException e) {
+            return EventJson.MALFORMED;
+        } catch (RequestTooLargeException e) {
+            return Result.refused("too_large", e.getMessage());
+        }
+    }
+
+    private static Result resultOf(Remark remark) {
+        List<Result.Ignored> ignored = remark.ignored().stream()
+                .map(value -> new Result.Ignored(value.text(), value.flaw().code()))
+                .toList();
+        RefusalReason refusal = remark.refusal();
+        return refusal == null
+                ? new Result(Result.Status.SAVED, 0, null, null, List.of(), ignored, false)
+                : new Result(
+                        Result.Status.REFUSED, 0, refusal.code(), refusal.explanation(), List.of(), ignored, false);
+    }
+}

@@ -1,0 +1,36 @@
+package io.idgraph.client;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.StreamReadConstraints;
+import com.fasterxml.jackson.core.json.JsonReadFeature;
+
+/** Events as JSON, for programs that look into them on their way. */
+public final class EventJson {
+    /** As lenient as a node is with the fields that it does not read, so that no event is refused for those. */
+    public static final JsonFactory PARSERS = JsonFactory.builder()
+            .disable(JsonFactory.Feature.INTERN_FIELD_NAMES)
+            .disable(JsonFactory.Feature.FAIL_ON_SYMBOL_HASH_OVERFLOW)
+            .enable(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS)
+            .enable(JsonReadFeature.ALLOW_UNESCAPED_CONTROL_CHARS)
+            .enable(JsonReadFeature.ALLOW_BACKSLASH_ESCAPING_ANY_CHARACTER)
+            .streamReadConstraints(StreamReadConstraints.builder()
+                    .maxNestingDepth(1 << 20)
+                    .maxNumberLength(Integer.MAX_VALUE)
+                    .maxNameLength(Integer.MAX_VALUE)
+                    .build())
+            .build();
+
+    public static final Result MALFORMED = Result.refused("malformed_json", "an event is one JSON object");
+
+    private EventJson() {}
+
+    /** The bytes that a writer sends for it. */
+    public static byte[] of(Event event) {
+        return Json.write(event);
+    }
+
+    /** A writer refuses anything else, as {@link #MALFORMED}. */
+    public static boolean isOneObject(byte[] json) {
+        return Json.isOneObject(json, PARSERS);
+    }
+}

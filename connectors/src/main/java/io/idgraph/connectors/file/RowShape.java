@@ -1,0 +1,114 @@
+package io.idgraph.connectors.file;
+
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Checks that a CSV row's cells are under the names that the header gives them. If not, it would link strangers. */
+final class RowShape {
+    /** Spares nearly every value a closer look. */
+    private static final Pattern NAME = Pattern.compile("[^@\\d]+(256[^@\\d]*)?");
+
+    private final List<Column> columns;
+    private final List<String> names;
+    private final Set<String> anyName;
+    /** In prose a comma has a space after it. */
+    private final Pattern delimiter;
+
+    private final int namedWidth;
+    private final int widthMax;
+
+    RowShape(CsvHeader header, List<List<String>> firstRows) {
+        this.columns = header.columns();
+        this.names = folded(header.row().cells());
+        this.anyName = names.stream().filter(name -> !name.isEmpty()).collect(Collectors.toSet());
+        char separator = header.row().delimiter();
+        this.delimiter = Pattern.compile(Pattern.quote("" + separator) + (separator == '\t' ? "" : "(?! )"));
+        int width = columns.size();
+        while (columns.get(width - 1).name().isEmpty()) {
+            width--;
+        }
+        this.namedWidth = width;
+        this.widthMax = widthMax(firstRows);
+    }
+
+    int namedWidth() {
+        return namedWidth;
+    }
+
+    /** Files that were joined end to end repeat their header. */
+    boolean isBlankOrHeader(List<String> cells) {
+        return cells.stream().allMatch(String::isEmpty)
+                || (cells.getFirst().equalsIgnoreCase(names.getFirst())
+                        && folded(cells).equals(names));
+    }
+
+    /** A word such as "mobile" turns up in data too, but not in most cells, or in two that are read. */
+    boolean isOtherHeader(List<String> cells) {
+        long namesRead = IntStream.range(0, Math.min(cells.size(), namedWidth))
+                .filter(i -> columns.get(i).type() != null && isName(cells.get(i)))
+                .count();
+        return namesRead > 1
+                || (namesRead == 1 && 2 * cells.stream().filter(this::isName).count() > cells.size());
+    }
+
+    @Nullable
+    String problemWith(List<String> cells) {
+        if (cells.size() == 1 && columns.size() > 1) {
+            return "the line has no delimiter; is it a note or a total?";
+        }
+        if (cells.size() < namedWidth) {
+            return "the row has " + cells.size() + " cells and the header " + namedWidth
+                    + "; is it cut short, or is a line break not in quotes? Empty cells need their delimiters too";
+        }
+        for (int column = 0; column < cells.size(); column++) {
+            if (column >= namedWidth && (!cells.get(column).isEmpty() || column >= widthMax)) {
+                return "column " + (column + 1)
+                        + ": a value under no column name; quote any cell that contains the delimiter";
+            }
+            if (holdsRows(cells.get(column), column, cells.size())) {
+                return "column " + (column + 1) + ": the cell runs over "
+                        + cells.get(column).lines().count() + " lines that look like rows; is there a stray quote?";
+            }
+        }
+        return null;
+    }
+
+    /** Some programs end every row but the header with a delimiter. A few such rows are only shifted. */
+    private int widthMax(List<List<String>> firstRows) {
+        List<List<String>> rows = firstRows.stream()
+                .filter(cells -> cells.size() >= namedWidth && !isBlankOrHeader(cells))
+                .toList();
+        int least = rows.stream().mapToInt(List::size).min().orElse(0);
+        boolean areEmpty = rows.stream()
+                .filter(cells -> cells.size() == least)
+                .allMatch(cells -> cells.subList(namedWidth, least).stream().allMatch(String::isEmpty));
+        return areEmpty ? Math.max(least, columns.size()) : columns.size();
+    }
+
+    /** Two stray quotes make one cell of a row's end, the rows between, and another's start. */
+    private boolean holdsRows(String cell, int column, int width) {
+        if (cell.indexOf('\n') < 0 && cell.indexOf('\r') < 0) {
+            return false;
+        }
+        List<Integer> delimiters = cell.lines()
+                .map(line -> (int) delimiter.matcher(line).results().count())
+                .toList();
+        return width > 1
+                && (delimiters.subList(1, delimiters.size() - 1).contains(width - 1)
+                        || (delimiters.getFirst() == width - 1 - column && delimiters.getLast() == column));
+    }
+
+    private boolean isName(String cell) {
+        return anyName.contains(cell.toLowerCase(Locale.ROOT))
+                || (NAME.matcher(cell).matches() && KnownColumns.typeOf(cell) != null);
+    }
+
+    private static List<String> folded(List<String> cells) {
+        return cells.stream().map(cell -> cell.toLowerCase(Locale.ROOT)).toList();
+    }
+}

@@ -1,0 +1,45 @@
+package io.idgraph.connectors.file;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.idgraph.client.EventFormat;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class JsonLinesTest {
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            NATIVE  | {"identifiers": ["login:48211,0", "email:a@x.org,"]}        | {"identifiers": ["login:48211", "email:a@x.org"]}
+            NATIVE  | {"identifiers": ["login:48211,0"], "op": "block"}           | {"identifiers": ["login:48211,0","login:48211"], "op": "block"}
+            NATIVE  | {"op": "block", "identifiers": ["phone:'+14155550141"]}     | {"op": "block", "identifiers": ["phone:+14155550141"]}
+            NATIVE  | {"identifiers": ["login:sam\\ud83d", "cookie:%22c%22"]}     | {"identifiers": ["login:sam\\ud83d", "cookie:c"]}
+            NATIVE  | {"identifiers": ["login:%22sam\\ud83d%22"]}                 | {"identifiers": ["login:%22sam\\ud83d%22"]}
+            SEGMENT | {"userId": 1.2345678901234568e+16, "anonymousId": "%22c%22"} | {"userId": 1.2345678901234568e+16, "anonymousId": "c"}
+            SEGMENT | {"userId":48211.0,"n":NaN,"name":"Jos\ufffd"}               | {"userId":"48211","n":NaN,"name":"Jos\ufffd"}
+            """)
+    void repairsIdentifiersAndLeavesAllOtherTextAlone(EventFormat format, String line, String expected)
+            throws IOException {
+        assertThat(read(line.getBytes(UTF_8), format))
+                .isInstanceOfSatisfying(
+                        Row.Json.class,
+                        row -> assertThat(new String(row.event(), UTF_8)).isEqualTo(expected));
+    }
+
+    @Test
+    void refusesWhatIsGarbledWhereItMatters() throws IOException {
+        assertThat(read("{\"userId\": \"Jos\ufffd\"}".getBytes(UTF_8), EventFormat.SEGMENT))
+                .isInstanceOf(Row.Unusable.class);
+        assertThat(read("{\"name\": \"José\"}".getBytes(ISO_8859_1), EventFormat.SEGMENT))
+                .isEqualTo(new Row.Unusable(1, TextFile.WRONG_ENCODING));
+    }
+
+    private static Row read(byte[] file, EventFormat format) throws IOException {
+        var text = new TextFile(new ByteArrayInputStream(file), UTF_8);
+        return new JsonLines(text, format, identifier -> !identifier.contains("'")).next();
+    }
+}
