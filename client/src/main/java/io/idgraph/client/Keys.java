@@ -3,6 +3,7 @@ package io.idgraph.client;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +18,8 @@ public final class Keys {
             @Nullable String name,
             long createdAt,
             @Nullable String key) {}
+
+    private record Revoked(@Nullable List<String> unconfirmedNodes) {}
 
     private record Listed(List<Key> keys) {}
 
@@ -39,9 +42,10 @@ public final class Keys {
         return call(Request.get("keys"), Listed.class).keys();
     }
 
-    /** Returns once every node that can be reached has dropped the key. */
-    public void revoke(String keyId) {
-        call(Request.of("DELETE", "keys", keyId), JsonNode.class);
+    /** Gives the nodes that have not confirmed it. They accept the key until they hear from a node that knows. */
+    public List<String> revoke(String keyId) {
+        Revoked revoked = call(Request.of("DELETE", "keys", keyId), Revoked.class);
+        return Objects.requireNonNullElse(revoked.unconfirmedNodes(), List.of());
     }
 
     private <T> T call(Request request, Class<T> type) {

@@ -88,7 +88,7 @@ public final class Control {
         new TreeMap<>(seeds).forEach(platform.network()::learn);
         link = new ControlLink(loop, calls, copy, this.seeds);
         var meter = new LoadMeter(loop);
-        clock = new ClusterClock(loop);
+        clock = new ClusterClock(loop, self.zone());
         news = new PeerNews(loop, copy, link);
         directory = new LocalDirectory(loop, clock, meter, copy, link, news);
         heartbeats = new Heartbeats(loop, settings, copy, link, news, problems, meter);

@@ -30,6 +30,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 
 /** Simulated nodes with a real control plane and real replication, whose shards hold nothing. */
 final class BareCluster {
@@ -40,6 +41,8 @@ final class BareCluster {
 
     /** What every node reports for the shards it leads. */
     final List<ShardLoad> loads = new ArrayList<>();
+
+    UnaryOperator<String> zoneOf = _ -> "";
 
     private final Map<String, Control> controls = new TreeMap<>();
     private final Map<String, ReplicaHost> hosts = new TreeMap<>();
@@ -76,14 +79,18 @@ final class BareCluster {
 
     /** Founders are given each other as seeds, and the others only the second founder. */
     void start(String node) {
+        start(
+                node,
+                world.machines().indexOf(world.machine(node)) < FOUNDERS ? List.of("n0", "n1", "n2") : List.of("n1"));
+    }
+
+    void start(String node, List<String> seedNames) {
         Machine machine = world.machine(node);
         Platform platform = machine.start();
-        List<Machine> founders = world.machines().subList(0, FOUNDERS);
         Map<String, String> seeds = new TreeMap<>();
-        (founders.contains(machine) ? founders : founders.subList(1, 2))
-                .forEach(seed -> seeds.put(seed.name(), seed.address()));
+        seedNames.forEach(seed -> seeds.put(seed, world.machine(seed).address()));
         var calls = new Calls(platform);
-        var self = new NodeInfo(node, machine.address(), "http://" + node, "", 1, 4L << 30);
+        var self = new NodeInfo(node, machine.address(), "http://" + node, zoneOf.apply(node), 1, 4L << 30);
         var control = new Control(platform, calls, self, seeds, ControlSettings.defaults());
         var host = new ReplicaHost(
                 platform,

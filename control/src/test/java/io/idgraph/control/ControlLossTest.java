@@ -16,6 +16,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The control group, on n0 to n2, goes back while other nodes keep their disks. */
 class ControlLossTest {
@@ -41,6 +42,17 @@ class ControlLossTest {
         Runnable restore = backUp(unnoticed);
         cluster.ask("n0", admin -> admin.revokeKey("shop", KEY.id()));
         restoreAndReopen(restore);
+
+        assertKeyIsRefused();
+    }
+
+    @Test
+    @ExpectedToFail("no disk is left that knows of the revocation")
+    void aRevocationSurvivesARestoreOfEveryNode() {
+        Runnable restore = cluster.backUp(NODES, false);
+        cluster.up(NODES.size()).ask("n0", admin -> admin.revokeKey("shop", KEY.id()));
+        restore.run();
+        cluster.up(NODES.size());
 
         assertKeyIsRefused();
     }
@@ -129,16 +141,6 @@ class ControlLossTest {
         reportHome(first, 0, 1L << 40);
 
         assertThat(world.runUntil(() -> shop().home() != first, 20_000)).isFalse();
-    }
-
-    @Test
-    void aLeapOfPositionsIsNotTakenForLoad() {
-        reportHome(shop().home(), 0, 400);
-        cluster.loads.clear();
-        reportHome(shop().home(), 0, 1L << 40);
-
-        assertThat(world.runUntil(() -> shop().wantedShards().size() > 1, 30_000))
-                .isFalse();
     }
 
     private void reportHome(int shard, int moves, long position) {

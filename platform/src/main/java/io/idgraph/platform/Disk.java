@@ -29,7 +29,7 @@ public interface Disk {
     CompletableFuture<Void> syncDirectory();
 
     /**
-     * Runs calls that may block, such as reads and writes of an open file, on another thread. They must touch nothing
+     * Runs calls that may block, such as opening, renaming, reading and writing a file, on another thread. They must touch nothing
      * that the loop changes meanwhile. Closing the file makes them fail.
      */
     <T> CompletableFuture<T> offLoop(Blocking<T> calls);

@@ -63,7 +63,7 @@ final class NodeGauges {
 
     private static Set<String> nodesDown(ClusterView cluster) {
         return cluster.nodes().stream()
-                .filter(node -> node.state() == ClusterView.State.DOWN)
+                .filter(ClusterView.Node::isDown)
                 .map(ClusterView.Node::id)
                 .collect(Collectors.toSet());
     }

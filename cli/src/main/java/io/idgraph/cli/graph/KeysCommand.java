@@ -1,11 +1,13 @@
 package io.idgraph.cli.graph;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.idgraph.cli.remote.Connection;
 import io.idgraph.cli.terminal.Exit;
 import io.idgraph.cli.terminal.Terminal;
 import io.idgraph.client.IdgraphClient;
 import io.idgraph.client.Request;
 import java.io.IOException;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -45,11 +47,20 @@ public final class KeysCommand {
                 throw new IllegalArgumentException("give either --tenant or --all-tenants");
             }
             IdgraphClient client = connection.client();
-            terminal.show(
-                    owner == null
-                            ? client.call(request().under(Request.get("v1")))
-                            : client.tenant(owner).call(request()));
-            return Exit.OK;
+            JsonNode answer = owner == null
+                    ? client.call(request().under(Request.get("v1")))
+                    : client.tenant(owner).call(request());
+            terminal.show(answer);
+            List<String> unconfirmed = answer.path("unconfirmed_nodes")
+                    .valueStream()
+                    .map(JsonNode::asText)
+                    .toList();
+            if (unconfirmed.isEmpty()) {
+                return Exit.OK;
+            }
+            terminal.remark("The key is revoked, but " + String.join(", ", unconfirmed)
+                    + " did not confirm it, and may accept the key until reached by a node that knows.");
+            return Exit.FAILED;
         }
     }
 
@@ -79,7 +90,7 @@ public final class KeysCommand {
         }
     }
 
-    @Command(name = "revoke", description = "Make a key stop working.")
+    @Command(name = "revoke", description = "Make a key stop working. Fails if any node does not confirm it.")
     static final class Revoke extends OnKeys {
         @Parameters(paramLabel = "KEY_ID", description = "As 'keys list' shows it.")
         private String keyId = "";

@@ -58,6 +58,12 @@ public final class AcceptLossCommand implements Callable<Integer> {
             terminal.remark("Nothing was changed. Bring back what you can, then run this again with --yes.");
             return Exit.FAILED;
         }
+        if (report.path("stalls")
+                .valueStream()
+                .anyMatch(stall -> stall.path("id").asInt() == 0)) {
+            terminal.remark(
+                    "Keys that were revoked lately work again, unless some node still knows. Revoke them again.");
+        }
         boolean someRemain = hasStall(report, false);
         while (hasStall(report, true)) {
             Thread.sleep(Duration.ofMillis(500));

@@ -28,6 +28,7 @@ public final class MarkRestoredCommand implements Callable<Integer> {
     public Integer call() throws IOException {
         NodeProcess.markRestored(data);
         terminal.say("Marked " + data + " as restored.");
+        terminal.remark("If every node is restored, keys revoked since the snapshot work again. Revoke them again.");
         return Exit.OK;
     }
 }

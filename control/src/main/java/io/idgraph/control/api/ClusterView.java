@@ -18,8 +18,12 @@ public record ClusterView(
     /** A problem, and the node that reports it. */
     public record NodeProblem(String node, Problem problem) {}
 
-    /** One node. {@code bytes} is what its replicas hold. */
-    public record Node(String id, String url, String zone, int cell, State state, long bytes) {}
+    /** One node. {@code bytes} is what its replicas hold, and {@code health} its state if it were not draining. */
+    public record Node(String id, String url, String zone, int cell, State state, State health, long bytes) {
+        public boolean isDown() {
+            return health == State.DOWN;
+        }
+    }
 
     /** One shard. {@code leader} is null while none is known. */
     public record Shard(int id, @Nullable String leader, List<String> replicas, long bytes) {}

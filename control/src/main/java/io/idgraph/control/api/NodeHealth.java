@@ -18,8 +18,8 @@ public interface NodeHealth {
     boolean isCutOff();
 
     /**
-     * The time by which to stamp and judge events, in epoch milliseconds: this machine's, unless that is far from its
-     * peers'. Fails with {@code UNAVAILABLE} while there is no telling whose clock is right.
+     * The time by which to stamp and judge events, in epoch milliseconds: that of most zones' clocks, to within a
+     * round trip. Fails with {@code UNAVAILABLE} while there is no telling whose clock is right.
      */
     long nowMillis();
 }

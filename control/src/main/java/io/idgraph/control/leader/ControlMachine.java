@@ -12,9 +12,12 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The control group's state machine. An entry is a list of changes to the catalog. */
 public final class ControlMachine implements StateMachine {
+    private static final Logger LOG = LoggerFactory.getLogger(ControlMachine.class);
     private static final int ENTRY_FORMAT_VERSION = 3;
     private static final int CHUNK_BYTES = 1 << 20;
 
@@ -64,6 +67,8 @@ public final class ControlMachine implements StateMachine {
 
     @Override
     public void resumeAfterLoss(int seconds) {
+        LOG.warn(
+                "The directory goes on from an older state. Keys revoked since work again, unless a node still knows: revoke them again");
         catalog.resumeAfterLoss(seconds, loop.random());
     }
 

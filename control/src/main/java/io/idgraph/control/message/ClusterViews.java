@@ -22,6 +22,7 @@ public final class ClusterViews {
                         node.string(),
                         node.smallVarint(),
                         node.constant(State.values()),
+                        node.constant(State.values()),
                         node.varint())),
                 in.list(shard -> new Shard(
                         shard.smallVarint(),
@@ -41,6 +42,7 @@ public final class ClusterViews {
                         .string(node.zone())
                         .varint(node.cell())
                         .constant(node.state())
+                        .constant(node.health())
                         .varint(node.bytes()));
         out.list(view.shards(), (shard, item) -> {
             item.varint(shard.id()).optionalString(shard.leader());

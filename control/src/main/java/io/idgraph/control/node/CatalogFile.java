@@ -11,7 +11,6 @@ import io.idgraph.wire.ByteWriter;
 import io.idgraph.wire.Checksum;
 import io.idgraph.wire.MalformedException;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
@@ -65,27 +64,25 @@ public final class CatalogFile {
                 catalog.writeTo(new ByteWriter()).list(lost, Change::writeTo).toBytes();
         ByteWriter content =
                 new ByteWriter().i32(Checksum.of(body, 0, body.length)).raw(body);
-        try {
-            DiskFile draft = disk.open(DRAFT);
-            try {
-                draft.truncate(0);
-                draft.write(0, content.array(), 0, content.size());
-                return draft.sync().thenCompose(_ -> publishDraft());
-            } finally {
-                draft.close();
-            }
-        } catch (IOException e) {
-            return CompletableFuture.failedFuture(e);
-        }
+        // On a volume that is frozen, even opening a file blocks.
+        return disk.offLoop(() -> disk.open(DRAFT))
+                .thenCompose(draft -> write(draft, content).whenComplete((_, _) -> draft.close()))
+                .thenCompose(_ -> disk.offLoop(this::publishDraft))
+                .thenCompose(_ -> disk.syncDirectory());
     }
 
-    private CompletableFuture<Void> publishDraft() {
-        try {
-            disk.rename(DRAFT, NAME);
-            return disk.syncDirectory();
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
+    private CompletableFuture<Void> write(DiskFile draft, ByteWriter content) {
+        return disk.offLoop(() -> {
+                    draft.truncate(0);
+                    draft.write(0, content.array(), 0, content.size());
+                    return draft;
+                })
+                .thenCompose(DiskFile::sync);
+    }
+
+    private String publishDraft() throws IOException {
+        disk.rename(DRAFT, NAME);
+        return NAME;
     }
 
     private byte[] readAll() throws IOException {

@@ -6,63 +6,80 @@ import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.ServiceException;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
+import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.TreeMap;
-import java.util.stream.Stream;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The time that most of this node and a few peers agree on. Readings are kept as offsets from the monotonic clock, so a
- * step of this machine's wall clock shows at once, and a dead peer's last reading still settles a dispute.
+ * The time that most of this node and a few peers agree on, to within a round trip. Readings are kept as offsets from the
+ * monotonic clock, so a step of this machine's wall clock shows at once, and a dead peer's last reading still settles a
+ * dispute.
  */
 public final class ClusterClock {
-    static final long TOLERANCE_MILLIS = 1_000;
+    /** Each of the clocks in a reading is rounded down. */
+    private static final long ROUNDING_MILLIS = 2;
 
-    private static final long UNKNOWN = Long.MIN_VALUE;
+    /** Sound clocks take longer than this to drift a millisecond apart. */
+    private static final long MILLIS_PER_DRIFT = 2_000;
 
     private final Loop loop;
+    private final String zone;
     private final Map<String, Reading> readings = new TreeMap<>();
-    private volatile long agreedOffset = UNKNOWN;
+    private volatile ClockVote.@Nullable Span agreed;
     private boolean hasMajority;
 
     /** @param confirmed whether most of that node's own peers agree with it */
-    private record Reading(long offset, boolean confirmed) {}
-
-    public ClusterClock(Loop loop) {
-        this.loop = loop;
+    private record Reading(String zone, ClockVote.Span span, long atMillis, boolean confirmed) {
+        ClockVote.Span spanAt(long millis) {
+            long drift = (millis - atMillis) / MILLIS_PER_DRIFT;
+            return new ClockVote.Span(span.least() - drift, span.most() + drift);
+        }
     }
 
-    /** Any thread. */
+    public ClusterClock(Loop loop, String zone) {
+        this.loop = loop;
+        this.zone = zone;
+    }
+
+    /** This machine's time, unless the readings rule that out. Any thread. */
     public long nowMillis() {
-        long offset = agreedOffset;
-        if (offset == UNKNOWN) {
+        ClockVote.Span span = agreed;
+        if (span == null) {
             throw new ServiceException(Failure.UNAVAILABLE, "this node cannot tell whether its clock is right");
         }
+        long before = loop.millis();
         long own = loop.wallMillis();
-        long agreed = loop.millis() + offset;
-        return areNear(own, agreed) ? own : agreed;
+        long after = loop.millis();
+        return span.isNear(own - after)
+                ? Math.clamp(own, before + span.least(), after + span.most())
+                : after + span.middle();
     }
 
     OptionalLong agreedMillis() {
-        return agreedOffset == UNKNOWN ? OptionalLong.empty() : OptionalLong.of(nowMillis());
+        return agreed == null ? OptionalLong.empty() : OptionalLong.of(nowMillis());
     }
 
     /** For a peer's {@link #take}. */
     public ByteWriter reading(ByteWriter out) {
-        return out.i64(loop.wallMillis()).bool(hasMajority && isRight());
+        return out.i64(loop.wallMillis()).string(zone).bool(hasMajority && isRight());
     }
 
     public List<Problem> problems() {
         if (readings.isEmpty() || isRight()) {
             return List.of();
         }
-        long peers = agreedOffset != UNKNOWN
-                ? agreedOffset
+        ClockVote.Span span = agreed;
+        long peers = span != null
+                ? span.middle()
                 : readings.values().stream()
-                        .map(Reading::offset)
+                        .map(reading -> reading.span().middle())
                         .max(Comparator.comparingLong(offset -> Math.abs(offset - ownOffset())))
                         .orElseThrow();
         long skew = ownOffset() - peers;
@@ -71,7 +88,7 @@ public final class ClusterClock {
         return List.of(
                 new Problem(
                         "clock",
-                        agreedOffset != UNKNOWN
+                        span != null
                                 ? difference + " its peers', so it goes by theirs. Set the clock"
                                 : difference
                                         + " a peer's and no majority says which is right, so it takes no events. Set the clocks"));
@@ -81,47 +98,65 @@ public final class ClusterClock {
         return !readings.isEmpty();
     }
 
-    boolean isRight() {
-        return agreedOffset != UNKNOWN && areNear(ownOffset(), agreedOffset);
+    boolean hasReadingsOf(List<String> peers) {
+        return readings.keySet().containsAll(peers);
     }
 
+    boolean isRight() {
+        ClockVote.Span span = agreed;
+        return span != null && span.isNear(ownOffset());
+    }
+
+    /** A slow answer says little, so it only narrows the last one, unless it shows that the clock was set. */
     void take(String peer, ByteReader reading, long askedMillis) {
-        readings.put(peer, new Reading(reading.i64() - (askedMillis + loop.millis()) / 2, reading.bool()));
+        long now = loop.millis();
+        long wall = reading.i64();
+        var span = new ClockVote.Span(wall - now - ROUNDING_MILLIS, wall - askedMillis + ROUNDING_MILLIS);
+        Reading last = readings.get(peer);
+        if (last != null) {
+            ClockVote.Span before = last.spanAt(now);
+            var both = new ClockVote.Span(Math.max(span.least(), before.least()), Math.min(span.most(), before.most()));
+            span = both.least() <= both.most() ? both : span;
+        }
+        readings.put(peer, new Reading(reading.string(), span, now, reading.bool()));
         agree();
     }
 
-    /** Forgets all other peers, once enough of these have been read to take their place. */
+    /** Forgets all other peers, once enough of these have been read to take their place. One zone cannot take another's. */
     void keepOnly(List<String> peers) {
-        if (peers.stream().filter(readings::containsKey).count() >= 2
-                && readings.keySet().retainAll(peers)) {
+        Set<String> zones = peers.stream()
+                .map(readings::get)
+                .filter(Objects::nonNull)
+                .map(Reading::zone)
+                .collect(Collectors.toSet());
+        boolean hasEnough = peers.stream().filter(readings::containsKey).count() >= 2;
+        if (hasEnough
+                && readings.entrySet()
+                        .removeIf(read -> !peers.contains(read.getKey())
+                                && (zones.size() >= 2
+                                        || zones.contains(read.getValue().zone())))) {
             agree();
         }
     }
 
     private void agree() {
-        List<Long> offsets = Stream.concat(
-                        Stream.of(ownOffset()), readings.values().stream().map(Reading::offset))
-                .toList();
-        Optional<Long> majority = offsets.stream()
-                .filter(one -> 2
-                                * offsets.stream()
-                                        .filter(other -> areNear(one, other))
-                                        .count()
-                        > offsets.size())
-                .findFirst();
-        hasMajority = majority.isPresent();
-        agreedOffset = majority.or(() -> readings.values().stream()
+        long own = ownOffset();
+        List<ClockVote.Voice> voices = new ArrayList<>();
+        voices.add(new ClockVote.Voice(zone, new ClockVote.Span(own - ROUNDING_MILLIS, own + ROUNDING_MILLIS)));
+        readings.values()
+                .forEach(reading -> voices.add(new ClockVote.Voice(reading.zone(), reading.spanAt(loop.millis()))));
+        ClockVote.Span majority = new ClockVote(voices).result();
+        hasMajority = majority != null;
+        agreed = hasMajority
+                ? majority
+                : readings.values().stream()
                         .filter(Reading::confirmed)
-                        .map(Reading::offset)
-                        .findFirst())
-                .orElse(UNKNOWN);
+                        .map(reading -> reading.spanAt(loop.millis()))
+                        .findFirst()
+                        .orElse(null);
     }
 
     private long ownOffset() {
         return loop.wallMillis() - loop.millis();
-    }
-
-    private static boolean areNear(long one, long other) {
-        return Math.abs(one - other) <= TOLERANCE_MILLIS;
     }
 }

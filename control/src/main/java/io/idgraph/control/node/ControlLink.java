@@ -76,6 +76,18 @@ public final class ControlLink {
                 .thenApply(this::takeUpdate);
     }
 
+    /** For a request that may be repeated. It is sent again if a round passes in silence, as after a lost message. */
+    CompletableFuture<ByteReader> askLeaderUntilAnswered(Ask ask, Consumer<ByteWriter> body, long deadline) {
+        var result = new CompletableFuture<ByteReader>();
+        Futures.forward(askLeader(ask, body, deadline), result);
+        for (long delay = ROUND_MILLIS; loop.millis() + delay < deadline; delay += ROUND_MILLIS) {
+            Loop.Timer repeat =
+                    loop.schedule(delay, () -> Futures.onSuccess(askLeader(ask, body, deadline), result::complete));
+            Futures.whenDone(result, (_, _) -> repeat.cancel());
+        }
+        return result;
+    }
+
     /** Completes once the copy has everything that was committed before the call. */
     CompletableFuture<Void> refresh(long deadline) {
         return refreshUnless(() -> false, deadline);

@@ -141,7 +141,7 @@ public final class LocalAdministration implements Administration {
                         .filter(key -> key.id().equals(keyId))
                         .findFirst()
                         .orElseThrow(LocalAdministration::noSuchKey))
-                .thenCompose(key -> link.askLeader(
+                .thenCompose(key -> link.askLeaderUntilAnswered(
                                 Ask.REVOKE_KEY, out -> key.hash().writeTo(out.string(tenant)), deadline)
                         .thenCompose(_ -> spreadRevocation(key.hash())));
     }

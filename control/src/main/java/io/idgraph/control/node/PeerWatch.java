@@ -1,5 +1,6 @@
 package io.idgraph.control.node;
 
+import io.idgraph.control.catalog.NodeEntry;
 import io.idgraph.control.message.Ask;
 import io.idgraph.platform.Loop;
 import io.idgraph.platform.Network;
@@ -8,7 +9,10 @@ import io.idgraph.rpc.Calls;
 import io.idgraph.rpc.Futures;
 import io.idgraph.rpc.Method;
 import io.idgraph.wire.ByteWriter;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeSet;
 import java.util.stream.Stream;
 
@@ -22,10 +26,14 @@ public final class PeerWatch {
     private static final int SILENT_TICKS_WHEN_CUT_OFF = 8;
     private static final int TICKS_BETWEEN_READINGS = 30;
     private static final int TICKS_BETWEEN_URGENT_READINGS = 2;
+
+    /** At first a node may have read only the clocks of its own machine. */
+    private static final int TICKS_STARTING = 100;
+
     private static final int WITNESSES = 4;
 
     /** A slower answer says too little about the time. */
-    private static final long CALL_MILLIS = ClusterClock.TOLERANCE_MILLIS / 2;
+    private static final long CALL_MILLIS = ClockVote.TOLERANCE_MILLIS / 2;
 
     private final Loop loop;
     private final Network network;
@@ -35,6 +43,9 @@ public final class PeerWatch {
     private final PeerNews news;
     private final ClusterClock clock;
     private long messagesSeen;
+    private long ticks;
+    private List<String> witnesses = List.of();
+    private long witnessesVersion = -1;
     private int silentTicks;
     private int ticksSinceReading = TICKS_BETWEEN_READINGS;
     private volatile boolean cutOff;
@@ -66,7 +77,11 @@ public final class PeerWatch {
         if (silentTicks == SILENT_TICKS_WHEN_CUT_OFF) {
             onCutOff.run();
         }
-        boolean urgent = silentTicks >= SILENT_TICKS_BEFORE_ASKING || !clock.isRight();
+        ticks++;
+        boolean urgent = silentTicks >= SILENT_TICKS_BEFORE_ASKING
+                || !clock.isRight()
+                || (ticks < TICKS_STARTING
+                        && (witnessesVersion != copy.catalog().version() || !clock.hasReadingsOf(witnesses)));
         if (++ticksSinceReading >= (urgent ? TICKS_BETWEEN_URGENT_READINGS : TICKS_BETWEEN_READINGS)) {
             ticksSinceReading = 0;
             readClocks();
@@ -74,7 +89,10 @@ public final class PeerWatch {
     }
 
     private void readClocks() {
-        List<String> witnesses = witnesses();
+        if (witnessesVersion != copy.catalog().version()) {
+            witnessesVersion = copy.catalog().version();
+            witnesses = chooseWitnesses();
+        }
         clock.keepOnly(witnesses);
         witnesses.forEach(this::readClock);
         if (silentTicks > SILENT_TICKS_BEFORE_ASKING + 1 || !clock.hasReadings()) {
@@ -100,16 +118,25 @@ public final class PeerWatch {
         });
     }
 
-    /** Nodes that this one talks to anyway, or else its neighbours by name. */
-    private List<String> witnesses() {
+    /** From each zone in turn: nodes that this one talks to anyway, or else its neighbours by name. */
+    private List<String> chooseWitnesses() {
         String self = calls.localNode();
-        Stream<String> neighbours = Stream.of(self).flatMap(_ -> {
-            var known = new TreeSet<>(link.knownNodes());
-            return Stream.concat(known.tailSet(self).stream(), known.headSet(self).stream());
-        });
-        return Stream.concat(copy.mates(), neighbours)
-                .filter(node -> !node.equals(self))
+        var known = new TreeSet<>(link.knownNodes());
+        List<String> candidates = Stream.of(
+                        Stream.of(self), copy.mates(), known.tailSet(self).stream(), known.headSet(self).stream())
+                .flatMap(nodes -> nodes)
                 .distinct()
+                .toList();
+        Map<String, Integer> countsByZone = new HashMap<>();
+        Map<String, Integer> turns = new HashMap<>();
+        for (String node : candidates) {
+            NodeEntry entry = copy.catalog().node(node);
+            String zone = entry == null ? "" : entry.info().zone();
+            turns.put(node, zone.isEmpty() ? 1 : countsByZone.merge(zone, 1, Integer::sum));
+        }
+        return candidates.stream()
+                .skip(1)
+                .sorted(Comparator.comparing(node -> turns.getOrDefault(node, 1)))
                 .limit(WITNESSES)
                 .toList();
     }

@@ -64,6 +64,7 @@ public record Observations(
                         node.info().url(),
                         node.info().zone(),
                         catalog.cells().ofNode(node.id()),
+                        node.isActive() ? stateOf(node) : State.DRAINING,
                         stateOf(node),
                         nodeBytes.getOrDefault(node.id(), 0L)))
                 .toList();
@@ -81,9 +82,6 @@ public record Observations(
     }
 
     private State stateOf(NodeEntry node) {
-        if (!node.isActive()) {
-            return State.DRAINING;
-        }
         return switch (healthOf(node.id())) {
             case UP -> State.UP;
             case RECOVERING -> State.RECOVERING;

@@ -9,6 +9,7 @@ import io.idgraph.simulated.Machine;
 import io.idgraph.simulated.World;
 import java.io.IOException;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 class CatalogFileTest {
@@ -28,6 +29,16 @@ class CatalogFileTest {
             file = new CatalogFile(machine.start().disk());
             assertThat(file.load().catalog().version()).isBetween(catalog.version() - 1, catalog.version());
         }
+    }
+
+    @Test
+    void savingTouchesNoFileOnTheLoop() {
+        var file = new CatalogFile(machine.start().disk());
+        CompletableFuture<Void> saved = file.save(catalog, List.of());
+        assertThat(machine.drive().fileNames()).isEmpty();
+
+        world.await(saved, 1_000);
+        assertThat(machine.drive().fileNames()).containsExactly("directory");
     }
 
     @Test

@@ -67,7 +67,10 @@ record KeyCalls(Administration administration, Authenticator authenticator, Node
     private CompletableFuture<Response> revoke(Call call) {
         String id = call.parameters().getLast();
         return call.inTime(limit -> administration.within(limit).revokeKey(ownerIn(call), id))
-                .thenApply(_ -> Response.json(json -> json.writeStringField("revoked", id)));
+                .thenApply(unconfirmed -> Response.json(json -> {
+                    json.writeStringField("revoked", id);
+                    JsonParts.texts(json, "unconfirmed_nodes", unconfirmed);
+                }));
     }
 
     private CompletableFuture<Response> own(Call call) {

@@ -89,7 +89,7 @@ record RouteTable(ClusterView cluster, List<TenantEntry> tenants, Map<String, Pl
 
     /** A node is also recovering while it starts or stops. */
     private static boolean isAway(ClusterView.@Nullable Node node) {
-        return node != null && (node.state() == ClusterView.State.DOWN || node.state() == ClusterView.State.RECOVERING);
+        return node != null && (node.isDown() || node.health() == ClusterView.State.RECOVERING);
     }
 
     private static boolean leads(String node, ClusterView.@Nullable Shard shard) {

@@ -1,0 +1,66 @@
+package io.idgraph.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.idgraph.simulated.Machine;
+import io.idgraph.simulated.World;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ClockZonesTest {
+    private static final long HOUR = 3_600_000;
+
+    private final BareCluster cluster = new BareCluster(1);
+    private final World world = cluster.world;
+
+    @ParameterizedTest
+    @ValueSource(longs = {HOUR, -HOUR, 900, -900})
+    void oneMachineOfThreeIsOutvotedHoweverManyNodesItRuns(long step) {
+        cluster.zoneOf = node -> "machine " + "abcaabbcc".charAt(node.charAt(1) - '0');
+        cluster.up(9);
+        for (String zone : List.of("machine a", "machine b", "machine c")) {
+            Map<Boolean, List<Machine>> byIsWrong = world.machines().stream()
+                    .collect(Collectors.partitioningBy(
+                            machine -> cluster.zoneOf.apply(machine.name()).equals(zone)));
+            byIsWrong.get(true).forEach(machine -> machine.jumpWallClock(step));
+            world.runFor(10_000);
+
+            assertAllKeepTimeOf(byIsWrong.get(false).getFirst());
+            byIsWrong.get(true).forEach(machine -> machine.jumpWallClock(-step));
+            world.runFor(5_000);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"aaa", "aab", "aabb", "abc"})
+    void oneNodeIsOutvotedWhateverTheZones(String zones) {
+        cluster.zoneOf = node -> "" + zones.charAt(node.charAt(1) - '0');
+        cluster.up(zones.length());
+        world.machine("n2").jumpWallClock(HOUR);
+        world.runFor(10_000);
+
+        assertAllKeepTimeOf(world.machine("n0"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {-900, -100, 100, 900})
+    void aClockThatIsLessThanASecondOffStampsNothing(long step) {
+        cluster.up(3);
+        world.machine("n1").jumpWallClock(step);
+        assertAllKeepTimeOf(world.machine("n0"));
+        world.runFor(10_000);
+
+        assertAllKeepTimeOf(world.machine("n0"));
+    }
+
+    private void assertAllKeepTimeOf(Machine right) {
+        for (Machine machine : world.machines()) {
+            assertThat(cluster.control(machine.name()).health().nowMillis() - right.wallMillis())
+                    .as(machine.name())
+                    .isBetween(-20L, 20L);
+        }
+    }
+}

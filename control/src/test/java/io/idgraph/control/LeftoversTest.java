@@ -1,0 +1,150 @@
+package io.idgraph.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.idgraph.control.api.Administration;
+import io.idgraph.control.api.ClusterView;
+import io.idgraph.control.api.StallReport;
+import io.idgraph.platform.Network;
+import io.idgraph.replication.Group;
+import io.idgraph.simulated.Machine;
+import io.idgraph.simulated.World;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Replicas that the cluster has moved on from come back. */
+class LeftoversTest {
+    private static final List<String> FOUNDERS = List.of("n0", "n1", "n2");
+    private static final List<String> LATER = List.of("n3", "n4", "n5");
+
+    private final BareCluster cluster = new BareCluster(1).up(3);
+    private final World world = cluster.world;
+
+    @BeforeEach
+    void addShards() {
+        cluster.ensureTenant("n0", "wide", 10);
+        world.runFor(5_000);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {0, 3_000})
+    void aRestoreAfterGrowthLeavesShardsThatMovedWhereTheyAre(long laterByMillis) {
+        Runnable restore = backUpAndGrow();
+        List<Integer> moved = shardsMostlyOnLaterNodes();
+        restore.run();
+        FOUNDERS.forEach(cluster::start);
+        world.runFor(laterByMillis);
+        LATER.forEach(cluster::start);
+
+        assertThat(world.runUntil(this::hasTwoHistories, 30_000)).isFalse();
+        assertThat(moved)
+                .isNotEmpty()
+                .allSatisfy(shard -> assertThat(leadersOf(shard))
+                        .singleElement()
+                        .extracting(Group::generation)
+                        .isEqualTo(0L));
+    }
+
+    @Test
+    void nodesThatReturnAfterARestoreHasReopenedGiveWayToIt() {
+        Runnable restore = backUpAndGrow();
+        List<Integer> moved = shardsMostlyOnLaterNodes();
+        restore.run();
+        cluster.up(3);
+        LATER.forEach(cluster::start);
+
+        assertThat(world.runUntil(() -> servesFromOldHistory(moved), 60_000)).isFalse();
+        assertThat(moved).allSatisfy(shard -> assertThat(leadersOf(shard)).hasSize(1));
+    }
+
+    @Test
+    void aNodeThatReturnsAfterItsMatesHaveLeftCallsNothingStalled() {
+        world.machine("n2").kill();
+        LATER.forEach(node -> cluster.start(world.addMachine(node).name()));
+        world.runFor(10_000);
+        List.of("n0", "n1").forEach(node -> cluster.ask("n3", admin -> admin.decommission(node)));
+        cluster.awaitView("n3", 300_000, view -> view.nodes().size() == 4 && BareCluster.replicasOn(view, "n2") == 0);
+        world.runFor(10_000);
+        world.machine("n0").kill();
+        world.machine("n1").kill();
+        world.machine("n1").drive().wipe();
+        cluster.start("n2", LATER);
+        cluster.start("n1", LATER);
+        world.runFor(10_000);
+
+        assertThat(cluster.ask("n3", Administration::cluster).problems()).isEmpty();
+        assertThat(cluster.ask("n3", admin -> admin.acceptLoss(List.of("n0"))).stalls())
+                .isEmpty();
+        assertThat(world.runUntil(this::hasTwoHistories, 10_000)).isFalse();
+    }
+
+    @Test
+    void anAcceptedLossThatLayInAPausedNodeDoesNothing() {
+        world.machines().forEach(Machine::kill);
+        List.of("n1", "n2").forEach(node -> world.machine(node).drive().wipe());
+        FOUNDERS.forEach(cluster::start);
+        world.runFor(10_000);
+        CompletableFuture<StallReport> accepted =
+                cluster.control("n1").administration().acceptLoss(List.of());
+        world.network().setFilter(message -> {
+            if (message.from().equals("n0") && message.to().equals("n1") && message.lane() == Network.Lane.CALLS) {
+                world.machine("n0").pause();
+            }
+            return true;
+        });
+        assertThat(world.await(accepted, BareCluster.CALL_MILLIS).silentNodes()).containsExactly("n0");
+        world.network().setFilter(_ -> true);
+        world.runFor(5_000);
+        world.machine("n0").resume();
+
+        assertThat(world.runUntil(() -> !leadersOf(1).isEmpty(), 10_000)).isFalse();
+    }
+
+    private Runnable backUpAndGrow() {
+        Runnable restore = cluster.backUp(FOUNDERS, false);
+        cluster.up(6);
+        world.runFor(60_000);
+        return () -> {
+            LATER.forEach(node -> world.machine(node).kill());
+            restore.run();
+        };
+    }
+
+    private List<Integer> shardsMostlyOnLaterNodes() {
+        return cluster.ask("n0", Administration::cluster).shards().stream()
+                .filter(shard ->
+                        shard.replicas().stream().filter(LATER::contains).count() >= 2)
+                .map(ClusterView.Shard::id)
+                .toList();
+    }
+
+    /** A node serves no tenant until it has asked its seeds. */
+    private boolean servesFromOldHistory(List<Integer> shards) {
+        return LATER.stream()
+                .filter(node -> cluster.control(node).administration().cachedTenant("wide") != null)
+                .flatMap(node -> cluster.groupsOn(node).stream())
+                .anyMatch(group -> shards.contains(group.id()) && group.isLeader() && group.generation() == 0);
+    }
+
+    private boolean hasTwoHistories() {
+        return IntStream.rangeClosed(0, 10)
+                .anyMatch(group -> leadersOf(group).stream()
+                                .map(Group::generation)
+                                .distinct()
+                                .count()
+                        > 1);
+    }
+
+    private List<Group> leadersOf(int id) {
+        return world.machines().stream()
+                .filter(Machine::isRunning)
+                .flatMap(machine -> cluster.groupsOn(machine.name()).stream())
+                .filter(group -> group.id() == id && group.isLeader())
+                .toList();
+    }
+}

@@ -1,0 +1,128 @@
+package io.idgraph.control;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.idgraph.control.api.Administration;
+import io.idgraph.control.api.KeyHash;
+import io.idgraph.control.api.KeyScope;
+import io.idgraph.rpc.Failure;
+import io.idgraph.simulated.World;
+import io.idgraph.wire.ByteWriter;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A key is revoked while some nodes are out of reach. The control group is on n0 to n2. */
+class RevocationTest {
+    private static final KeyHash KEY = KeyHash.of("a key");
+
+    private BareCluster cluster;
+    private World world;
+
+    @Test
+    void theNodesThatDidNotConfirmAreNamedAndLearnFromAnyPeer() {
+        start(1, 6);
+        world.network().isolate(List.of("n3", "n4", "n5"));
+        assertThat(revoke()).containsExactly("n3", "n4", "n5");
+
+        List.of("n0", "n1").forEach(node -> world.machine(node).kill());
+        world.network().heal();
+
+        assertThat(world.runUntil(() -> Stream.of("n3", "n4", "n5").noneMatch(this::accepts), 10_000))
+                .isTrue();
+    }
+
+    @Test
+    void aNodeThatIsCutOffFromTheControlGroupLearnsFromItsNeighbour() {
+        start(1, 5);
+        world.network().isolate(List.of("n4"));
+        assertThat(revoke()).containsExactly("n4");
+        world.network().heal();
+        List.of("n0", "n1", "n2").forEach(node -> world.network().cut(node, "n4"));
+
+        assertThat(world.runUntil(() -> !accepts("n4"), 5_000)).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3})
+    void aRestartedNodeAsksEveryPeerBeforeItTakesAKey(int seed) {
+        start(seed, 9);
+        List<String> away = List.of("n3", "n4", "n5", "n6", "n7");
+        away.forEach(node -> world.machine(node).kill());
+        assertThat(revoke()).isEqualTo(away);
+        List.of("n0", "n1", "n2").forEach(node -> world.machine(node).losePower());
+        away.forEach(cluster::start);
+
+        assertThat(world.runUntil(() -> away.stream().anyMatch(this::accepts), 15_000))
+                .isFalse();
+    }
+
+    @Test
+    void aRetiredNodeThatStillRunsDoesNotTrustItsCopy() {
+        start(1, 4);
+        cluster.ask("n0", admin -> admin.decommission("n3"));
+        cluster.awaitView("n0", 60_000, view -> view.nodes().size() == 3);
+        world.runFor(1_000);
+        assertThat(cluster.failureOf("n3", admin -> admin.key(KEY))).isNull();
+        world.network().isolate(List.of("n3"));
+
+        assertThat(revoke()).isEmpty();
+
+        assertThat(cluster.failureOf("n3", admin -> admin.key(KEY))).isEqualTo(Failure.UNAVAILABLE);
+        world.network().heal();
+        world.runFor(1_000);
+        assertThat(cluster.failureOf("n3", admin -> admin.key(KEY))).isEqualTo(Failure.NOT_FOUND);
+    }
+
+    @Test
+    void aRevocationOutlastsALostMessage() {
+        start(1, 5);
+        var lostOnce = new AtomicBoolean();
+        String revoked = new String(new ByteWriter().add(KEY::writeTo).toBytes(), ISO_8859_1);
+        world.network()
+                .setFilter(message ->
+                        !new String(message.bytes(), ISO_8859_1).contains(revoked) || lostOnce.getAndSet(true));
+
+        assertThat(cluster.<List<String>>ask("n3", admin -> admin.revokeKey("shop", KEY.id())))
+                .isEmpty();
+        assertThat(lostOnce).isTrue();
+    }
+
+    @Test
+    void oneTenantsFloodOfKeyCallsDoesNotHoldUpAnothers() {
+        start(1, 3);
+        cluster.ensureTenant("n0", "greedy", 1);
+        String leader = cluster.ask("n0", Administration::cluster).controlLeader();
+        world.machines().forEach(machine -> machine.drive().setSyncMicros(300_000, 300_000));
+        Administration admin = cluster.control(leader).administration();
+        IntStream.range(0, 1_100).forEach(i -> admin.createKey("greedy", KeyHash.of("key " + i), KeyScope.READ, ""));
+        world.runFor(50);
+        long asked = world.millis();
+
+        assertThat(cluster.ask(leader, _ -> admin.keys("shop")).size()).isOne();
+        assertThat(world.millis() - asked).isLessThan(100);
+        assertThat(cluster.failureOf(leader, _ -> admin.revokeKey("shop", KEY.id())))
+                .isNull();
+    }
+
+    private void start(int seed, int size) {
+        cluster = new BareCluster(seed).up(size);
+        world = cluster.world;
+        cluster.ensureTenant("n0", "shop", 1);
+        cluster.ask("n0", admin -> admin.createKey("shop", KEY, KeyScope.WRITE, ""));
+        world.runFor(2_000);
+    }
+
+    private List<String> revoke() {
+        return cluster.ask("n0", admin -> admin.revokeKey("shop", KEY.id()));
+    }
+
+    private boolean accepts(String node) {
+        return cluster.control(node).administration().cachedKey(KEY) != null;
+    }
+}
