@@ -11,6 +11,7 @@ import io.idgraph.cluster.gateway.Gateway;
 import io.idgraph.cluster.history.ScratchFile;
 import io.idgraph.cluster.home.HomeWrites;
 import io.idgraph.cluster.home.MixedWrites;
+import io.idgraph.cluster.home.Rivals;
 import io.idgraph.cluster.home.Sequencers;
 import io.idgraph.cluster.read.ExportPins;
 import io.idgraph.cluster.read.HistoryReads;
@@ -52,6 +53,7 @@ public final class Node {
     private final Memory memory = new Memory();
     private final Shards shards;
     private final Capacity capacity;
+    private final ExportPins exports;
     private final Gateway gateway;
 
     /** Call it on the loop. The seeds map node IDs to peer addresses; a founder's are the three founders. */
@@ -59,11 +61,7 @@ public final class Node {
         Loop loop = platform.loop();
         platform.beat().start(settings.beat());
         var calls = new Calls(platform);
-        var scratch = new ScratchFile(
-                platform.disk(),
-                damage -> loop.execute(() -> {
-                    throw damage;
-                }));
+        var scratch = new ScratchFile(platform.disk());
         var scheduler = new WorkScheduler(loop, settings.shards().workPerTurn());
 
         var context = new ShardContext(
@@ -87,14 +85,16 @@ public final class Node {
         new Drafting(homes).serve(calls);
         new Delivery(homes).serve(calls);
         var sequencers = new Sequencers(homes);
+        Rivals.serve(calls, shards);
         new HomeWrites(shards, sequencers).serve(calls);
         new MixedWrites(homes, shards, sequencers).serve(calls);
         new SliceWrites(shards, capacity).serve(calls);
-        new HomeReads(homes, shards, sequencers, new ExportPins(loop, calls, groups, questions, meter)).serve(calls);
+        exports = new ExportPins(loop, calls, groups, questions, meter);
+        new HomeReads(homes, shards, sequencers, exports).serve(calls);
 
         new HistoryReads(shards, meter).serve(calls);
         new Publisher(loop, shards).serve(calls);
-        new LogReplay(shards).serve(calls);
+        new LogReplay(shards, capacity).serve(calls);
         new AgreementChecks(homes, shards).start(calls);
         var setAside = new SetAsideTenants(homes, shards);
         setAside.start();
@@ -127,6 +127,11 @@ public final class Node {
     /** Whether a stop now would cost an election. */
     public boolean leadsAny() {
         return replicas.groups().stream().anyMatch(Group::isLeader);
+    }
+
+    /** Whether a stop now would break an export, which may be read through another node. */
+    public boolean holdsExports() {
+        return exports.isBeingRead();
     }
 
     /** Answers the long polls now, and later ones at once. */

@@ -8,15 +8,22 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.idgraph.cluster.api.IdentityService;
 import io.idgraph.cluster.api.Query;
 import io.idgraph.cluster.api.TenantInfo;
+import io.idgraph.cluster.state.TenantRef;
+import io.idgraph.cluster.transfer.Chunk;
 import io.idgraph.control.api.StallReport;
 import io.idgraph.control.api.TenantEntry;
+import io.idgraph.control.catalog.ShardEntry;
 import io.idgraph.graph.event.EventBatch;
+import io.idgraph.graph.policy.Policy;
+import io.idgraph.graph.policy.PolicyChange;
 import io.idgraph.replication.Stall;
 import io.idgraph.rpc.Failure;
+import io.idgraph.rpc.Method;
 import io.idgraph.simulated.Drive;
 import io.idgraph.simulated.Machine;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -119,11 +126,8 @@ class AcceptedLossTest {
         String keptId = idOf(tenant, "cookie:kept");
         String lastId = idOf(tenant, "cookie:a39");
         long lastPosition = write(tenant, "cookie:a39");
-        cluster.world.runFor(1000);
-        cluster.nodeMachines().forEach(Machine::kill);
-        cluster.starve("n0", _ -> false);
 
-        loseTwoDisksAndAccept();
+        goBackToStarvedNode();
 
         for (int i = 0; i < 40; i += 5) {
             String a = "cookie:a" + i;
@@ -153,17 +157,18 @@ class AcceptedLossTest {
     @Test
     void aTenantWhoseMovedHomeIsLostIsSetAsideAndCanStartEmpty() {
         TenantEntry tenant = tenantWithHistory(1);
+        Policy policy = cluster.call(
+                        "n0", service -> service.putTenant("t", new PolicyChange(50, null, null, null, null, null)))
+                .policy();
+        cluster.world.runFor(1000);
         int successor = tenant.home() % 4 + 1;
         cluster.starve("n0", shard -> shard == successor);
         cluster.moveHome(tenant, successor, List.of(tenant.home()));
         long lost = write(tenant, "cookie:lost");
-        cluster.world.runFor(1000);
-        cluster.nodeMachines().forEach(Machine::kill);
-        cluster.starve("n0", _ -> false);
-        loseTwoDisksAndAccept();
+        goBackToStarvedNode();
 
         cluster.awaitSetAside(true);
-        assertThat(cluster.failureOf("n1", service -> service.recover(tenant, false)))
+        assertThat(cluster.failureOf("n1", service -> service.recover(tenant, false, null)))
                 .isEqualTo(Failure.CONFLICT);
         cluster.recover(tenant, true);
 
@@ -171,6 +176,149 @@ class AcceptedLossTest {
         assertThat(idOf(emptied, "cookie:kept")).isNull();
         assertThat(write(emptied, "cookie:new")).isGreaterThan(lost);
         assertFeedsAreGone(emptied, lost);
+        assertThat(cluster.call("n0", service -> service.describe(emptied)).policy())
+                .isEqualTo(policy);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 4})
+    void snapshotsThatLookLikeAPowerLossRepeatNothing(int partitions) {
+        TenantEntry tenant = tenantWithHistory(partitions);
+        long kept = cluster.call("n0", service -> service.describe(tenant)).position();
+        List<Drive.Image> snapshots = backUp();
+        long lost = write(tenant, "cookie:lost");
+        String lostId = idOf(tenant, "cookie:lost");
+
+        for (int i = 0; i < snapshots.size(); i++) {
+            cluster.nodeMachines().get(i).losePower();
+            cluster.nodeMachines().get(i).drive().restore(snapshots.get(i), true);
+        }
+        cluster.startStopped();
+
+        assertThat(write(tenant, "cookie:new")).isGreaterThan(lost);
+        assertThat(idOf(tenant, "cookie:new")).isNotIn(null, lostId);
+        assertFeedsAreGone(tenant, lost);
+        var changes = cluster.call("n1", service -> service.changes(tenant, kept, 10));
+        assertThat(changes).hasSize(1);
+    }
+
+    @Test
+    void aLostTenantThatIsMadeAgainOnANewShardLeapsToo() {
+        cluster.world.runFor(2000);
+        List<Drive.Image> backups = backUp();
+        long lost = write(cluster.put("t", 1), "cookie:lost");
+        restore(backups);
+        cluster.put("wide", 8);
+        cluster.world.runFor(10_000);
+
+        List<TenantEntry> made =
+                IntStream.range(0, 8).mapToObj(i -> cluster.put("t" + i, 1)).toList();
+
+        assertThat(made).anyMatch(tenant -> tenant.home() > 4).allSatisfy(tenant -> assertFeedsAreGone(tenant, lost));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aFormerHomeThatComesBackGivesWayToItsSuccessor(boolean directoryGoesBack) {
+        TenantEntry tenant = tenantWithHistory(1);
+        int successor = tenant.home() % 4 + 1;
+        cluster.starve(
+                "n0", shard -> shard == tenant.home() || (directoryGoesBack && shard == ShardEntry.CONTROL_GROUP));
+        cluster.world.runFor(5_000);
+        long beforeMove = write(tenant, "cookie:before");
+        cluster.moveHome(tenant, successor, List.of(successor));
+        cluster.world.runFor(10_000);
+        write(tenant, "cookie:after");
+        String id = idOf(tenant, "cookie:after");
+        goBackToStarvedNode();
+
+        cluster.write("n0", tenant, link(1, "cookie:since"));
+        cluster.world.runFor(10_000);
+
+        assertThat(idOf(tenant, "cookie:after")).isEqualTo(id);
+        assertThat(idOf(tenant, "cookie:since")).isNotNull();
+        assertFeedsAreGone(tenant, beforeMove - 1);
+        cluster.put("t", 4);
+        cluster.world.runFor(20_000);
+        assertThat(cluster.call("n0", service -> service.describe(tenant)).shards())
+                .hasSize(4);
+        assertThat(idOf(tenant, "cookie:before")).isNotNull();
+        cluster.awaitSetAside(false);
+    }
+
+    @Test
+    void slicesThatALossHasOrphanedAreReplacedWhenTheTenantSpreadsAgain() {
+        TenantEntry tenant = tenantWithHistory(1);
+        cluster.starve("n0", shard -> shard == tenant.home() || shard == ShardEntry.CONTROL_GROUP);
+        cluster.put("t", 4);
+        cluster.world.runFor(10_000);
+        for (int i = 0; i < 20; i++) {
+            write(tenant, "cookie:lost" + i);
+        }
+        goBackToStarvedNode();
+
+        cluster.put("t", 4);
+        cluster.world.runFor(20_000);
+
+        assertThat(cluster.call("n0", service -> service.describe(tenant)).shards())
+                .hasSize(4);
+        assertThat(idOf(tenant, "cookie:kept")).isNotNull();
+        assertThat(IntStream.range(0, 20).mapToObj(i -> idOf(tenant, "cookie:lost" + i)))
+                .containsOnlyNulls();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aNodeThatOutlivesALossDropsTheLostSpelling(boolean writes) {
+        TenantEntry tenant = cluster.put("t", 1);
+        cluster.world.runFor(10_000);
+        cluster.starve("n0", shard -> shard == tenant.home());
+        cluster.call("n1", service -> service.putTenant("t", new PolicyChange(null, null, null, null, "US", null)));
+        String lost = cluster.call("n1", service -> service.spelling(tenant));
+        var batch = EventBatch.of(List.of(link(1, "cookie:a")));
+        cluster.call("n1", service -> service.write(tenant, lost, batch));
+        cluster.call("n0", service -> service.describe(tenant));
+        List.of("n1", "n2").forEach(node -> cluster.world.machine(node).kill());
+        cluster.starve("n0", _ -> false);
+        loseTwoDisksAndAccept();
+        write(tenant, "cookie:new");
+        assertThat(cluster.service("n0").fixedSpelling(tenant)).isEqualTo(lost);
+
+        Failure failure = cluster.failureOf(
+                "n0",
+                service -> writes
+                        ? service.write(tenant, lost, batch)
+                        : service.resolve(tenant, identifiers("cookie:new"), false, 0));
+
+        assertThat(failure).isEqualTo(Failure.UNAVAILABLE);
+        String spelling = cluster.call("n0", service -> service.spelling(tenant));
+        assertThat(spelling).isEmpty();
+    }
+
+    @Test
+    void aTenantWithASliceOnAShardThatIsGoneIsSetAside() {
+        cluster.world.runFor(5_000);
+        var tenant = new TenantEntry(900, "stranded", 0, 1, 1, List.of(9));
+        List<byte[]> home = FaultyPeer.homeFrom(9);
+        var peer = new FaultyPeer(cluster.world);
+        var ref = new TenantRef(tenant.id(), tenant.seed());
+        peer.send(
+                Method.ADOPT_HOME, FaultyPeer.transfer(1, ref, new Chunk(1, 1, 0, Chunk.Ends.ARRAY, home.getFirst())));
+        peer.send(
+                Method.ADOPT_HOME,
+                FaultyPeer.transfer(1, ref, new Chunk(1, 1, 1, Chunk.Ends.TRANSFER, home.getLast())));
+
+        cluster.world.runFor(10_000);
+        assertThat(cluster.failureOf("n1", service -> service.describe(tenant))).isNull();
+        cluster.world.runFor(15_000);
+        assertThat(cluster.failureOf("n1", service -> service.describe(tenant))).isEqualTo(Failure.SET_ASIDE);
+    }
+
+    private void goBackToStarvedNode() {
+        cluster.world.runFor(1000);
+        cluster.nodeMachines().forEach(Machine::kill);
+        cluster.starve("n0", _ -> false);
+        loseTwoDisksAndAccept();
     }
 
     private TenantEntry tenantWithHistory(int partitions) {

@@ -15,7 +15,9 @@ import io.idgraph.cluster.history.HistoryRequest;
 import io.idgraph.cluster.history.LogEntry;
 import io.idgraph.cluster.shard.ShardSettings;
 import io.idgraph.cluster.state.Address;
+import io.idgraph.cluster.state.FormerHome;
 import io.idgraph.cluster.state.Outbox;
+import io.idgraph.cluster.state.Standing;
 import io.idgraph.cluster.state.TenantRef;
 import io.idgraph.cluster.state.View;
 import io.idgraph.cluster.transfer.Chunk;
@@ -180,7 +182,17 @@ class CallFuzzTest {
         add(Method.CHECK_SLICE, home.request().varint(1).varint(0));
         add(
                 Method.CHECK_SUCCESSOR,
-                spare.writeTo(new ByteWriter().varint(tenant.home())).varint(1));
+                spare.writeTo(new ByteWriter().varint(tenant.home()))
+                        .varint(1)
+                        .optional(Policy.DEFAULT, Policy::writeTo));
+        add(Method.ASK_STANDING, home.request());
+        var winner = new Standing(tenant.home() + 1, 5, 1, 0, List.of(1), List.of(new FormerHome(tenant.home(), 3)));
+        add(
+                Method.CLAIM_HOME,
+                winner.writeTo(new TenantRef(902, 7)
+                        .writeTo(new ByteWriter().varint(tenant.home()))
+                        .varint(0)));
+        add(Method.KEEP_EXPORT, new ByteWriter().varint(1).i64(1));
         add(Method.STOP_HOME, new Address(tenant.home(), spare.id()).request().i64(spare.seed()));
         add(
                 Method.REPLAY_LOG,
@@ -215,8 +227,13 @@ class CallFuzzTest {
         add(Method.PASS_ON_WRITE_SETS, ref.writeTo(new ByteWriter()).varint(1).add(outbox::writeTo));
         List<byte[]> chunks = FaultyPeer.homeFrom(tenant.home());
         for (int stranger = 100; stranger < 110; stranger++) {
-            add(Method.ADOPT_HOME, FaultyPeer.transfer(1, stranger, new Chunk(1, 1, 0, Ends.ARRAY, chunks.get(0))));
-            add(Method.ADOPT_HOME, FaultyPeer.transfer(1, stranger, new Chunk(1, 1, 1, Ends.TRANSFER, chunks.get(1))));
+            add(
+                    Method.ADOPT_HOME,
+                    FaultyPeer.transfer(1, new TenantRef(stranger, 0), new Chunk(1, 1, 0, Ends.ARRAY, chunks.get(0))));
+            add(
+                    Method.ADOPT_HOME,
+                    FaultyPeer.transfer(
+                            1, new TenantRef(stranger, 0), new Chunk(1, 1, 1, Ends.TRANSFER, chunks.get(1))));
         }
     }
 

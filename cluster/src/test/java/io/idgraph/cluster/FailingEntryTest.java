@@ -97,7 +97,7 @@ class FailingEntryTest {
         List<Change> changes = changesOf(tenant);
         long leastBytesBefore =
                 loadsOf(tenant).mapToLong(ShardLoad.TenantLoad::bytes).min().orElseThrow();
-        assertThat(cluster.failureOf("n0", service -> service.recover(tenant, true)))
+        assertThat(cluster.failureOf("n0", service -> service.recover(tenant, true, null)))
                 .isEqualTo(Failure.CONFLICT);
         commitBrokenBatch(tenant);
         cluster.awaitSetAside(true);
@@ -149,7 +149,7 @@ class FailingEntryTest {
         commitBrokenBatch(tenant);
         cluster.awaitSetAside(true);
 
-        assertThat(cluster.failureOf("n0", service -> service.recover(tenant, false)))
+        assertThat(cluster.failureOf("n0", service -> service.recover(tenant, false, null)))
                 .isEqualTo(Failure.CONFLICT);
         assertThat(cluster.recover(tenant, true).position()).isGreaterThan(last);
 

@@ -1,6 +1,7 @@
 package io.idgraph.cluster;
 
 import io.idgraph.cluster.state.FormerHome;
+import io.idgraph.cluster.state.TenantRef;
 import io.idgraph.cluster.state.View;
 import io.idgraph.cluster.transfer.Chunk;
 import io.idgraph.graph.placement.Placement;
@@ -47,8 +48,8 @@ final class FaultyPeer {
                 .toList();
     }
 
-    static ByteWriter transfer(int shard, int tenant, Chunk chunk) {
-        return chunk.writeTo(new ByteWriter().varint(shard).i32(tenant).i64(0));
+    static ByteWriter transfer(int shard, TenantRef tenant, Chunk chunk) {
+        return chunk.writeTo(tenant.writeTo(new ByteWriter().varint(shard)));
     }
 
     /** The two chunks of an empty home that comes from another shard. */

@@ -3,6 +3,7 @@ package io.idgraph.cluster;
 import static io.idgraph.cluster.TestCluster.link;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.idgraph.cluster.api.IdentityService;
 import io.idgraph.cluster.history.LogEntry;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.graph.event.Event;
@@ -36,6 +37,30 @@ class LargeAnswersTest {
 
         assertThat(page.getFirst().position()).isEqualTo(2);
         assertThat(page.getLast().position()).isEqualTo(1 + page.size());
+    }
+
+    @Test
+    void theFirstPartsOfASpreadTenantsReadDoNotGetItsLaterOnesRefused() {
+        TenantEntry spread = cluster.put("spread", 16);
+        cluster.world.runFor(10_000);
+        cluster.write(
+                gateway,
+                spread,
+                IntStream.range(0, 500)
+                        .mapToObj(person -> link(
+                                1,
+                                IntStream.range(0, Event.IDENTIFIERS_MAX)
+                                        .mapToObj(i -> "cookie:" + person + "!" + i + "~".repeat(480))
+                                        .toArray(String[]::new)))
+                        .toArray(Event[]::new));
+        String[] everyone = IntStream.range(0, 500)
+                .mapToObj(person -> "cookie:" + person + "!0" + "~".repeat(480))
+                .toArray(String[]::new);
+
+        assertThat(cluster.resolve(gateway, spread, IdentityService.LATEST, everyone)
+                        .profiles())
+                .hasSize(500)
+                .allMatch(profile -> profile.members().size() == Event.IDENTIFIERS_MAX);
     }
 
     private static Event[] largestBatch(String type) {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.idgraph.cluster.request.RequestId;
 import io.idgraph.cluster.state.Address;
+import io.idgraph.cluster.state.TenantRef;
 import io.idgraph.cluster.transfer.Chunk;
 import io.idgraph.cluster.transfer.Chunk.Ends;
 import io.idgraph.control.api.TenantEntry;
@@ -75,7 +76,10 @@ class MalformedRequestTest {
         "a range without end,     0500 30 000000000000 ffffffffffffffff7f"
     })
     void aWriteSetIsRefused(String flaw, String hex) {
-        var request = FaultyPeer.transfer(tenant.home(), tenant.id(), new Chunk(1, 1, 0, Ends.TRANSFER, bytes(hex)));
+        var request = FaultyPeer.transfer(
+                tenant.home(),
+                new TenantRef(tenant.id(), tenant.seed()),
+                new Chunk(1, 1, 0, Ends.TRANSFER, bytes(hex)));
         assertThat(peer.send(Method.DELIVER_WRITE_SET, request)).as(flaw).contains(Failure.INVALID);
     }
 
@@ -99,7 +103,9 @@ class MalformedRequestTest {
     @Test
     void aSecondHomeDoesNotReplaceTheOneInOffice() {
         var ledger = new Chunk(1, 1, 0, Ends.ARRAY, FaultyPeer.homeFrom(9).getFirst());
-        assertThat(peer.send(Method.ADOPT_HOME, FaultyPeer.transfer(tenant.home(), tenant.id(), ledger)))
+        assertThat(peer.send(
+                        Method.ADOPT_HOME,
+                        FaultyPeer.transfer(tenant.home(), new TenantRef(tenant.id(), tenant.seed()), ledger)))
                 .contains(Failure.INVALID);
     }
 
@@ -116,9 +122,20 @@ class MalformedRequestTest {
                 .isNull();
     }
 
+    @Test
+    void aTenantWithTheNumberOfAnotherIsRefused() {
+        var namesake = new TenantRef(tenant.id(), tenant.seed() + 1);
+        assertThat(peer.send(
+                        Method.DELIVER_WRITE_SET,
+                        FaultyPeer.transfer(tenant.home(), namesake, new Chunk(1, 1, 0, Ends.TRANSFER, bytes("0500")))))
+                .contains(Failure.CONFLICT);
+    }
+
     /** The leader's answer, for a tenant that is new to the shard. */
     private Failure adopt(Chunk chunk) {
-        return peer.send(Method.ADOPT_HOME, FaultyPeer.transfer(tenant.home(), tenant.id() + 1, chunk)).stream()
+        return peer
+                .send(Method.ADOPT_HOME, FaultyPeer.transfer(tenant.home(), new TenantRef(tenant.id() + 1, 0), chunk))
+                .stream()
                 .filter(failure -> failure != Failure.TRY_OTHER_NODE)
                 .toList()
                 .getFirst();

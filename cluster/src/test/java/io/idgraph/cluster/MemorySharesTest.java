@@ -3,20 +3,25 @@ package io.idgraph.cluster;
 import static io.idgraph.cluster.TestCluster.link;
 import static io.idgraph.cluster.TestCluster.operator;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.idgraph.cluster.state.Address;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.graph.event.Event;
 import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.event.Op;
 import io.idgraph.graph.policy.PolicyChange;
+import io.idgraph.graph.result.Outcomes;
 import io.idgraph.graph.result.Status;
 import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.Futures;
+import io.idgraph.rpc.Method;
 import io.idgraph.rpc.ServiceException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -47,6 +52,55 @@ class MemorySharesTest {
 
         // A spread tenant also has lookup entries, which are not on the heap. Counted once, all would reach 15 MiB.
         assertThat(graphBytes(cluster)).isBetween(4L << 20, partitions == 1 ? 9L << 20 : 10L << 20);
+    }
+
+    @Test
+    void aFullTenantCanRetractAfterItsNeighbourHasFilledWhatItLeft() {
+        var cluster = new TestCluster(NodeSettings.defaults(), 2 * MEMORY_BYTES);
+        TenantEntry full = cluster.put("full", 1);
+        sendUntilRefused(cluster, full, 100, number -> link(1, wide("cookie", number, 500)));
+        for (String neighbour : List.of("second", "third")) {
+            sendUntilRefused(cluster, cluster.put(neighbour, 1), 40, number -> link(1, wide("cookie", number, 500)));
+        }
+
+        Outcomes retracted = cluster.write("n1", full, operator(Op.UNLINK, "u", 2, wide("cookie", 0, 500)));
+
+        assertThat(retracted.status(0)).isEqualTo(Status.APPLIED);
+    }
+
+    @Test
+    void aSpreadTenantsLastEpochCountsUntilItIsIdleAndIsThenFreed() {
+        var cluster = new TestCluster(NodeSettings.defaults());
+        TenantEntry tenant = cluster.put("spread", 4);
+        cluster.world.runFor(5_000);
+        cluster.write(
+                "n0",
+                tenant,
+                IntStream.range(0, 100)
+                        .mapToObj(number -> link(1, wide("cookie", number, 500)))
+                        .toArray(Event[]::new));
+        cluster.world.runFor(500);
+        long busy = graphBytes(cluster);
+
+        cluster.world.runFor(5_000);
+
+        assertThat(busy - graphBytes(cluster)).isGreaterThan(100_000);
+    }
+
+    @Test
+    void aReplayStopsWhenItsShardIsFull() {
+        var cluster = new TestCluster(NodeSettings.defaults(), MEMORY_BYTES);
+        TenantEntry tenant = cluster.put("t", 1);
+        sendUntilRefused(cluster, tenant, 40, number -> link(1, wide("cookie", number, 500)));
+        new FaultyPeer(cluster.world)
+                .send(
+                        Method.STOP_HOME,
+                        new Address(tenant.home(), tenant.id()).request().i64(tenant.seed()));
+        cluster.awaitSetAside(true);
+
+        assertThatThrownBy(() -> cluster.recover(tenant, false)).hasMessageContaining("has no room");
+
+        assertThat(graphBytes(cluster)).isLessThan(MEMORY_BYTES / 5 * 4);
     }
 
     private static void fill(int partitions, int eventsPerBatch, IntFunction<Event> events) {

@@ -166,7 +166,7 @@ public final class TestCluster {
     void moveHome(TenantEntry tenant, int to, List<Integer> slices) {
         var wish = new Change.PlacementWanted(tenant.id(), to, slices);
         String leader =
-                nodes.get("n0").replicas().group(ShardEntry.CONTROL_GROUP).leader();
+                nodes.get("n1").replicas().group(ShardEntry.CONTROL_GROUP).leader();
         byte[] entry = new ByteWriter()
                 .u8(1)
                 .list(List.<Change>of(wish), Change::writeTo)
@@ -189,7 +189,7 @@ public final class TestCluster {
     RecoveryProgress recover(TenantEntry tenant, boolean discard) {
         RecoveryProgress progress;
         do {
-            progress = call("n1", service -> service.recover(tenant, discard));
+            progress = call("n1", service -> service.recover(tenant, discard, null));
         } while (!progress.done());
         return progress;
     }

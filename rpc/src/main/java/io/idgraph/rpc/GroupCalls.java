@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 /** Calls a Raft group: finds a replica that will answer, and waits out elections until a deadline. */
 public final class GroupCalls {
     private static final long PAUSE_MILLIS_MAX = 80;
+    private static final long ATTEMPT_MILLIS_MAX = 3_250;
 
     /** Enough to ask each replica, and then the leader that the last one names. */
     private static final int ATTEMPTS_UNGATED = 4;
@@ -83,6 +84,23 @@ public final class GroupCalls {
         return call.result;
     }
 
+    /** Calls one node until it answers. If only the direct link is broken, one of the group's nodes passes the call on. */
+    public CompletableFuture<ByteReader> toNode(
+            String node, int group, Method method, ByteWriter request, long deadline) {
+        Loop.Timer late = loop.schedule(SECOND_OPINION_MILLIS, () -> lookForDetour(group, node));
+        return detours.call(node, method, request, Math.min(ATTEMPT_MILLIS_MAX, deadline - loop.millis()))
+                .whenComplete((_, _) -> late.cancel())
+                .exceptionallyCompose(thrown -> {
+                    if (ServiceException.of(thrown).failure() != Failure.UNAVAILABLE
+                            || loop.millis() + PAUSE_MILLIS_MAX >= deadline) {
+                        return CompletableFuture.failedFuture(thrown);
+                    }
+                    lookForDetour(group, node);
+                    return Futures.sleep(loop, PAUSE_MILLIS_MAX)
+                            .thenCompose(_ -> toNode(node, group, method, request, deadline));
+                });
+    }
+
     /** For reads only: the first answer from any replica. A silent replica costs a short wait, not a timeout. */
     public CompletableFuture<ByteReader> toAnyReplica(int group, Method method, ByteWriter request, long deadline) {
         return toAnyReplica(group, method, request, false, deadline);
@@ -94,6 +112,13 @@ public final class GroupCalls {
         var call = new ReplicaCall(group, method, request, isShort, deadline);
         call.attempt(replicas.group(group) != null ? calls.localNode() : quickReplicas.get(group));
         return call.result;
+    }
+
+    private void lookForDetour(int group, String target) {
+        nodesOfGroup.apply(group).stream()
+                .filter(node -> !node.equals(target) && !node.equals(calls.localNode()))
+                .findFirst()
+                .ifPresent(relay -> detours.suspect(target, relay));
     }
 
     private @Nullable String localBelief(int group) {
@@ -228,7 +253,7 @@ public final class GroupCalls {
             }
             leaders.remove(group, target);
             if (error.failure() == Failure.UNAVAILABLE) {
-                lookForDetour(target);
+                lookForDetour(group, target);
             }
             if (error.failure() == Failure.TRY_OTHER_NODE && !error.getMessage().isEmpty()) {
                 leaders.put(group, error.getMessage());
@@ -243,7 +268,7 @@ public final class GroupCalls {
         private CompletableFuture<String> recentOpinion(String target) {
             Opinion opinion = opinions.get(group);
             if (opinion == null || loop.millis() - opinion.at >= SECOND_OPINION_MILLIS) {
-                lookForDetour(target);
+                lookForDetour(group, target);
                 var asked = calls.call(
                         nextNode(target),
                         Method.NAME_LEADER,
@@ -253,13 +278,6 @@ public final class GroupCalls {
                 opinions.put(group, opinion);
             }
             return opinion.leader;
-        }
-
-        private void lookForDetour(String target) {
-            nodesOfGroup.apply(group).stream()
-                    .filter(node -> !node.equals(target) && !node.equals(calls.localNode()))
-                    .findFirst()
-                    .ifPresent(relay -> detours.suspect(target, relay));
         }
 
         /** A busy leader and a paused one look alike. Asking another replica avoids resending to the busy one. */

@@ -35,7 +35,10 @@ public enum Method {
     DRAFT_EPOCH,
     PASS_ON_WRITE_SETS,
     VIEW,
-    WRITE_MIXED;
+    WRITE_MIXED,
+    ASK_STANDING,
+    CLAIM_HOME,
+    KEEP_EXPORT;
 
     /** Whether a lookup may be waiting for it. */
     boolean isExpress() {

@@ -8,6 +8,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -27,6 +28,9 @@ final class Drain {
     /** Every call but an export is answered within this. */
     private static final Duration LAST_ANSWERS = Duration.ofSeconds(8);
 
+    /** An export that another node serves may draw on this one's memory. Supervisors commonly allow 30 seconds in all. */
+    private static final Duration EXPORTS = Duration.ofSeconds(25);
+
     private final Executor loop;
     private final Node node;
     private final HttpListener listener;
@@ -44,11 +48,13 @@ final class Drain {
         LOG.info("Stopping: handing over leaderships and finishing requests");
         loop.execute(node::leave);
         await(delay, () -> false);
-        await(HANDOVERS, () -> !leadsAny());
+        await(HANDOVERS, () -> !holds(node::leadsAny));
         await(NOTICE.minus(delay), this::isQuiet);
         listener.stopAccepting();
         loop.execute(node::endWaits);
+        long stoppedNanos = System.nanoTime();
         await(LAST_ANSWERS, () -> isQuiet() && listener.requestsInFlight() == 0);
+        await(EXPORTS.minusNanos(System.nanoTime() - stoppedNanos), () -> !holds(node::holdsExports));
     }
 
     private boolean isQuiet() {
@@ -60,8 +66,8 @@ final class Drain {
         return System.nanoTime() - lastRequestNanos >= QUIET.toNanos();
     }
 
-    private boolean leadsAny() {
-        return CompletableFuture.supplyAsync(node::leadsAny, loop)
+    private boolean holds(Supplier<Boolean> onLoop) {
+        return CompletableFuture.supplyAsync(onLoop, loop)
                 .completeOnTimeout(true, QUIET.toMillis(), TimeUnit.MILLISECONDS)
                 .join();
     }

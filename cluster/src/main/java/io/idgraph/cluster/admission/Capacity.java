@@ -14,6 +14,8 @@ import io.idgraph.rpc.GroupCalls;
 import io.idgraph.rpc.Method;
 import io.idgraph.rpc.ServiceException;
 import io.idgraph.wire.ByteWriter;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.HashMap;
@@ -46,6 +48,7 @@ public final class Capacity {
     /** By shard, and then by node. */
     private final Int2ObjectMap<Map<String, Report>> reports = new Int2ObjectOpenHashMap<>();
 
+    private final Int2LongMap ceilings = new Int2LongOpenHashMap();
     private MemorySurvey survey = MemorySurvey.AMPLE;
     private MemorySurvey.@Nullable Use surveyed;
     private long usedAtSurvey;
@@ -151,7 +154,7 @@ public final class Capacity {
         MemorySurvey.Use used = MemorySurvey.measure(shards, context.memory());
         if (!used.equals(surveyed)) {
             surveyed = used;
-            survey = MemorySurvey.take(shards, used, tableBytesMax, heapBytesMax);
+            survey = MemorySurvey.take(shards, used, tableBytesMax, heapBytesMax, ceilings);
         }
         usedAtSurvey = context.memory().usedBytes();
         heapShare = (double) used.heapBytes() / heapBytesMax;

@@ -6,6 +6,7 @@ import io.idgraph.cluster.shard.TenantReplica;
 import io.idgraph.graph.table.Memory;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectAVLTreeMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
@@ -32,7 +33,8 @@ record MemorySurvey(Room ofSmall, Int2ObjectMap<Room> ofLarge) {
         }
     }
 
-    static MemorySurvey take(Shards shards, Use used, long bytesMax, long heapBytesMax) {
+    /** @param ceilings the size that each large tenant may reach by links, which this brings up to date */
+    static MemorySurvey take(Shards shards, Use used, long bytesMax, long heapBytesMax, Int2LongMap ceilings) {
         var bytes = new Int2LongOpenHashMap();
         for (Shard shard : shards.all()) {
             shard.tenants().forEach(tenant -> bytes.addTo(tenant.ref().id(), tenant.bytes()));
@@ -40,15 +42,23 @@ record MemorySurvey(Room ofSmall, Int2ObjectMap<Room> ofLarge) {
         long reserve = Math.max(RESERVE_BYTES_MIN, Math.min(bytesMax, heapBytesMax) / RESERVE_ONE_IN);
         long free = bytesMax - used.cost();
         long heapFree = heapBytesMax - used.heapBytes;
+        Room ofSmall = withReserve(Math.min(free, heapFree), reserve);
         var large = new Int2ObjectAVLTreeMap<Room>();
         for (var tenant : bytes.int2LongEntrySet()) {
             if (tenant.getLongValue() > Math.min(bytesMax, heapBytesMax) / LARGE_ABOVE_ONE_IN) {
                 var own = new Use(tenant.getLongValue(), heapBytesOf(tenant.getIntKey(), shards));
                 long room = Math.min(free - toLeave(own.cost()), heapFree - toLeave(own.heapBytes));
-                large.put(tenant.getIntKey(), withReserve(room, reserve));
+                // Neighbours may use what it has to leave, so its reserve counts from the size at which it was stopped.
+                long size = tenant.getLongValue();
+                long ceiling = room > 0 ? size + room : Math.min(size, ceilings.getOrDefault(tenant.getIntKey(), size));
+                ceilings.put(tenant.getIntKey(), ceiling);
+                large.put(
+                        tenant.getIntKey(),
+                        new Room(room, Math.min(ofSmall.forRetractions(), ceiling - size + reserve)));
             }
         }
-        return new MemorySurvey(withReserve(Math.min(free, heapFree), reserve), large);
+        ceilings.keySet().retainAll(large.keySet());
+        return new MemorySurvey(ofSmall, large);
     }
 
     /** The tables count their own large records. What else tenants hold is on the heap too. */

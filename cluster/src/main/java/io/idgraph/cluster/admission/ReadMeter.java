@@ -6,6 +6,10 @@ import io.idgraph.rpc.Futures;
 import io.idgraph.rpc.ServiceException;
 import io.idgraph.wire.ByteWriter;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
@@ -35,7 +39,15 @@ public final class ReadMeter {
 
     private static final long NODE_CREDIT_NANOS = 200 * NANOS_PER_MILLI;
 
+    /** Enough for a part from every slice that a tenant can have. */
+    private static final int WAITING_MAX = 1_024;
+
+    private static final long WAIT_MILLIS_MAX = 3_000;
+
+    private record Waiter(long until, CompletableFuture<Void> turn) {}
+
     private final Loop loop;
+    private final Int2ObjectMap<Deque<Waiter>> waiting = new Int2ObjectOpenHashMap<>();
     private final Int2LongOpenHashMap restsUntil = new Int2LongOpenHashMap();
 
     private long nodeRestsUntil;
@@ -47,9 +59,13 @@ public final class ReadMeter {
     /** Throws if the tenant must rest first. Its gateway then asks again. */
     public ByteWriter run(int tenant, Supplier<ByteWriter> read) {
         if (restLeftNanos(tenant) > 0) {
-            throw new ServiceException(
-                    Failure.OVERLOADED, "this tenant's long reads take more than its share of a node");
+            throw overShare();
         }
+        return runAdmitted(tenant, read);
+    }
+
+    /** For a read that has had its {@link #rest}. */
+    public ByteWriter runAdmitted(int tenant, Supplier<ByteWriter> read) {
         long began = loop.nanoTime();
         int bytes = 0;
         try {
@@ -67,6 +83,45 @@ public final class ReadMeter {
         return left > 0
                 ? Futures.sleep(loop, Math.ceilDiv(left, NANOS_PER_MILLI)).thenCompose(_ -> runAfterRest(tenant, read))
                 : CompletableFuture.completedFuture(run(tenant, read));
+    }
+
+    /**
+     * Completes once the tenant has rested. It is for the parts of a spread tenant's read, which would never end if its
+     * first parts could have its later ones refused.
+     */
+    public CompletableFuture<Void> rest(int tenant) {
+        if (restLeftNanos(tenant) <= 0 && !waiting.containsKey(tenant)) {
+            return CompletableFuture.completedFuture(null);
+        }
+        Deque<Waiter> line = waiting.computeIfAbsent(tenant, (int _) -> {
+            loop.execute(() -> serve(tenant));
+            return new ArrayDeque<>();
+        });
+        if (line.size() >= WAITING_MAX) {
+            throw overShare();
+        }
+        line.add(new Waiter(loop.millis() + WAIT_MILLIS_MAX, new CompletableFuture<>()));
+        return line.getLast().turn();
+    }
+
+    /** One at a time, so that each is charged before the next begins. */
+    private void serve(int tenant) {
+        Deque<Waiter> line = waiting.get(tenant);
+        while (!line.isEmpty() && line.getFirst().until() <= loop.millis()) {
+            line.removeFirst().turn().completeExceptionally(overShare());
+        }
+        if (!line.isEmpty() && restLeftNanos(tenant) <= 0) {
+            line.removeFirst().turn().complete(null);
+        }
+        if (line.isEmpty()) {
+            waiting.remove(tenant);
+        } else {
+            loop.schedule(Math.max(0, Math.ceilDiv(restLeftNanos(tenant), NANOS_PER_MILLI)), () -> serve(tenant));
+        }
+    }
+
+    private static ServiceException overShare() {
+        return new ServiceException(Failure.OVERLOADED, "this tenant's long reads take more than its share of a node");
     }
 
     private long restLeftNanos(int tenant) {

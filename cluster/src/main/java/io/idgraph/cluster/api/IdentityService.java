@@ -72,8 +72,13 @@ public interface IdentityService {
 
     CompletableFuture<Export> export(TenantEntry tenant);
 
-    /** Rebuilds a tenant that is set aside from its log, or with {@code discard} empties it. Repeat it until it is done. */
-    CompletableFuture<RecoveryProgress> recover(TenantEntry tenant, boolean discard);
+    /**
+     * Rebuilds a tenant that is set aside from its log, or with {@code discard} empties it. Repeat it until it is done.
+     *
+     * @param policyIfLost needed only if no shard knows the tenant's policy
+     */
+    CompletableFuture<RecoveryProgress> recover(
+            TenantEntry tenant, boolean discard, @Nullable PolicyChange policyIfLost);
 
     /** Keeps a refusal for the operator to see, in memory and as far as there is room. */
     void noteRefusal(TenantEntry tenant, Refusal refusal);

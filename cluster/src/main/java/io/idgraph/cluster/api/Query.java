@@ -132,6 +132,16 @@ public final class Query<R> {
         return found;
     }
 
+    /** The {@code as_of} of an answer about identifiers, or 0 if it has none or is about none. */
+    public static long positionSpeltFor(Object result) {
+        return switch (result) {
+            case Resolution found -> found.asOf();
+            case Explanation found -> found.asOf();
+            case ProfileLinks found -> found.asOf();
+            default -> 0;
+        };
+    }
+
     public ScatterGather<R> open(ReadPlanner inquiries) {
         try {
             return opener.apply(inquiries);

@@ -2,26 +2,34 @@ package io.idgraph.cluster.gateway;
 
 import io.idgraph.cluster.api.IdentityService;
 import io.idgraph.cluster.api.TenantInfo;
+import io.idgraph.cluster.state.Leap;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.graph.policy.Edition;
 import io.idgraph.platform.Loop;
+import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.Futures;
 import io.idgraph.rpc.Method;
+import io.idgraph.rpc.ServiceException;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Future;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Asks tenants' homes to describe them, and keeps the spellings that can no longer change. */
 final class Descriptions {
     private final Loop loop;
     private final HomeRouter router;
-    private final Map<Integer, String> fixedSpellings = new ConcurrentHashMap<>();
+    private final Map<Integer, Fixed> fixedSpellings = new ConcurrentHashMap<>();
     private final Map<Integer, Long> upgradeTimes = new ConcurrentHashMap<>();
 
     /** At most one question is under way for each tenant, however many requests wait. */
     private final Map<Integer, CompletableFuture<String>> spellingsAsked = new HashMap<>();
+
+    /** It is final only until the tenant goes back, so it holds for the positions up to the next leap. */
+    private record Fixed(String spelling, long era) {}
 
     Descriptions(Loop loop, HomeRouter router) {
         this.loop = loop;
@@ -35,7 +43,35 @@ final class Descriptions {
     /** Any thread. */
     @Nullable
     String fixedSpelling(TenantEntry tenant) {
-        return fixedSpellings.get(tenant.id());
+        Fixed fixed = fixedSpellings.get(tenant.id());
+        return fixed == null ? null : fixed.spelling();
+    }
+
+    /** For a write that the home has refused for its spelling. */
+    void doubtSpelling(TenantEntry tenant) {
+        fixedSpellings.remove(tenant.id());
+    }
+
+    /** Fails a read that has just begun if its answer comes from beyond a loss that has changed the spelling. */
+    <R> CompletableFuture<R> requireSameSpelling(
+            TenantEntry tenant, CompletableFuture<R> read, ToLongFunction<R> asOf, long deadline) {
+        Fixed used = fixedSpellings.get(tenant.id());
+        if (used == null
+                || (read.state() == Future.State.SUCCESS
+                        && Leap.eraOf(asOf.applyAsLong(read.resultNow())) <= used.era())) {
+            return read;
+        }
+        return read.thenCompose(result -> {
+            long position = asOf.applyAsLong(result);
+            return Leap.eraOf(position) <= used.era()
+                    ? read
+                    : describe(tenant, position, deadline)
+                            .thenCompose(info -> spellingOf(info).equals(used.spelling())
+                                    ? read
+                                    : ServiceException.failed(
+                                            Failure.UNAVAILABLE,
+                                            "phone_region or hashed_emails has changed; ask again"));
+        });
     }
 
     /** Any thread. */
@@ -84,9 +120,11 @@ final class Descriptions {
                     var info = TenantInfo.read(reply);
                     if (info.policy().edition() != Edition.FIRST) {
                         upgradeTimes.put(tenant.id(), info.policy().upgradedAt());
-                        if (info.counts().identifiers() > 0) {
-                            fixedSpellings.put(tenant.id(), spellingOf(info));
-                        }
+                        fixedSpellings.compute(
+                                tenant.id(),
+                                (_, _) -> info.counts().identifiers() > 0
+                                        ? new Fixed(spellingOf(info), Leap.eraOf(info.position()))
+                                        : null);
                     }
                     return info;
                 });

@@ -35,6 +35,7 @@ final class EventSender {
     private final Loop loop;
     private final Beat beat;
     private final HomeRouter router;
+    private final Descriptions descriptions;
     private final GroupCalls groups;
     private final RequestIds idsByTenant;
     private final RequestIds idsByShard;
@@ -42,10 +43,17 @@ final class EventSender {
     private boolean isSendDue;
 
     EventSender(
-            Loop loop, Beat beat, HomeRouter router, GroupCalls groups, RequestIds idsByTenant, RequestIds idsByShard) {
+            Loop loop,
+            Beat beat,
+            HomeRouter router,
+            Descriptions descriptions,
+            GroupCalls groups,
+            RequestIds idsByTenant,
+            RequestIds idsByShard) {
         this.loop = loop;
         this.beat = beat;
         this.router = router;
+        this.descriptions = descriptions;
         this.groups = groups;
         this.idsByTenant = idsByTenant;
         this.idsByShard = idsByShard;
@@ -174,6 +182,9 @@ final class EventSender {
                                 write.deadline))
                 .thenAccept(reply -> write.result.complete(Outcomes.read(reply)))
                 .exceptionally(thrown -> {
+                    if (ServiceException.of(thrown).failure() == Failure.CONFLICT) {
+                        descriptions.doubtSpelling(write.tenant);
+                    }
                     write.result.completeExceptionally(failure(thrown));
                     return null;
                 });

@@ -38,6 +38,7 @@ public final class Gateway {
 
     private final Loop loop;
     private final Calls calls;
+    private final GroupCalls groups;
     private final Directory directory;
     private final HomeRouter router;
     private final EventSender events;
@@ -63,11 +64,14 @@ public final class Gateway {
             Shards shards) {
         this.loop = loop;
         this.calls = calls;
+        this.groups = groups;
         this.directory = directory;
         router = new HomeRouter(loop, groups, directory);
         var requestIds = new RequestIds(loop, calls.localNode());
-        events = new EventSender(loop, beat, router, groups, requestIds, new RequestIds(loop, calls.localNode()));
         descriptions = new Descriptions(loop, router);
+        events = new EventSender(
+                loop, beat, router, descriptions, groups, requestIds, new RequestIds(loop, calls.localNode()));
+
         policies = new PolicyWriter(loop, directory, router, requestIds, descriptions);
         readers = new Readers(loop, calls, directory, router, questions, shards);
         history = new HistoryReader(router, groups);
@@ -139,7 +143,9 @@ public final class Gateway {
         @Override
         public <R> CompletableFuture<R> read(TenantEntry tenant, Query<R> query, long atLeast) {
             directory.countLookup(tenant.id());
-            return readers.of(tenant).read(query, atLeast, readDeadline());
+            long deadline = readDeadline();
+            return descriptions.requireSameSpelling(
+                    tenant, readers.of(tenant).read(query, atLeast, deadline), Query::positionSpeltFor, deadline);
         }
 
         @Override
@@ -149,7 +155,9 @@ public final class Gateway {
                 return read(tenant, Query.resolve(identifiers, true), atLeast);
             }
             directory.countLookup(tenant.id());
-            var found = readers.of(tenant).lookUp(identifiers, atLeast, readDeadline());
+            long deadline = readDeadline();
+            var found = descriptions.requireSameSpelling(
+                    tenant, readers.of(tenant).lookUp(identifiers, atLeast, deadline), Resolution::asOf, deadline);
             lookupsWaited += atLeast != LATEST && !found.isDone() ? 1 : 0;
             return found;
         }
@@ -177,12 +185,13 @@ public final class Gateway {
         @Override
         public CompletableFuture<Export> export(TenantEntry tenant) {
             return router.toLeader(tenant, Method.OPEN_EXPORT, (_, _) -> {}, readDeadline())
-                    .thenApply(opened -> new ExportStream(calls, opened));
+                    .thenApply(opened -> new ExportStream(loop, calls, groups, tenant.home(), opened));
         }
 
         @Override
-        public CompletableFuture<RecoveryProgress> recover(TenantEntry tenant, boolean discard) {
-            return recovery.advance(tenant, discard, deadline());
+        public CompletableFuture<RecoveryProgress> recover(
+                TenantEntry tenant, boolean discard, @Nullable PolicyChange policyIfLost) {
+            return recovery.advance(tenant, discard, policyIfLost, deadline());
         }
 
         @Override

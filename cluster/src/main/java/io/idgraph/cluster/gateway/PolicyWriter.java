@@ -3,6 +3,7 @@ package io.idgraph.cluster.gateway;
 import io.idgraph.cluster.api.TenantInfo;
 import io.idgraph.cluster.request.RequestId;
 import io.idgraph.cluster.request.RequestIds;
+import io.idgraph.cluster.state.Leap;
 import io.idgraph.control.api.Directory;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.graph.policy.Policy;
@@ -12,6 +13,7 @@ import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.Futures;
 import io.idgraph.rpc.Method;
 import io.idgraph.rpc.ServiceException;
+import io.idgraph.wire.ByteWriter;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 
@@ -69,7 +71,8 @@ record PolicyWriter(Loop loop, Directory directory, HomeRouter router, RequestId
                         Method.CHANGE_POLICY,
                         (out, forwarded) -> id.writeTo(out.i64(tenant.seed()).bool(!forwarded))
                                 .add(change::writeTo)
-                                .varint(seen),
+                                .varint(seen)
+                                .add(this::writeLeapOfNewTenant),
                         deadline))
                 .thenAccept(_ -> {})
                 .exceptionallyCompose(thrown -> {
@@ -80,6 +83,13 @@ record PolicyWriter(Loop loop, Directory directory, HomeRouter router, RequestId
                             ? save(tenant, id, change, deadline)
                             : ServiceException.failed(Failure.UNAVAILABLE, "the policy kept changing");
                 });
+    }
+
+    /** The home's shard knows only of its own losses. */
+    private void writeLeapOfNewTenant(ByteWriter out) {
+        if (directory.lossSeconds() > 0) {
+            Leap.ofNewTenant(directory.lossSeconds(), directory.nowMillis()).writeTo(out);
+        }
     }
 
     /** 0 before the first change of policy has created the home. */

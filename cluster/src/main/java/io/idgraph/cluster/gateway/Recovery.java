@@ -11,6 +11,7 @@ import io.idgraph.cluster.state.TenantRef;
 import io.idgraph.control.api.Directory;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.graph.policy.Policy;
+import io.idgraph.graph.policy.PolicyChange;
 import io.idgraph.platform.Loop;
 import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.Futures;
@@ -23,6 +24,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Brings back a tenant that is set aside. Its log is replayed into a <em>stand-in</em> with the same seed, which gives
@@ -38,9 +40,11 @@ record Recovery(
         Descriptions describer) {
     private static final long REPLAY_MILLIS_PER_CALL = 2_000;
     private static final int EVENTS_PER_PAGE = 5_000;
+    private static final long REST_MILLIS = 20;
 
     /** With {@code discard} nothing is replayed, so only the policy and the keys are left. */
-    CompletableFuture<RecoveryProgress> advance(TenantEntry tenant, boolean discard, long deadline) {
+    CompletableFuture<RecoveryProgress> advance(
+            TenantEntry tenant, boolean discard, @Nullable PolicyChange policyIfLost, long deadline) {
         long pauseAt = loop.millis() + REPLAY_MILLIS_PER_CALL;
         return requireSetAside(tenant, deadline)
                 .thenCompose(_ -> discard || directory.standInFor(tenant) != null
@@ -48,13 +52,27 @@ record Recovery(
                         : page(tenant, 0, deadline))
                 .thenCompose(
                         _ -> router.toLeader(tenant, Method.STOP_HOME, (out, _) -> out.i64(tenant.seed()), deadline))
-                .thenApply(LogEnd::read)
+                .thenApply(reply -> withPolicy(LogEnd.read(reply), policyIfLost))
                 .thenCompose(end -> directory
                         .ensureStandIn(tenant, discard, deadline)
                         .thenCompose(standIn -> {
                             var run = new Run(this, tenant, standIn, end, pauseAt, deadline);
                             return discard ? run.finish() : run.replay(List.of());
                         }));
+    }
+
+    /** Under the default policy, the events that are sent again could merge strangers. */
+    private static LogEnd withPolicy(LogEnd end, @Nullable PolicyChange given) {
+        if (end.policy() != null) {
+            return end;
+        }
+        String objection = given == null
+                ? "the tenant's policy was lost with its home; call recover with the field policy, written as for a PUT"
+                : given.objectionGiven(Policy.DEFAULT);
+        if (objection != null) {
+            throw new ServiceException(Failure.CONFLICT, objection);
+        }
+        return new LogEnd(end.position(), Objects.requireNonNull(given).applyTo(Policy.DEFAULT));
     }
 
     /** A home does not know when one of its slices is. */
@@ -85,7 +103,10 @@ record Recovery(
 
     private CompletableFuture<List<HistoryRecord>> page(TenantEntry tenant, long after, long deadline) {
         return history.page(tenant, new HistoryRequest(false, after, EVENTS_PER_PAGE), deadline)
-                .exceptionallyCompose(Recovery::explainMissingLog);
+                // One page can use up the tenant's share of a node, and the call must get on to the next.
+                .exceptionallyCompose(thrown -> ServiceException.of(thrown).failure() == Failure.OVERLOADED
+                        ? Futures.sleep(loop, REST_MILLIS).thenCompose(_ -> page(tenant, after, deadline))
+                        : explainMissingLog(thrown));
     }
 
     /** A part of the log could bring back a link whose retraction it lacks, so it is all or nothing. */
@@ -119,7 +140,7 @@ record Recovery(
 
         /** The last entry repeats the policy beyond a leap, so nothing that the old tenant gave out comes again. */
         CompletableFuture<RecoveryProgress> finish() {
-            Policy policy = Objects.requireNonNullElse(end.policy(), Policy.DEFAULT);
+            Policy policy = Objects.requireNonNull(end.policy());
             long position = Leap.firstPositionAfter(end.position(), recovery.directory.nowMillis());
             var last = new HistoryRecord(
                     tenant.id(), position, 1, LogEntry.encode(policy, false).reader());

@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /** Gathers each tenant's recent refusals from all gateways in the memory of its home's nodes. They are not logged. */
 final class Refusals {
@@ -34,7 +35,8 @@ final class Refusals {
         calls.serve(Method.REFUSALS, (_, in) -> {
             int tenant = in.smallVarint();
             List<Refusal> added = in.list(Refusal::read);
-            List<Refusal> all = kept.merge(tenant, added, (old, more) -> newest(List.of(more, old)));
+            List<Refusal> all =
+                    kept.merge(tenant, added, (old, more) -> newest(Stream.concat(more.stream(), old.stream())));
             return CompletableFuture.completedFuture(
                     new ByteWriter().list(added.isEmpty() ? all : List.of(), Refusal::writeTo));
         });
@@ -68,15 +70,23 @@ final class Refusals {
                         .exceptionally(Futures.fallingBackTo(List::of)))
                 .toList();
         return Futures.all(replies)
-                .thenApply(_ ->
-                        newest(replies.stream().map(CompletableFuture::join).toList()));
+                .thenApply(_ -> newest(
+                        union(replies.stream().map(CompletableFuture::join).toList()).stream()));
     }
 
-    private static List<Refusal> newest(List<List<Refusal>> lists) {
-        return lists.stream()
-                .flatMap(List::stream)
-                .distinct()
-                .sorted(Comparator.comparingLong(Refusal::receivedMillis).reversed())
+    /** Refusals without an ID can look alike, so each is listed as often as any one node has it. */
+    private static List<Refusal> union(List<List<Refusal>> lists) {
+        List<Refusal> all = new ArrayList<>();
+        for (List<Refusal> ofNode : lists) {
+            List<Refusal> missing = new ArrayList<>(ofNode);
+            all.forEach(missing::remove);
+            all.addAll(missing);
+        }
+        return all;
+    }
+
+    private static List<Refusal> newest(Stream<Refusal> refusals) {
+        return refusals.sorted(Comparator.comparingLong(Refusal::receivedMillis).reversed())
                 .limit(KEPT_PER_TENANT)
                 .toList();
     }

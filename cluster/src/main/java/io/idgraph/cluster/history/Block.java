@@ -4,6 +4,7 @@ import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import java.io.IOException;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -39,12 +40,17 @@ final class Block {
         return lastPositions;
     }
 
+    /** Only while it takes records. */
+    int bytesInMemory() {
+        return Objects.requireNonNull(inMemory).size();
+    }
+
     long weight() {
         return weight;
     }
 
     /** The records, valid until the history next changes. */
-    ByteReader read() {
+    ByteReader read() throws IOException {
         return inMemory != null ? inMemory.reader() : new ByteReader(scratch.read(Objects.requireNonNull(onDisk)));
     }
 

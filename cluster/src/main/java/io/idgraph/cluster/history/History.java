@@ -1,15 +1,20 @@
 package io.idgraph.cluster.history;
 
 import io.idgraph.replication.StateMachine.Snapshot;
+import io.idgraph.rpc.ServiceException;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import it.unimi.dsi.fastutil.ints.Int2LongAVLTreeMap;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.IntPredicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The newest records of all the tenants whose home is one shard: either their logs, or their changes. */
@@ -19,28 +24,34 @@ public final class History {
 
     private final ScratchFile scratch;
     private final long weightKept;
+    private final IntPredicate keepsAllOf;
+    private final Consumer<IOException> onDamage;
     private final Deque<Block> blocks = new ArrayDeque<>();
+
+    /** Older than the blocks, and outside the limit: records that would have been dropped but for {@link #keepsAllOf}. */
+    private final Deque<Block> spared = new ArrayDeque<>();
+
     private final Int2LongMap droppedThrough = new Int2LongAVLTreeMap();
     private final Int2LongMap lastPositions = new Int2LongOpenHashMap();
     private long weight;
     private int openSnapshots;
 
-    public History(ScratchFile scratch, long weightKept) {
+    /**
+     * @param keepsAllOf the tenants that lose no more records. They must take no more either
+     * @param onDamage must see that this history is replaced by one from a checkpoint and the log
+     */
+    public History(ScratchFile scratch, long weightKept, IntPredicate keepsAllOf, Consumer<IOException> onDamage) {
+        this.keepsAllOf = keepsAllOf;
+        this.onDamage = onDamage;
         this.scratch = scratch;
         this.weightKept = weightKept;
     }
 
     public void append(HistoryRecord record) {
-        Block last = blocks.peekLast();
-        if (last == null || !last.hasRoomFor(record)) {
+        if (!blocks.isEmpty() && !blocks.getLast().hasRoomFor(record)) {
             dropOldBlocks();
-            if (last != null) {
-                last.moveToDisk();
-            }
-            last = new Block(scratch, last == null);
-            blocks.add(last);
         }
-        last.add(record);
+        addTo(blocks, record);
         lastPositions.put(record.tenant(), record.lastPosition());
         weight += record.weight();
     }
@@ -68,11 +79,15 @@ public final class History {
         long weightLeft = weightWanted;
         boolean first = true;
         int blocksLeft = PAGE_BLOCKS_MAX;
-        for (Block block : blocks) {
+        for (Block block : allBlocks()) {
             if (block.lastPositions().get(tenant) <= after) {
                 continue;
             }
-            for (ByteReader in = block.read(); in.hasMore(); ) {
+            ByteReader in = read(block);
+            if (in == null) {
+                throw ServiceException.tryOtherNode();
+            }
+            while (in.hasMore()) {
                 var record = HistoryRecord.read(in);
                 if (record.tenant() != tenant || record.lastPosition() <= after) {
                     continue;
@@ -100,17 +115,28 @@ public final class History {
                 .list(
                         droppedThrough.int2LongEntrySet(),
                         (entry, out) -> out.varint(entry.getIntKey()).varint(entry.getLongValue()));
-        Iterator<Block> remaining = List.copyOf(blocks).iterator();
-        int lastBlockBytes = blocks.isEmpty() ? 0 : blocks.getLast().read().remaining();
+        boolean hasGaps = !droppedThrough.isEmpty();
+        Iterator<Block> remaining = allBlocks().iterator();
+        int lastBlockBytes = blocks.isEmpty() ? 0 : blocks.getLast().bytesInMemory();
         return new Snapshot() {
             private ByteWriter header = dropped;
+            private boolean isFirst = true;
+            private boolean isDamaged;
 
             @Override
             public byte @Nullable [] next() {
-                if (!remaining.hasNext()) {
-                    return null;
+                if (!remaining.hasNext() && !isDamaged) {
+                    // A history without a block may still have a gap.
+                    byte[] onlyChunk = isFirst && hasGaps ? header.toBytes() : null;
+                    isFirst = false;
+                    return onlyChunk;
                 }
-                ByteReader records = remaining.next().read();
+                isFirst = false;
+                ByteReader records = isDamaged ? null : read(remaining.next());
+                if (records == null) {
+                    isDamaged = true;
+                    return new byte[0]; // It never ends, so it is never saved.
+                }
                 int length = remaining.hasNext() ? records.remaining() : lastBlockBytes;
                 byte[] chunk = header.raw(records.array(), 0, length).toBytes();
                 header = new ByteWriter().varint(0);
@@ -134,20 +160,67 @@ public final class History {
     }
 
     public void close() {
-        blocks.forEach(Block::free);
+        allBlocks().forEach(Block::free);
         blocks.clear();
+        spared.clear();
+    }
+
+    private List<Block> allBlocks() {
+        return Stream.concat(spared.stream(), blocks.stream()).toList();
+    }
+
+    private void addTo(Deque<Block> row, HistoryRecord record) {
+        Block last = row.peekLast();
+        if (last == null || !last.hasRoomFor(record)) {
+            if (last != null) {
+                last.moveToDisk();
+            }
+            last = new Block(scratch, last == null);
+            row.add(last);
+        }
+        last.add(record);
+    }
+
+    private @Nullable ByteReader read(Block block) {
+        try {
+            return block.read();
+        } catch (IOException damage) {
+            onDamage.accept(damage);
+            return null;
+        }
     }
 
     private void dropOldBlocks() {
-        while (openSnapshots == 0
-                && blocks.size() > 1
-                && weight - blocks.getFirst().weight() >= weightKept) {
+        if (openSnapshots > 0) {
+            return;
+        }
+        while (!spared.isEmpty() && !holdsAnyToKeep(spared.getFirst())) {
+            drop(spared.removeFirst());
+        }
+        while (blocks.size() > 1 && weight - blocks.getFirst().weight() >= weightKept) {
             Block oldest = blocks.removeFirst();
             weight -= oldest.weight();
-            oldest.lastPositions()
-                    .int2LongEntrySet()
-                    .forEach(last -> dropThrough(last.getIntKey(), last.getLongValue()));
-            oldest.free();
+            ByteReader records = holdsAnyToKeep(oldest) ? read(oldest) : null;
+            while (records != null && records.hasMore()) {
+                var record = HistoryRecord.read(records);
+                if (keepsAllOf.test(record.tenant())) {
+                    addTo(spared, record);
+                }
+            }
+            drop(oldest);
         }
+    }
+
+    private boolean holdsAnyToKeep(Block block) {
+        return block.lastPositions().keySet().intStream().anyMatch(keepsAllOf);
+    }
+
+    private void drop(Block block) {
+        for (var last : block.lastPositions().int2LongEntrySet()) {
+            if (!keepsAllOf.test(last.getIntKey())) {
+                dropThrough(last.getIntKey(), last.getLongValue());
+            }
+        }
+        block.free();
     }
 }

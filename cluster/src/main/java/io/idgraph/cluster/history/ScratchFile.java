@@ -5,8 +5,10 @@ import io.idgraph.platform.DiskFile;
 import io.idgraph.rpc.Futures;
 import io.idgraph.wire.Checksum;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.Optional;
 import java.util.function.Consumer;
 
@@ -22,17 +24,16 @@ public final class ScratchFile {
 
     private final Disk disk;
     private final DiskFile file;
-    private final Consumer<RuntimeException> stopNode;
+
     private final IntArrayList freeSlots = new IntArrayList();
+    private final IntSet badSlots = new IntOpenHashSet();
     private int slotCount;
     private int writesUnderWay;
 
-    /** Damage cannot be repaired in place, so it goes to {@code stopNode}; a restart rebuilds the file. */
-    public ScratchFile(Disk disk, Consumer<RuntimeException> stopNode) throws IOException {
+    public ScratchFile(Disk disk) throws IOException {
         disk.delete(NAME);
         this.disk = disk;
         this.file = disk.open(NAME);
-        this.stopNode = stopNode;
     }
 
     /**
@@ -67,7 +68,8 @@ public final class ScratchFile {
         }
     }
 
-    byte[] read(Extent extent) {
+    /** After a failure the extent's slots are never used again. */
+    byte[] read(Extent extent) throws IOException {
         byte[] bytes = new byte[extent.length()];
         try {
             transfer(extent, bytes, file::read);
@@ -76,14 +78,17 @@ public final class ScratchFile {
             }
             return bytes;
         } catch (IOException e) {
-            var fatal = new UncheckedIOException(e);
-            stopNode.accept(fatal);
-            throw fatal;
+            badSlots.addAll(IntList.of(extent.slots()));
+            throw e;
         }
     }
 
     void free(Extent extent) {
-        freeSlots.addElements(freeSlots.size(), extent.slots());
+        for (int slot : extent.slots()) {
+            if (!badSlots.contains(slot)) {
+                freeSlots.add(slot);
+            }
+        }
     }
 
     private static void transfer(Extent extent, byte[] bytes, Transfer transfer) throws IOException {

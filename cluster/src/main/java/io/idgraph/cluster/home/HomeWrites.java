@@ -8,6 +8,7 @@ import io.idgraph.cluster.shard.Shard;
 import io.idgraph.cluster.shard.Shards;
 import io.idgraph.cluster.shard.TenantReplica;
 import io.idgraph.cluster.state.Address;
+import io.idgraph.cluster.state.Leap;
 import io.idgraph.cluster.state.TenantRef;
 import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.policy.PolicyChange;
@@ -87,6 +88,9 @@ public final class HomeWrites {
         boolean mayCreate = in.bool();
         var id = RequestId.read(in);
         var body = new ByteWriter().add(PolicyChange.read(in)::writeTo).varint(in.varint());
+        if (in.hasMore()) {
+            Leap.read(in).writeTo(body);
+        }
         var command = Command.of(Command.Kind.POLICY, ref, body).carrying(List.of(new RequestPart(id, 0, 1)));
         CompletableFuture<?> saved = mayCreate && withHomeHere(shard, ref.id()) == null
                 ? shard.propose(command)
@@ -99,7 +103,7 @@ public final class HomeWrites {
         if (tenant.ownership().require().receipts().savedEvents(id) > 0) {
             return CompletableFuture.completedFuture(null);
         }
-        return sequencers.of(shard, tenant).commitExclusively(command).thenAccept(_ -> {});
+        return sequencers.of(shard, tenant).changePolicy(command).thenAccept(_ -> {});
     }
 
     private CompletableFuture<ByteWriter> adopt(ByteReader in) {

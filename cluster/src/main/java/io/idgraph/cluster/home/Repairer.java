@@ -9,7 +9,9 @@ import io.idgraph.cluster.state.TenantRef;
 import io.idgraph.graph.repair.RepairSearch;
 import io.idgraph.graph.repair.Repairs;
 import io.idgraph.platform.Loop;
+import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.Futures;
+import io.idgraph.rpc.ServiceException;
 import io.idgraph.wire.ByteWriter;
 import java.util.concurrent.CompletableFuture;
 
@@ -24,6 +26,7 @@ final class Repairer {
     private final WriteQueue queue;
     private boolean due;
     private boolean underWay;
+    private CompletableFuture<?> queued = CompletableFuture.completedFuture(null);
 
     Repairer(Loop loop, TenantRef tenant, Sequencer sequencer, WriteQueue queue) {
         this.loop = loop;
@@ -56,6 +59,11 @@ final class Repairer {
         });
     }
 
+    /** Takes its events out of the queue. None may be on its way to the log. */
+    void withdraw() {
+        queued.completeExceptionally(new ServiceException(Failure.OVERTAKEN, "the policy has changed"));
+    }
+
     private CompletableFuture<?> save(HomeReplica home, Repairs repairs) {
         if (repairs.events().count() == 0) {
             return CompletableFuture.completedFuture(null);
@@ -63,6 +71,7 @@ final class Repairer {
         var unrequested = new RequestPart(null, 0, repairs.events().count());
         var write = new Write(repairs.events(), unrequested, home.spelling(), loop.millis());
         queue.addFirst(write);
+        queued = write.result();
         return write.result();
     }
 }

@@ -45,6 +45,7 @@ public final class Sequencer {
     private static final long RETRY_MILLIS = 50;
     private static final int CALM_BYTES_MAX = 2 << 10;
     private static final int EAGER_TICKS = 10;
+    private static final long IDLE_EPOCH_BYTES_MAX = 16 << 10;
     private static final long REST_PER_PAUSE = 2;
     private static final long REST_MILLIS_MAX = 1_000;
 
@@ -56,6 +57,7 @@ public final class Sequencer {
     private final EpochSender sender;
     private final Epochs epochs;
     private final Handover handover;
+    private final Rivals rivals;
     private final Repairer repairer;
     private final GiantThreshold giantThreshold;
     private final ExclusiveTasks exclusiveTasks = new ExclusiveTasks();
@@ -86,6 +88,7 @@ public final class Sequencer {
         repairer = new Repairer(context.loop(), tenant.ref(), this, queue);
         giantThreshold = new GiantThreshold(context, tenant.ref(), this::commitExclusively);
         handover = new Handover(context, shard, tenant);
+        rivals = new Rivals(context, shard, tenant.ref());
     }
 
     /** Reads only the batch's header, so a refusal costs next to nothing. */
@@ -145,6 +148,16 @@ public final class Sequencer {
         return result;
     }
 
+    /** Repairs that still wait were worked out under the policy before. */
+    CompletableFuture<?> changePolicy(Command command) {
+        CompletableFuture<?> result = exclusiveTasks.addChange(_ -> {
+            repairer.withdraw();
+            return shard.propose(command);
+        });
+        advance();
+        return result;
+    }
+
     public <R> CompletableFuture<R> inquire(HomeReplica home, Function<ReadPlanner, ScatterGather<R>> opener) {
         var point = ReadPoint.awaiting(home.publish(home.view()));
         var asker = home.isWhole()
@@ -183,13 +196,29 @@ public final class Sequencer {
         if (home != null) {
             repairer.look(home);
             giantThreshold.look(home);
+            // A leap adds an epoch that no step has sent.
+            if (caughtUp) {
+                Futures.detach(sender.deliver(home));
+                forgetEpochsIfIdle(home);
+            }
             TenantEntry wish = wish();
-            relocationDue = wish != null
-                    && (wish.wantedHome() != shard.id()
-                            || nextMove(home, wish) != null
-                            || needsLookupTable(home, wish));
+            rivals.look(wish);
+            relocationDue =
+                    wish != null && (mayHandOver(wish) || nextMove(home, wish) != null || needsLookupTable(home, wish));
         }
         advance();
+    }
+
+    /** A few small write sets stay, since they can heal a slice that goes back. */
+    private void forgetEpochsIfIdle(HomeReplica home) {
+        if (eagerTicks == 0
+                && !inStep
+                && !epochs.isBusy()
+                && home.recent().bytes() > IDLE_EPOCH_BYTES_MAX
+                && sender.owesNothing(home)) {
+            var delivered = new ByteWriter().varint(sender.deliveredEpoch());
+            Futures.detach(commitExclusively(Command.of(Command.Kind.FORGET_EPOCHS, tenant.ref(), delivered)));
+        }
     }
 
     void close() {
@@ -228,6 +257,12 @@ public final class Sequencer {
             if (!writesUnderWay()) {
                 recover();
             }
+            return;
+        }
+        TenantEntry wish = home.hasPendingLeap() ? wish() : null;
+        if (wish != null && rivals.mayExist(wish)) {
+            // Its first entry after a loss would outrank a successor that has lost nothing.
+            step(() -> rivals.settle(wish));
             return;
         }
         if (home.rules().edition() != Edition.CURRENT) {
@@ -328,9 +363,14 @@ public final class Sequencer {
             return epochs.fillLookupTable(home).thenRun(this::restIfWritesWait);
         }
         relocationDue = false;
-        return wish != null && wish.wantedHome() != shard.id()
+        return wish != null && mayHandOver(wish)
                 ? handover.stop(home, wish.wantedHome())
                 : CompletableFuture.completedFuture(null);
+    }
+
+    /** A rival would take the arriving home for one that it has had already. */
+    private boolean mayHandOver(TenantEntry wish) {
+        return wish.wantedHome() != shard.id() && !rivals.mayExist(wish);
     }
 
     /** A tenant that only passes through two shards on its way to another needs none. */

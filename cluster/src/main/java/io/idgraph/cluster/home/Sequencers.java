@@ -99,8 +99,8 @@ public final class Sequencers {
                 continue;
             }
             TenantReplica tenant = term.shard.tenant(id);
-            if (tenant == null) {
-                // It has been set aside.
+            if (tenant == null || !hasHomeHere(tenant)) {
+                // It has been set aside, or its home has gone.
                 Optional.ofNullable(term.sequencers.remove(id)).ifPresent(Sequencer::close);
             } else if (needsSequencer(term, tenant)) {
                 of(term.shard, tenant).tick();
@@ -109,11 +109,13 @@ public final class Sequencers {
         }
     }
 
+    private static boolean hasHomeHere(TenantReplica tenant) {
+        return tenant.ownership().active() != null || tenant.ownership().leaving() != null;
+    }
+
     /** Only the replay may add to a stand-in's log, and a tenant that this node has not heard of could be one. */
     private boolean needsSequencer(Term term, TenantReplica tenant) {
-        if (tenant.ownership().active() == null && tenant.ownership().leaving() == null) {
-            return false;
-        }
+
         if (term.sequencers.containsKey(tenant.ref().id())) {
             return true;
         }

@@ -17,19 +17,22 @@ import io.idgraph.rpc.ServiceException;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 
 /** Holds slices' profiles as they were at one instant, for an export to pull page by page. */
 public final class ExportPins {
-    private static final int PINS_PER_TENANT_MAX = 16;
+    public static final long IDLE_MILLIS_MAX = 120_000;
+
+    /** A gateway says this often that it still wants an export. */
+    public static final long KEEP_MILLIS = 3_000;
+
+    private static final int EXPORTS_PER_TENANT_MAX = 8;
     private static final long NODE_ASIDE_BYTES_MAX = 128 << 20;
     private static final long ALWAYS_ASIDE_BYTES = 256 << 10;
-    private static final long IDLE_MILLIS_MAX = 120_000;
+
     private static final long ABANDONED_MILLIS = 10_000;
 
     private final Loop loop;
@@ -44,8 +47,14 @@ public final class ExportPins {
         calls.serve(
                 Method.PIN_EXPORT,
                 (_, in) -> questions
-                        .sliceAtExactly(Address.read(in), in.varint())
-                        .thenApply(tenant -> pinSlice(tenant).writeTo(new ByteWriter())));
+                        .sliceAtExactly(Address.read(in), in.varint(), in.varint())
+                        .thenApply(tenant -> pinSlice(tenant, in.i64()).writeTo(new ByteWriter())));
+        calls.serve(Method.KEEP_EXPORT, (_, in) -> {
+            for (long id : in.list(ByteReader::i64)) {
+                pinned.computeIfPresent(id, this::keepAlive);
+            }
+            return CompletableFuture.completedFuture(new ByteWriter());
+        });
         calls.serve(Method.PULL_EXPORT, (_, in) -> {
             long id = in.i64();
             int page = in.smallVarint();
@@ -57,17 +66,25 @@ public final class ExportPins {
         });
     }
 
+    /** Whether an export is being read from this node, and would break if it stopped. */
+    public boolean isBeingRead() {
+        return pinned.values().stream().anyMatch(part -> !isAbandoned(part));
+    }
+
     /** Pins all of a tenant. The caller must keep it from changing until this completes. */
     public CompletableFuture<List<Pin>> pinAll(int homeShard, TenantReplica tenant, HomeReplica home, long deadline) {
         List<CompletableFuture<Pin>> pins = new ArrayList<>();
-        pins.add(CompletableFuture.completedFuture(pin(tenant, home.rules().giants())));
+        long export = loop.random().nextLong();
+        pins.add(CompletableFuture.completedFuture(pin(tenant, home.rules().giants(), export)));
         for (int shard : home.view().placement().shards()) {
             var request = new Address(shard, tenant.ref().id())
                     .request()
-                    .varint(home.view().epochOf(shard));
+                    .varint(home.view().epochOf(shard))
+                    .varint(home.rules().position())
+                    .i64(export);
             pins.add(
                     shard == homeShard
-                            ? Futures.attempt(() -> CompletableFuture.completedFuture(pinSlice(tenant)))
+                            ? Futures.attempt(() -> CompletableFuture.completedFuture(pinSlice(tenant, export)))
                             : groups.toLeader(shard, Method.PIN_EXPORT, request, deadline)
                                     .thenApply(Pin::read));
         }
@@ -81,15 +98,15 @@ public final class ExportPins {
                 .thenApply(_ -> pins.stream().map(CompletableFuture::join).toList());
     }
 
-    private Pin pinSlice(TenantReplica tenant) {
-        return pin(tenant, tenant.slice().records());
+    private Pin pinSlice(TenantReplica tenant, long export) {
+        return pin(tenant, tenant.slice().records(), export);
     }
 
-    private Pin pin(TenantReplica tenant, Slice slice) {
+    private Pin pin(TenantReplica tenant, Slice slice, long export) {
         int tenantId = tenant.ref().id();
-        makeRoom(tenantId);
+        makeRoom(tenantId, export);
         long id = loop.random().nextLong();
-        var added = new Pinned(tenantId, new ProfileExport(slice, bytes -> mayPutAside(id, tenantId, bytes)));
+        var added = new Pinned(tenantId, export, new ProfileExport(slice, bytes -> mayPutAside(id, tenantId, bytes)));
         pinned.put(id, added);
         keepAlive(id, added);
         return new Pin(calls.localNode(), id);
@@ -109,18 +126,29 @@ public final class ExportPins {
     }
 
     /** A lost reply or a dead gateway leaves pins that nobody will close. They must not lock the tenant out. */
-    private void makeRoom(int tenantId) {
-        List<Long> own = pinned.entrySet().stream()
-                .filter(entry -> entry.getValue().tenant == tenantId)
-                .sorted(Comparator.comparingLong(entry -> entry.getValue().usedAtMillis))
-                .map(Map.Entry::getKey)
-                .toList();
-        if (own.size() >= PINS_PER_TENANT_MAX) {
-            if (loop.millis() - Objects.requireNonNull(pinned.get(own.getFirst())).usedAtMillis < ABANDONED_MILLIS) {
-                throw new ServiceException(Failure.OVERLOADED, "the tenant has too many exports running");
-            }
-            release(own.getFirst());
+    private void makeRoom(int tenantId, long export) {
+        if (othersBeside(tenantId, export) >= EXPORTS_PER_TENANT_MAX) {
+            pinned.entrySet().stream()
+                    .filter(part -> part.getValue().tenant == tenantId && isAbandoned(part.getValue()))
+                    .map(Map.Entry::getKey)
+                    .toList()
+                    .forEach(this::release);
         }
+        if (othersBeside(tenantId, export) >= EXPORTS_PER_TENANT_MAX) {
+            throw new ServiceException(Failure.OVERLOADED, "the tenant has too many exports running");
+        }
+    }
+
+    private long othersBeside(int tenantId, long export) {
+        return pinned.values().stream()
+                .filter(part -> part.tenant == tenantId && part.export != export)
+                .mapToLong(part -> part.export)
+                .distinct()
+                .count();
+    }
+
+    private boolean isAbandoned(Pinned part) {
+        return loop.millis() - part.usedAtMillis >= ABANDONED_MILLIS;
     }
 
     /** The last page is kept, since its reply may have been lost. */
@@ -154,10 +182,11 @@ public final class ExportPins {
         return new ServiceException(Failure.GONE, "the export was interrupted; start it again");
     }
 
-    private void keepAlive(long id, Pinned source) {
+    private Pinned keepAlive(long id, Pinned source) {
         source.expiry.cancel();
         source.usedAtMillis = loop.millis();
         source.expiry = loop.schedule(IDLE_MILLIS_MAX, () -> release(id));
+        return source;
     }
 
     private void release(long id) {
@@ -186,13 +215,15 @@ public final class ExportPins {
 
     private static final class Pinned {
         final int tenant;
+        final long export;
         final ProfileExport profiles;
         int pagesRead;
         long usedAtMillis;
         ByteWriter lastPage = new ByteWriter(0);
         Loop.Timer expiry = () -> {};
 
-        Pinned(int tenant, ProfileExport profiles) {
+        Pinned(int tenant, long export, ProfileExport profiles) {
+            this.export = export;
             this.tenant = tenant;
             this.profiles = profiles;
         }

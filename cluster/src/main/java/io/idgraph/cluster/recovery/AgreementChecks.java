@@ -8,27 +8,47 @@ import io.idgraph.cluster.state.Address;
 import io.idgraph.cluster.state.HomeOwnership;
 import io.idgraph.cluster.state.HomeReplica;
 import io.idgraph.cluster.state.TenantRef;
+import io.idgraph.graph.policy.Policy;
 import io.idgraph.rpc.Calls;
 import io.idgraph.rpc.Futures;
 import io.idgraph.rpc.Method;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the tenants whose shards have gone back to different moments, and sets them aside. Nothing else would: a read or
  * a write just waits for an epoch that a slice will never have.
  */
-public record AgreementChecks(LeaderContext context, Shards shards) {
+public final class AgreementChecks {
     private static final long PERIOD_MILLIS = 5_000;
+
+    /** Time for the leader of a shard that the directory lacks to have it listed again. */
+    private static final long UNLISTED_MILLIS_MAX = 15_000;
+
+    private final LeaderContext context;
+    private final Shards shards;
+    private final Map<Integer, Long> unlistedSince = new HashMap<>();
+
+    public AgreementChecks(LeaderContext context, Shards shards) {
+        this.context = context;
+        this.shards = shards;
+    }
 
     public void start(Calls calls) {
         calls.serve(Method.CHECK_SLICE, (_, in) -> answerForSlice(Address.read(in), in.list(ByteReader::varint)));
         calls.serve(
                 Method.CHECK_SUCCESSOR,
-                (_, in) -> answerForSuccessor(in.smallVarint(), TenantRef.read(in), in.varint()));
-        context.loop().every(PERIOD_MILLIS, () -> List.copyOf(shards.all()).forEach(this::check));
+                (_, in) -> answerForSuccessor(
+                        in.smallVarint(), TenantRef.read(in), in.varint(), in.optional(Policy::read)));
+        context.loop().every(PERIOD_MILLIS, () -> {
+            unlistedSince.keySet().removeIf(this::isListed);
+            List.copyOf(shards.all()).forEach(this::check);
+        });
     }
 
     private void check(Shard shard) {
@@ -43,19 +63,25 @@ public record AgreementChecks(LeaderContext context, Shards shards) {
             HomeReplica home = ownership.active();
             if (home != null && !home.isWhole()) {
                 home.epochsPossible().forEach((slice, epochs) -> checkSlice(shard, tenant.ref(), slice, epochs));
-            } else if (ownership.hasHandedOver() && ownership.leaving() == null) {
+            } else if (ownership.leaving() != null) {
+                setAsideIfLost(shard, tenant.ref(), ownership.successor());
+            } else if (ownership.hasHandedOver()) {
                 ByteWriter request = new ByteWriter().varint(ownership.successor());
                 Futures.detach(context.groups()
                         .toLeader(
                                 ownership.successor(),
                                 Method.CHECK_SUCCESSOR,
-                                tenant.ref().writeTo(request).varint(ownership.lastMove()),
+                                tenant.ref()
+                                        .writeTo(request)
+                                        .varint(ownership.lastMove())
+                                        .optional(ownership.policy(), Policy::writeTo),
                                 context.deadline()));
             }
         }
     }
 
     private void checkSlice(Shard shard, TenantRef tenant, int slice, List<Long> epochs) {
+        setAsideIfLost(shard, tenant, slice);
         ByteWriter request = new Address(slice, tenant.id()).request().list(epochs, (epoch, out) -> out.varint(epoch));
         Futures.detach(context.groups()
                 .toLeader(slice, Method.CHECK_SLICE, request, context.deadline())
@@ -64,6 +90,25 @@ public record AgreementChecks(LeaderContext context, Shards shards) {
                         : shard.setAside(
                                 tenant,
                                 "shards " + shard.id() + " and " + slice + " have gone back to different moments")));
+    }
+
+    /** A shard that was made after the directory's last kept change has nobody to answer for it. */
+    private void setAsideIfLost(Shard shard, TenantRef tenant, int needed) {
+        if (isListed(needed)) {
+            return;
+        }
+        long now = context.loop().millis();
+        Futures.detach(context.directory()
+                .isShardLost(needed, context.deadline())
+                .thenCompose(isLost -> isLost
+                                && now - unlistedSince.computeIfAbsent(needed, _ -> now) >= UNLISTED_MILLIS_MAX
+                        ? shard.setAside(
+                                tenant, "shard " + needed + " was lost with the last changes of the control group")
+                        : CompletableFuture.completedFuture(null)));
+    }
+
+    private boolean isListed(int shard) {
+        return !context.directory().nodesOf(shard).isEmpty();
     }
 
     /** With no epochs named, it only fails if the tenant is set aside here. */
@@ -77,14 +122,15 @@ public record AgreementChecks(LeaderContext context, Shards shards) {
     }
 
     /** The former home has let go of its copy, so this shard had committed the move. */
-    private CompletableFuture<ByteWriter> answerForSuccessor(int shardId, TenantRef ref, long move) {
+    private CompletableFuture<ByteWriter> answerForSuccessor(
+            int shardId, TenantRef ref, long move, @Nullable Policy policy) {
         Shard shard = shards.leader(shardId);
         return shard.latestIfAny(ref.id())
                 .thenCompose(tenant -> tenant.map(TenantReplica::ownership)
                                 .filter(here -> here.active() != null || here.lastMove() >= move)
                                 .isPresent()
                         ? CompletableFuture.completedFuture(null)
-                        : shard.setAside(ref, "its home was lost with the last entries of shard " + shardId))
+                        : shard.setAside(ref, "its home was lost with the last entries of shard " + shardId, policy))
                 .thenApply(_ -> new ByteWriter());
     }
 }

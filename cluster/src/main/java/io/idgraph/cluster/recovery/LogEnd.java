@@ -5,7 +5,7 @@ import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import org.jspecify.annotations.Nullable;
 
-/** Where a tenant that is set aside has stopped. Its policy is null if its home is lost. */
+/** Where a tenant that is set aside has stopped. Its policy is null if no shard has told of it. */
 public record LogEnd(long position, @Nullable Policy policy) {
     public static LogEnd read(ByteReader in) {
         return new LogEnd(in.varint(), in.optional(Policy::read));

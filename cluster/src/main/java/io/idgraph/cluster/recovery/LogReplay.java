@@ -1,6 +1,8 @@
 package io.idgraph.cluster.recovery;
 
+import io.idgraph.cluster.admission.Capacity;
 import io.idgraph.cluster.history.HistoryRecord;
+import io.idgraph.cluster.history.LogEntry;
 import io.idgraph.cluster.shard.Command;
 import io.idgraph.cluster.shard.Shard;
 import io.idgraph.cluster.shard.Shards;
@@ -10,8 +12,10 @@ import io.idgraph.cluster.state.HomeReplica;
 import io.idgraph.cluster.state.TenantRef;
 import io.idgraph.graph.state.Home;
 import io.idgraph.rpc.Calls;
+import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.Futures;
 import io.idgraph.rpc.Method;
+import io.idgraph.rpc.ServiceException;
 import io.idgraph.wire.ByteWriter;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,7 +23,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** The shards' side of a recovery: the old home stops for good, and the stand-in's home runs the old log. */
-public record LogReplay(Shards shards) {
+public record LogReplay(Shards shards, Capacity capacity) {
     public void serve(Calls calls) {
         calls.serve(Method.STOP_HOME, (_, in) -> {
             var address = Address.read(in);
@@ -41,14 +45,15 @@ public record LogReplay(Shards shards) {
                     return shard.setAside(ref, "its recovery has begun and not ended");
                 })
                 .thenCompose(_ -> shard.latestEvenIfSetAside(ref.id()))
-                .thenApply(tenant -> homeOf(tenant)
-                        .map(home -> new LogEnd(home.position(), home.policy()))
-                        .orElse(new LogEnd(0, null))
+                .thenApply(tenant -> new LogEnd(
+                                homeOf(tenant).map(Home::position).orElse(0L),
+                                tenant.map(here -> here.ownership().policy()).orElse(null))
                         .writeTo(new ByteWriter()));
     }
 
     /** Replies with the stand-in's position. Records that it has already are skipped, so any may be sent twice. */
-    private static CompletableFuture<ByteWriter> replay(Shard shard, TenantRef standIn, List<HistoryRecord> records) {
+    private CompletableFuture<ByteWriter> replay(Shard shard, TenantRef standIn, List<HistoryRecord> records) {
+        requireRoomFor(shard, standIn, records);
         return positionOf(shard, standIn)
                 .thenCompose(reached -> {
                     List<CompletableFuture<?>> replayed = new ArrayList<>();
@@ -64,6 +69,17 @@ public record LogReplay(Shards shards) {
                 })
                 .thenCompose(_ -> positionOf(shard, standIn))
                 .thenApply(position -> new ByteWriter().varint(position));
+    }
+
+    /** The stand-in is whole, however many shards the tenant was spread over. */
+    private void requireRoomFor(Shard shard, TenantRef standIn, List<HistoryRecord> records) {
+        if (records.stream().anyMatch(record -> LogEntry.eventsOf(record) != null)
+                && capacity.room(shard.id(), standIn.id(), true) <= 0) {
+            throw new ServiceException(
+                    Failure.CONFLICT,
+                    "shard " + shard.id()
+                            + " has no room for the rest of the tenant's log; give its nodes more memory or disk and call again, or discard the tenant's graph");
+        }
     }
 
     private static CompletableFuture<Long> positionOf(Shard shard, TenantRef standIn) {

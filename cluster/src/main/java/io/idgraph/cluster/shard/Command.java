@@ -89,7 +89,10 @@ public record Command(Kind kind, TenantRef tenant, byte[] requestBytes, byte[] a
     public enum Kind {
         /** An {@code EventBatch} of a tenant whose only slice is on its home. Gives its {@code Outcomes}. */
         EVENTS,
-        /** A {@code PolicyChange}, and the position its sender saw. Creates the tenant if it is new to the shard. */
+        /**
+         * A {@code PolicyChange}, the position its sender saw, and perhaps the {@link Leap} that a new tenant begins with.
+         * Creates the tenant if it is new to the shard.
+         */
         POLICY,
         /** An {@link EpochHeader} and its plan. Gives the {@code Outcomes} of each batch. */
         EPOCH,
@@ -107,11 +110,18 @@ public record Command(Kind kind, TenantRef tenant, byte[] requestBytes, byte[] a
         MOVE_GIANT_LINE,
         /** The {@link Leap} of a loss. It is never proposed, but may wait in a checkpoint. */
         LEAP,
-        /** A cause, in words. The tenant takes no later command on this shard. It does not wait its turn. */
+        /**
+         * A cause, in words, and perhaps the policy of a lost home. The tenant takes no later command on this shard. It
+         * does not wait its turn.
+         */
         SET_ASIDE,
         /** Frees all that the shard has of a tenant that has been replaced. It does not wait its turn. */
         DROP,
         /** The position that it follows, and a {@code HistoryRecord} of another tenant's log. */
-        REPLAY
+        REPLAY,
+        /** The last move that this shard knew of when it was found to be a rival, and the winner's {@code Standing}. */
+        GIVE_WAY,
+        /** An epoch that every slice has, so that a home which has fallen idle can free its write sets. */
+        FORGET_EPOCHS
     }
 }

@@ -4,10 +4,12 @@ import io.idgraph.cluster.history.HistoryRecord;
 import io.idgraph.cluster.history.LogEntry;
 import io.idgraph.cluster.request.RequestPart;
 import io.idgraph.cluster.state.EpochHeader;
+import io.idgraph.cluster.state.FormerHome;
 import io.idgraph.cluster.state.HomeOwnership;
 import io.idgraph.cluster.state.HomeReplica;
 import io.idgraph.cluster.state.Leap;
 import io.idgraph.cluster.state.SliceReplica;
+import io.idgraph.cluster.state.Standing;
 import io.idgraph.cluster.transfer.Chunk;
 import io.idgraph.graph.epoch.EpochRun;
 import io.idgraph.graph.event.EventBatch;
@@ -38,6 +40,7 @@ final class CommandRunner {
     /** Reading a plan only copies it. Charged like a write set, every full epoch would be rested as an overrun. */
     private static final int PLAN_BYTES_PER_WORK_UNIT = 1024;
 
+    private final int shard;
     private final int tenant;
     private final SliceReplica slice;
     private final HomeOwnership ownership;
@@ -50,7 +53,9 @@ final class CommandRunner {
     private List<Outcomes> outcomes = new ArrayList<>();
     private long work;
 
-    CommandRunner(int tenant, SliceReplica slice, HomeOwnership ownership, Histories histories, Memory memory) {
+    CommandRunner(
+            int shard, int tenant, SliceReplica slice, HomeOwnership ownership, Histories histories, Memory memory) {
+        this.shard = shard;
         this.tenant = tenant;
         this.slice = slice;
         this.ownership = ownership;
@@ -98,8 +103,10 @@ final class CommandRunner {
     void finishEvent(Command command) {
         if (eventIsPaused) {
             decideEvents(eventsOf(command), Long.MAX_VALUE);
-        } else if (epochRun != null && ownership.require().rules().isMidEvent()) {
-            epochRun.step(Long.MAX_VALUE, this::record);
+        }
+        // A larger budget would go on to the epoch's later events.
+        while (epochRun != null && ownership.require().rules().isMidEvent()) {
+            epochRun.step(1, this::record);
         }
     }
 
@@ -113,13 +120,15 @@ final class CommandRunner {
             case EVENTS -> stepEvents(EventBatch.of(body), budget);
             case EPOCH -> stepEpoch(EpochHeader.read(body), body, budget, freshAt);
             case POLICY -> changePolicy(PolicyChange.read(body), body);
-            case WRITE_SET -> slice.receive(Chunk.read(body));
+            case WRITE_SET -> slice.receive(Chunk.read(body), ownership.active() != null);
             case REPAIRS_DONE -> ownership.require().rules().repairsDone(RepairProgress.read(body));
             case MOVE_GIANT_LINE -> ownership.require().rules().giantLine().moveTo(body.smallVarint());
             case HAND_OVER -> ownership.handOver(EpochHeader.read(body), slice);
-            case ADOPT -> ownership.adopt(Chunk.read(body));
+            case ADOPT -> ownership.adopt(Chunk.read(body), slice);
             case FORGET -> ownership.forget(body.smallVarint());
-            case LEAP -> resumeAfterLoss(Leap.read(body));
+            case LEAP -> ownership.resumeAfterLoss(Leap.read(body), slice);
+            case GIVE_WAY -> giveWay(body.varint(), Standing.read(body));
+            case FORGET_EPOCHS -> ownership.require().recent().forgetThrough(body.varint());
             case REPLAY -> replay(body.varint(), HistoryRecord.read(body), budget);
             case SET_ASIDE, DROP -> throw new MalformedException("a command that is never queued");
         }
@@ -134,10 +143,20 @@ final class CommandRunner {
         return Objects.requireNonNull(LogEntry.eventsOf(HistoryRecord.read(body)));
     }
 
-    private void resumeAfterLoss(Leap leap) {
-        HomeReplica home = ownership.active();
-        if (home != null) {
-            home.resumeAfterLoss(leap, slice);
+    private void giveWay(long lastMoveSeen, Standing winner) {
+        Standing own = ownership.standing(shard);
+        if (own.lastMove() != lastMoveSeen || !winner.outranks(own)) {
+            throw new ServiceException(Failure.OVERTAKEN, "the home has moved on since it was found to be a rival");
+        }
+        ownership.giveWay(shard, winner, slice);
+        if (!winner.formerHomes().contains(new FormerHome(shard, own.position()))) {
+            // What is kept here is not the winner's, or lacks its end.
+            histories.dropThrough(
+                    tenant,
+                    winner.formerHomes().stream()
+                            .filter(former -> former.shard() == shard)
+                            .mapToLong(FormerHome::throughPosition)
+                            .reduce(own.position(), Math::max));
         }
     }
 
@@ -229,14 +248,18 @@ final class CommandRunner {
             histories.decided(tenant, batch, firstEvent, piece);
             outcomes.add(piece.outcomes());
         }
+        histories.countWork(piece.work());
         work += piece.work();
     }
 
-    private void changePolicy(PolicyChange change, ByteReader positionSeen) {
-        HomeReplica home = ownership.requireOrCreate();
-        if (positionSeen.hasMore()) { // Version 1 has none.
-            home.receipts().requireNoPolicyAfter(positionSeen.varint());
+    private void changePolicy(PolicyChange change, ByteReader rest) {
+        // Version 1 has no position, and an upgrade needs none.
+        long positionSeen = rest.hasMore() ? rest.varint() : Long.MAX_VALUE;
+        if (rest.hasMore()) {
+            ownership.owe(Leap.read(rest));
         }
+        HomeReplica home = ownership.requireOrCreate();
+        home.receipts().requireNoPolicyAfter(positionSeen);
         Home rules = home.rules();
         String objection = rules.objectionTo(change);
         if (objection != null) {

@@ -5,9 +5,12 @@ import io.idgraph.cluster.history.HistoryRecord;
 import io.idgraph.cluster.history.LogEntry;
 import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.policy.Policy;
+import io.idgraph.graph.result.Changes;
 import io.idgraph.graph.result.Decided;
-import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
+import java.io.IOException;
+import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 
 /** Records what a shard's tenants did: the events, and the changes to profiles. */
 public final class Histories {
@@ -17,14 +20,17 @@ public final class Histories {
     /** A larger record would be read whole by every node on its way, and push the neighbours' changes out. */
     private static final int CHANGES_AT_ONCE_BYTES_MAX = 16 << 20;
 
+    private static final int RECORD_BYTES_WANTED = 128 << 10;
+
     private final History log;
     private final History changes;
     private long work;
 
-    Histories(ShardContext context) {
+    /** The log of a tenant that awaits recovery is all that it has left, so it does not expire. */
+    Histories(ShardContext context, IntPredicate awaitsRecovery, Consumer<IOException> onDamage) {
         long eventsKept = context.settings().eventsKept();
-        log = new History(context.scratch(), eventsKept);
-        changes = new History(context.scratch(), eventsKept * BYTES_PER_CHANGE);
+        log = new History(context.scratch(), eventsKept, awaitsRecovery, onDamage);
+        changes = new History(context.scratch(), eventsKept * BYTES_PER_CHANGE, _ -> false, onDamage);
     }
 
     public History log() {
@@ -40,16 +46,26 @@ public final class Histories {
         return work;
     }
 
+    void countWork(long done) {
+        work += done;
+    }
+
+    void dropThrough(int tenant, long position) {
+        log.dropThrough(tenant, position);
+        changes.dropThrough(tenant, position);
+    }
+
     /** A batch may be decided in several pieces. It enters the log with the last. */
     void decided(int tenant, EventBatch batch, int firstEvent, Decided piece) {
         long lastPosition = piece.firstPosition() + piece.eventCount() - 1;
-        work += piece.work();
-        byte[] changed = piece.changes();
-        if (changed.length > CHANGES_AT_ONCE_BYTES_MAX) {
-            changes.dropThrough(tenant, lastPosition);
-        } else if (changed.length > 0) {
-            changes.append(new HistoryRecord(tenant, lastPosition, changed.length, new ByteReader(changed)));
-        }
+        // Under the position of their last change, which is all that a reader who has them knows.
+        Changes.forEachRun(piece.changes(), RECORD_BYTES_WANTED, (run, position) -> {
+            if (run.remaining() > CHANGES_AT_ONCE_BYTES_MAX) {
+                changes.dropThrough(tenant, position);
+            } else {
+                changes.append(new HistoryRecord(tenant, position, run.remaining(), run));
+            }
+        });
         if (firstEvent + piece.eventCount() == batch.count()) {
             appendToLog(tenant, lastPosition, batch.count(), LogEntry.encode(batch));
         }

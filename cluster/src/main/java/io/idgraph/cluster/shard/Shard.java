@@ -6,10 +6,12 @@ import io.idgraph.cluster.state.Leap;
 import io.idgraph.cluster.state.TenantRef;
 import io.idgraph.cluster.transfer.Fragments;
 import io.idgraph.cluster.transfer.Snapshots;
+import io.idgraph.graph.policy.Policy;
 import io.idgraph.graph.result.Outcomes;
 import io.idgraph.replication.Group;
 import io.idgraph.replication.StateMachine;
 import io.idgraph.replication.StateMachine.Snapshot;
+import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.GroupCalls;
 import io.idgraph.rpc.ServiceException;
 import io.idgraph.wire.ByteReader;
@@ -55,11 +57,11 @@ public final class Shard implements StateMachine {
     private int openSnapshots;
 
     Shard(int id, ShardContext context, Map<Integer, FailedCommand> failedByTenant, Listener listener) {
-        containment = new Containment(this::group, failedByTenant);
+        containment = new Containment(() -> group, failedByTenant);
         this.id = id;
         this.context = context;
         this.listener = listener;
-        histories = new Histories(context);
+        histories = new Histories(context, this::awaitsRecovery, containment::reloadAfter);
         mixedBatches = new MixedBatchRunner(context.recentResults(), tenants::get);
     }
 
@@ -128,12 +130,22 @@ public final class Shard implements StateMachine {
         if (!command.concernsSetAside()) {
             requireNotSetAside(command.tenant().id());
         }
+        TenantReplica known = tenants.get(command.tenant().id());
+        if (known != null && !known.ref().equals(command.tenant())) {
+            throw new ServiceException(Failure.CONFLICT, "shard " + id + " holds a lost tenant with the same number");
+        }
         return Objects.requireNonNull(proposer).propose(command.byteSize(), command::writeTo);
     }
 
     /** Stops the tenant on this shard for good. The cause ends the sentence "it is set aside, since". */
     public CompletableFuture<Void> setAside(TenantRef tenant, String cause) {
-        return propose(Command.of(Command.Kind.SET_ASIDE, tenant, new ByteWriter().string(cause)))
+        return setAside(tenant, cause, null);
+    }
+
+    /** The same, with the policy of a home that is lost, for the tenant's recovery. */
+    public CompletableFuture<Void> setAside(TenantRef tenant, String cause, @Nullable Policy policy) {
+        var body = new ByteWriter().string(cause);
+        return propose(Command.of(Command.Kind.SET_ASIDE, tenant, policy == null ? body : body.add(policy::writeTo)))
                 .thenAccept(_ -> {});
     }
 
@@ -251,14 +263,17 @@ public final class Shard implements StateMachine {
         return Snapshots.cut(Snapshots.concat(parts), context.settings().chunkBytes(), Section.FRAGMENT.label());
     }
 
-    /** The waiting commands may have been answered already, so they run first and keep their positions. */
     @Override
     public void resumeAfterLoss(int seconds) {
-        tenants.values().forEach(TenantReplica::finishWork);
-        leap = new Leap(seconds);
-        for (TenantReplica tenant : tenants.values()) {
-            tenant.resumeAfterLoss(leap);
-        }
+        noteActivity();
+        Leap next = new Leap(seconds).after(leap);
+        leap = next;
+        tenants.values().forEach(tenant -> tenant.resumeAfterLoss(next));
+    }
+
+    @Override
+    public void resumeAfterDoubt(int seconds, long random) {
+        resumeAfterLoss(seconds);
     }
 
     @Override
@@ -270,8 +285,16 @@ public final class Shard implements StateMachine {
             case LOG -> histories.log().restore(in);
             case CHANGES -> histories.changes().restore(in);
             case MIXED_RECEIPTS -> mixedBatches.restore(in);
-            case LEAP -> leap = Leap.read(in);
+            case LEAP -> restoreLeap(Leap.read(in));
             case FRAGMENT -> restoreFragment(in.bool(), in.raw(in.remaining()));
+        }
+    }
+
+    /** Before version 4 the tenants did not store it themselves. */
+    private void restoreLeap(Leap stored) {
+        leap = stored;
+        if (stored.isLegacy()) {
+            tenants.values().forEach(tenant -> tenant.ownership().owe(stored));
         }
     }
 
@@ -288,6 +311,7 @@ public final class Shard implements StateMachine {
         proposer = new Proposer(context.beat(), started);
         tenants.values().stream().filter(TenantReplica::hasWork).forEach(context.scheduler()::wake);
         listener.started(this);
+        containment.reloadIfDamaged();
     }
 
     @Override
@@ -317,6 +341,11 @@ public final class Shard implements StateMachine {
 
     void noteSetAside(TenantReplica tenant) {
         setAside.put(tenant.ref().id(), tenant);
+    }
+
+    private boolean awaitsRecovery(int tenantId) {
+        TenantReplica tenant = setAside.get(tenantId);
+        return tenant != null && !tenant.isDropped();
     }
 
     /** A follower may be the only replica on which the tenant has failed. */

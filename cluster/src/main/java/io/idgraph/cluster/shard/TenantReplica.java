@@ -8,6 +8,7 @@ import io.idgraph.cluster.state.Leap;
 import io.idgraph.cluster.state.SliceReplica;
 import io.idgraph.cluster.state.TenantRef;
 import io.idgraph.cluster.transfer.Snapshots;
+import io.idgraph.graph.policy.Policy;
 import io.idgraph.graph.result.Outcomes;
 import io.idgraph.graph.slice.Slice;
 import io.idgraph.graph.state.Home;
@@ -22,6 +23,7 @@ import io.idgraph.wire.ByteWriter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -74,10 +76,11 @@ public final class TenantReplica implements WorkScheduler.Worker {
         scheduler = context.scheduler();
         memory = context.memory();
         slice = new SliceReplica(new Slice(keys, context.memory()));
-        ownership = new HomeOwnership(() -> new HomeReplica(
-                shard.id(), new Home(keys, context.memory()), new Receipts(context.recentResults()), shard.leap()));
+        ownership = new HomeOwnership(() ->
+                new HomeReplica(shard.id(), new Home(keys, context.memory()), new Receipts(context.recentResults())));
+        Optional.ofNullable(shard.leap()).ifPresent(ownership::owe);
 
-        runner = new CommandRunner(ref.id(), slice, ownership, shard.histories(), context.memory());
+        runner = new CommandRunner(shard.id(), ref.id(), slice, ownership, shard.histories(), context.memory());
         waiters = new Waiters(context.loop());
     }
 
@@ -169,10 +172,11 @@ public final class TenantReplica implements WorkScheduler.Worker {
 
     CompletableFuture<List<Outcomes>> accept(Command command, long logFreshAt) {
         if (command.kind() == Command.Kind.SET_ASIDE || command.kind() == Command.Kind.DROP) {
-            setAsideForGood(
-                    command.kind() == Command.Kind.DROP
-                            ? REPLACED
-                            : command.body().string());
+            ByteReader body = command.body();
+            setAsideForGood(command.kind() == Command.Kind.DROP ? REPLACED : body.string());
+            if (body.hasMore()) {
+                ownership.notePolicyElsewhere(Policy.read(body));
+            }
             return CompletableFuture.completedFuture(List.of());
         }
         if (setAsideForGood && !command.concernsSetAside()) {
@@ -204,15 +208,9 @@ public final class TenantReplica implements WorkScheduler.Worker {
         return isBehind;
     }
 
+    /** The waiting commands may have been answered already, so they run first and keep their positions. */
     void resumeAfterLoss(Leap leap) {
         Futures.detach(accept(Command.of(Command.Kind.LEAP, ref, new ByteWriter().add(leap::writeTo)), Long.MIN_VALUE));
-        finishWork();
-    }
-
-    void finishWork() {
-        while (hasWork()) {
-            step(Integer.MAX_VALUE);
-        }
     }
 
     /** Runs nothing more, but keeps its memory. */
@@ -245,6 +243,7 @@ public final class TenantReplica implements WorkScheduler.Worker {
         slice.writeProgress(progress);
         ownership.writeProgress(progress);
         slice.writeLeap(progress);
+        ownership.writeAgainstLoss(progress);
         var running = new ByteWriter();
         runner.writeProgress(running);
         List<Snapshot> parts = new ArrayList<>(List.of(
@@ -272,6 +271,9 @@ public final class TenantReplica implements WorkScheduler.Worker {
                 ownership.readProgress(in);
                 if (in.hasMore()) { // Version 1 ends here.
                     slice.readLeap(in);
+                }
+                if (in.hasMore()) { // Version 3 ends here.
+                    ownership.readAgainstLoss(in);
                 }
             }
             case SLICE -> slice.records().apply(in.raw(in.remaining()));

@@ -95,10 +95,13 @@ public final class SliceQuestions {
         };
     }
 
-    /** The slice, once it is at exactly this epoch. It can be further only if the caller no longer leads the home. */
-    public CompletableFuture<TenantReplica> sliceAtExactly(Address address, long epoch) {
+    /**
+     * The slice, once it is at exactly this epoch. It can be further only if the caller no longer leads the home. A tenant
+     * that has become whole here goes on without epochs, so the position counts too.
+     */
+    public CompletableFuture<TenantReplica> sliceAtExactly(Address address, long epoch, long position) {
         return sliceHaving(address, epoch).thenApply(tenant -> {
-            if (tenant.slice().epoch() != epoch) {
+            if (tenant.slice().epoch() != epoch || tenant.slice().position() > position) {
                 throw new ServiceException(Failure.OVERTAKEN, "the slice has a later epoch");
             }
             return tenant;
@@ -120,31 +123,47 @@ public final class SliceQuestions {
         var address = Address.read(in);
         var need = Need.read(in);
         boolean waits = in.bool();
-        return sliceHaving(address, waits ? need.sliceEpoch() : 0).thenApply(tenant -> {
-            if (!need.isMetBy(tenant.slice())) {
-                shards.replica(address.shard()).group().hurry();
-                throw new ServiceException(Failure.OVERTAKEN, "the slice is behind, or a range has moved");
-            }
-            return metered(
-                    tenant.ref().id(),
-                    in.bool(),
-                    () -> read(tenant.slice(), in.blob()).encode());
-        });
+        boolean canBeLong = in.bool();
+        return turnOf(address, canBeLong)
+                .thenCompose(_ -> sliceHaving(address, waits ? need.sliceEpoch() : 0))
+                .thenApply(tenant -> {
+                    if (!need.isMetBy(tenant.slice())) {
+                        shards.replica(address.shard()).group().hurry();
+                        throw new ServiceException(Failure.OVERTAKEN, "the slice is behind, or a range has moved");
+                    }
+                    return charged(
+                            address,
+                            canBeLong,
+                            () -> read(tenant.slice(), in.blob()).encode());
+                });
     }
 
     private CompletableFuture<ByteWriter> answerForHome(ByteReader in) {
         var address = Address.read(in);
         long position = in.varint();
         boolean waits = in.bool();
+        boolean canBeLong = in.bool();
+        return turnOf(address, canBeLong)
+                .thenCompose(_ -> homeReaching(address, position, waits))
+                .thenApply(home ->
+                        charged(address, canBeLong, () -> read(home, in.blob()).encode()));
+    }
+
+    private CompletableFuture<Void> turnOf(Address address, boolean canBeLong) {
+        return canBeLong ? meter.rest(address.tenant()) : CompletableFuture.completedFuture(null);
+    }
+
+    private ByteWriter charged(Address address, boolean canBeLong, Supplier<ByteWriter> read) {
+        return canBeLong ? meter.runAdmitted(address.tenant(), read) : read.get();
+    }
+
+    private CompletableFuture<HomeReplica> homeReaching(Address address, long position, boolean waits) {
         Shard shard = shards.replica(address.shard());
         TenantReplica tenant = shard.requireTenant(address.tenant());
         if (!waits && !tenant.ownership().hasReached(position)) {
             throw new ServiceException(Failure.OVERTAKEN, "the home is behind, or has moved");
         }
-        return shard.group()
-                .hurryFor(tenant.homeAtLeast(position))
-                .thenApply(home -> metered(
-                        address.tenant(), in.bool(), () -> read(home, in.blob()).encode()));
+        return shard.group().hurryFor(tenant.homeAtLeast(position));
     }
 
     private CompletableFuture<TenantReplica> sliceHaving(Address address, long epoch) {

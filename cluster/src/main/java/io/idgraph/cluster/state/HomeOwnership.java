@@ -4,6 +4,7 @@ import io.idgraph.cluster.transfer.Chunk;
 import io.idgraph.cluster.transfer.ChunkReceiver;
 import io.idgraph.cluster.transfer.Fragments;
 import io.idgraph.cluster.transfer.Snapshots;
+import io.idgraph.graph.policy.Policy;
 import io.idgraph.replication.StateMachine.Snapshot;
 import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.ServiceException;
@@ -28,6 +29,12 @@ public final class HomeOwnership {
     private Phase phase = Phase.NONE;
     private @Nullable HomeReplica home;
     private int successor = EpochHeader.NO_SHARD;
+
+    /** That of a loss on this shard, for the home that is next made here or arrives: it may have been here before. */
+    private @Nullable Leap owedLeap;
+
+    /** The last that is known here of a home that is elsewhere, in case that home is lost. */
+    private @Nullable Policy policyElsewhere;
 
     public HomeOwnership(Supplier<HomeReplica> emptyHome) {
         this.emptyHome = emptyHome;
@@ -84,8 +91,62 @@ public final class HomeOwnership {
     public HomeReplica requireOrCreate() {
         if (phase == Phase.NONE && successor == EpochHeader.NO_SHARD) {
             enter(Phase.ACTIVE, emptyHome.get());
+            if (owedLeap != null) {
+                require().beginWith(owedLeap);
+                owedLeap = null;
+            }
         }
         return require();
+    }
+
+    /** Has effect only on a home that is yet to be made or to arrive. Of two leaps the later counts. */
+    public void owe(Leap leap) {
+        if (phase != Phase.ACTIVE && (owedLeap == null || leap.isLegacy() || leap.seconds() >= owedLeap.seconds())) {
+            owedLeap = leap;
+        }
+    }
+
+    public void resumeAfterLoss(Leap leap, SliceReplica own) {
+        owe(leap);
+        if (phase == Phase.ACTIVE) {
+            require().resumeAfterLoss(leap, own);
+        }
+    }
+
+    /** That of the home, wherever it is, as far as this shard knows. */
+    public @Nullable Policy policy() {
+        return phase == Phase.ACTIVE ? require().rules().policy() : policyElsewhere;
+    }
+
+    public void notePolicyElsewhere(Policy policy) {
+        policyElsewhere = policy;
+    }
+
+    public Standing standing(int shard) {
+        int movedTo = phase == Phase.ACTIVE ? EpochHeader.NO_SHARD : successor;
+        return home == null || phase == Phase.ARRIVING
+                ? Standing.without(shard, lastMove(), movedTo)
+                : new Standing(
+                        shard,
+                        home.rules().position(),
+                        lastMove(),
+                        movedTo,
+                        home.view().placement().shards(),
+                        List.copyOf(home.formerHomes()));
+    }
+
+    /** Drops what this shard has of a rival history, and sends callers to the winner. */
+    public void giveWay(int shard, Standing winner, SliceReplica own) {
+        policyElsewhere = home == null || phase == Phase.ARRIVING
+                ? policyElsewhere
+                : home.rules().policy();
+        enter(Phase.NONE, null);
+        successor = winner.shard();
+        // A winner that is on its way may be coming here.
+        moves.rewind(winner.isInOffice() ? winner.lastMove() : winner.lastMove() - 1);
+        if (!winner.slices().contains(shard)) {
+            own.abandon();
+        }
     }
 
     public void handOver(EpochHeader header, SliceReplica own) {
@@ -93,6 +154,7 @@ public final class HomeOwnership {
         here.requireAt(header);
         here.handOver(own);
         phase = Phase.LEAVING;
+        policyElsewhere = here.rules().policy();
         successor = header.gaining();
         moves.skipTo(here.moves());
     }
@@ -103,7 +165,7 @@ public final class HomeOwnership {
         }
     }
 
-    public void adopt(Chunk chunk) {
+    public void adopt(Chunk chunk, SliceReplica own) {
         long movesBefore = moves.completedSerial();
         if (phase == Phase.ACTIVE && chunk.serial() > movesBefore) {
             throw new ServiceException(Failure.INVALID, "the tenant's home is already here");
@@ -135,11 +197,15 @@ public final class HomeOwnership {
         }
         if (chunk.last()) {
             phase = Phase.ACTIVE;
+            if (owedLeap != null && !owedLeap.isLegacy()) {
+                arriving.resumeAfterLoss(owedLeap, own);
+            }
+            owedLeap = null;
         }
     }
 
     public long bytes() {
-        return home == null ? 0 : home.rules().bytes();
+        return home == null ? 0 : home.bytes();
     }
 
     public void close() {
@@ -160,6 +226,15 @@ public final class HomeOwnership {
             fragments.restore(in);
             awaitsFirstArray = in.bool();
         }
+    }
+
+    public void writeAgainstLoss(ByteWriter out) {
+        out.optional(owedLeap, Leap::writeTo).optional(policyElsewhere, Policy::writeTo);
+    }
+
+    public void readAgainstLoss(ByteReader in) {
+        owedLeap = in.optional(Leap::read);
+        policyElsewhere = in.optional(Policy::read);
     }
 
     public Snapshot snapshotHome() {

@@ -37,13 +37,26 @@ public final class HomeReplica {
     private boolean ledgerRestored;
     private int users = 1;
 
-    /** A home that is made after a loss may be that of a lost tenant, so it too begins with the leap. */
-    public HomeReplica(int shard, Home rules, Receipts receipts, @Nullable Leap leap) {
+    public HomeReplica(int shard, Home rules, Receipts receipts) {
         this.shard = shard;
         this.rules = rules;
         this.receipts = receipts;
-        this.pendingLeap = leap;
-        this.view = new View(0, leap == null ? 0 : leap.pastEpoch(0), 0, Placement.single(shard), new TreeMap<>());
+        this.view = new View(0, 0, 0, Placement.single(shard), new TreeMap<>());
+    }
+
+    /** A home that is made after a loss may be that of a lost tenant, so it too begins with a leap. */
+    void beginWith(Leap leap) {
+        pendingLeap = leap;
+        view = new View(0, leap.pastEpoch(0), 0, view.placement(), view.sliceEpochs());
+    }
+
+    /** Whether it has taken no entry since a loss. */
+    public boolean hasPendingLeap() {
+        return pendingLeap != null;
+    }
+
+    public long bytes() {
+        return rules.bytes() + recent.bytes();
     }
 
     public Home rules() {
@@ -129,8 +142,11 @@ public final class HomeReplica {
      * then never read or written again.
      */
     public void resumeAfterLoss(Leap leap, SliceReplica own) {
-        pendingLeap = leap;
+        pendingLeap = leap.after(pendingLeap);
         recent.interrupt();
+        if (!leap.isLegacy() && view.placement().shards().contains(shard) && !own.has(view.epochOf(shard))) {
+            return; // The epoch would hide that the slice here has gone back.
+        }
         Map<Integer, ByteReader> nothing = new TreeMap<>();
         view.placement().shards().forEach(slice -> nothing.put(slice, noMutations()));
         addEpoch(leap.pastEpoch(view.epoch()), EpochHeader.after(view()), view.placement(), nothing, own);
@@ -180,7 +196,7 @@ public final class HomeReplica {
                     .forEach((slice, bytes) -> epochs.computeIfAbsent(
                                     slice,
                                     _ -> new ArrayList<>(List.of(
-                                            WriteSet.read(new ByteReader(bytes)).afterEpoch())))
+                                            WriteSet.read(new ByteReader(bytes)).epochRequired())))
                             .add(outbox.epoch()));
         }
         view.placement().shards().forEach(slice -> epochs.putIfAbsent(slice, List.of(view.epochOf(slice))));
@@ -214,7 +230,16 @@ public final class HomeReplica {
             outbox.writeSets()
                     .put(
                             target,
-                            WriteSet.encode(rules.position(), target == header.losing(), view.epochOf(target), bytes));
+                            new WriteSet(
+                                            rules.position(),
+                                            target == header.losing(),
+                                            target == header.gaining()
+                                                    && !view.placement()
+                                                            .shards()
+                                                            .contains(target),
+                                            view.epochOf(target),
+                                            bytes)
+                                    .encode());
         });
         byte[] ownPart = outbox.writeSets().get(shard);
         if (ownPart != null) {

@@ -1,5 +1,6 @@
 package io.idgraph.cluster.state;
 
+import io.idgraph.graph.profile.ProfileIds;
 import io.idgraph.graph.state.Home;
 import io.idgraph.replication.Counters;
 import io.idgraph.wire.ByteReader;
@@ -8,54 +9,85 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * How far a tenant's counters jump once its shard has lost entries, so that nothing which clients or other shards may
- * have seen is given out again. The jump follows the clock, since one backup may be restored many times.
+ * How far a tenant's counters jump once entries may be lost, so that nothing which clients or other shards may have
+ * seen is given out again. The jump follows the clock, since one backup may be restored many times. A backfill makes
+ * profiles faster than their counter can follow the clock, so IDs also get a new series.
  *
  * @param seconds from the start of 2025 to the loss
+ * @param isLegacy for the leaps of releases before 0.4.0, which had no series, and a fixed step for a wrong clock
  */
-public record Leap(long seconds) {
-    /** The jump for a wrong clock, and the least for an epoch, by which a slice knows a leap. */
+public record Leap(long seconds, boolean isLegacy) {
+    /** The least jump of an epoch, by which a slice knows a leap. */
     static final long LEAST = 1L << 32;
 
     // After 2^30 seconds these fill a quarter of the positions below 2^53, and half of the IDs.
     private static final long POSITIONS_PER_SECOND = 1L << 21;
     private static final long IDS_PER_SECOND = 1L << 15;
-    /** The IDs of this second lie beyond those of eight leaps under a wrong clock. */
-    private static final long SECONDS_PAST_FIXED_LEAPS = 8 * LEAST / IDS_PER_SECOND;
+
+    /** How far past a whole second a leap ends, by which a log's gap shows that it was no legacy one. */
+    private static final long MARK = 1;
+
+    private static final long STORED_IF_NOT_LEGACY = 1L << 40;
+
+    public Leap(long seconds) {
+        this(seconds, false);
+    }
 
     /** For a tenant that takes over from one that had reached this position, and may have given out more. */
     public static long firstPositionAfter(long position, long wallMillis) {
-        long seconds = Math.max(
-                Counters.secondsSince2025(wallMillis),
-                Math.max(position / POSITIONS_PER_SECOND, SECONDS_PAST_FIXED_LEAPS));
-        return (seconds + 1) * POSITIONS_PER_SECOND + 1;
+        return new Leap(Counters.secondsSince2025(wallMillis) + 1L).pastPosition(position) + 1;
+    }
+
+    /** For a tenant that is made now, and may have existed in what the directory has lost. */
+    public static Leap ofNewTenant(int lossSeconds, long wallMillis) {
+        return new Leap(Counters.secondsSince2025(wallMillis) + 1L).after(new Leap(lossSeconds));
+    }
+
+    /** Two positions with a leap between them lie in different eras. */
+    public static long eraOf(long position) {
+        return position / POSITIONS_PER_SECOND;
     }
 
     /** The leap that left this gap in a log, or null if none can have. */
     static @Nullable Leap between(long from, long to) {
-        return Stream.of(new Leap(to / POSITIONS_PER_SECOND), new Leap(0))
+        return Stream.of(new Leap(eraOf(to), true), new Leap(0, true), new Leap(eraOf(to)))
                 .filter(leap -> leap.pastPosition(from) == to)
                 .findFirst()
                 .orElse(null);
     }
 
     public static Leap read(ByteReader in) {
-        return new Leap(in.varint());
+        long stored = in.varint();
+        return new Leap(stored & ~STORED_IF_NOT_LEGACY, (stored & STORED_IF_NOT_LEGACY) == 0);
     }
 
     public void writeTo(ByteWriter out) {
-        out.varint(seconds);
+        out.varint(isLegacy ? seconds : seconds | STORED_IF_NOT_LEGACY);
+    }
+
+    /** This leap, made to pass an earlier one whose clock was ahead. */
+    public Leap after(@Nullable Leap earlier) {
+        return isLegacy || earlier == null ? this : new Leap(Counters.secondsPast(earlier.seconds, seconds));
     }
 
     long pastEpoch(long epoch) {
-        return Math.max(epoch + LEAST, seconds * LEAST);
+        return Math.max(epoch + LEAST, (isLegacy ? seconds : Counters.secondsPast(epoch / LEAST, seconds)) * LEAST);
     }
 
     long pastPosition(long position) {
-        return Counters.leap(position, seconds * POSITIONS_PER_SECOND, LEAST);
+        if (isLegacy) {
+            return Counters.leap(position, seconds * POSITIONS_PER_SECOND, LEAST);
+        }
+        long past = Counters.secondsPast(eraOf(position), seconds) * POSITIONS_PER_SECOND + MARK;
+        boolean looksLegacy = past == position + LEAST;
+        return looksLegacy ? past + POSITIONS_PER_SECOND : past;
     }
 
+    /** The IDs follow from the position, since that is all that a replay of the log knows of the leap. */
     void applyTo(Home rules) {
-        rules.skipTo(pastPosition(rules.position()), Counters.leap(rules.lastId(), seconds * IDS_PER_SECOND, LEAST));
+        long position = pastPosition(rules.position());
+        long era = isLegacy ? seconds : eraOf(position);
+        long number = Counters.leap(ProfileIds.numberOf(rules.lastId()), era * IDS_PER_SECOND, LEAST);
+        rules.skipTo(position, isLegacy ? number : ProfileIds.inSeries(era, number));
     }
 }

@@ -77,6 +77,19 @@ public final class RecentEpochs {
         return relaxed;
     }
 
+    public long bytes() {
+        long bytes = 0;
+        for (Outbox outbox : outboxes) {
+            for (byte[] writeSet : outbox.writeSets().values()) {
+                bytes += writeSet.length;
+            }
+        }
+        for (Trace trace : traces) {
+            bytes += trace.footprint().byteSize();
+        }
+        return bytes;
+    }
+
     int size() {
         return outboxes.size();
     }
@@ -97,7 +110,8 @@ public final class RecentEpochs {
         outboxes.add(outbox);
     }
 
-    void forgetThrough(long epoch) {
+    /** Every slice must have this epoch. */
+    public void forgetThrough(long epoch) {
         outboxes.removeIf(outbox -> outbox.epoch() <= epoch);
         writtenByEpoch.headMap(epoch, true).clear();
         traces.removeIf(trace -> trace.before().epoch() < epoch);

@@ -5,6 +5,7 @@ import io.idgraph.cluster.transfer.ChunkReceiver;
 import io.idgraph.cluster.transfer.Fragments;
 import io.idgraph.graph.slice.Mutations;
 import io.idgraph.graph.slice.Slice;
+import io.idgraph.graph.table.Keys;
 import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.ServiceException;
 import io.idgraph.wire.ByteReader;
@@ -58,7 +59,7 @@ public final class SliceReplica {
     }
 
     /** Takes a chunk of the {@link WriteSet} of an epoch. After the last, it waits for {@link #applySome}. */
-    public void receive(Chunk chunk) {
+    public void receive(Chunk chunk, boolean isAtHome) {
         long epochBefore = epoch();
         if (wasLeaptOver(chunk.serial())) {
             throw otherHistory();
@@ -71,22 +72,41 @@ public final class SliceReplica {
         }
         byte[] whole = arriving.add(chunk.bytes(), chunk.last());
         if (whole != null) {
-            take(epoch(), checkArrived(whole, epochBefore));
+            WriteSet writeSet = checkArrived(whole, epochBefore, isAtHome);
+            writeSets.skipTo(epochBefore);
+            take(chunk.serial(), writeSet);
         }
     }
 
     /** The same for a whole write set that this replica made itself. */
     void take(long epoch, WriteSet writeSet) {
+        boolean replacesLeftovers = writeSet.startsSlice() && writeSet.afterEpoch() != epoch();
         if (epoch - writeSet.afterEpoch() >= Leap.LEAST) {
             leapFromEpoch = writeSet.afterEpoch();
             leapToEpoch = epoch;
         }
         writeSets.skipTo(epoch);
-        unapplied = writeSet.mutations();
+        unapplied = replacesLeftovers ? emptyingThen(writeSet.mutations()) : writeSet.mutations();
         position = writeSet.position();
-        if (writeSet.losesRange()) {
+        if (writeSet.losesRange() || replacesLeftovers || lostRangeEpoch > epoch) {
             lostRangeEpoch = epoch;
         }
+    }
+
+    /** Goes back to before its first epoch, because its records belong to a history that has been given up. */
+    void abandon() {
+        writeSets.rewind(0);
+        leapFromEpoch = 0;
+        leapToEpoch = 0;
+        position = 0;
+        lostRangeEpoch = Long.MAX_VALUE;
+        unapplied = emptyingThen(new ByteReader(new byte[0]));
+    }
+
+    private static ByteReader emptyingThen(ByteReader mutations) {
+        var out = new ByteWriter();
+        Mutations.dropRange(out, 0, Keys.END);
+        return new ByteReader(out.followedBy(mutations));
     }
 
     /** While this holds, the records are between two epochs and must not be read. */
@@ -111,14 +131,16 @@ public final class SliceReplica {
     }
 
     /** Chunks are cut anywhere, so a write set can be checked only here, once it is whole. */
-    private WriteSet checkArrived(byte[] whole, long epochBefore) {
+    private WriteSet checkArrived(byte[] whole, long epochBefore, boolean isAtHome) {
         try {
             Mutations.checkWriteSet(WriteSet.read(new ByteReader(whole)).mutations());
         } catch (MalformedException flaw) {
             throw writeSets.reject(epochBefore);
         }
         WriteSet writeSet = WriteSet.read(new ByteReader(whole));
-        if (writeSet.afterEpoch() != epochBefore && writeSet.afterEpoch() != WriteSet.UNSTATED) {
+        // What a shard without a range holds is left over from a lost history, unless a rival home here still uses it.
+        boolean mayReplace = writeSet.startsSlice() && !isAtHome;
+        if (writeSet.afterEpoch() != epochBefore && writeSet.afterEpoch() != WriteSet.UNSTATED && !mayReplace) {
             writeSets.rewind(epochBefore);
             throw otherHistory();
         }

@@ -27,6 +27,7 @@ import io.idgraph.graph.event.Op;
 import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.identifier.Kind;
 import io.idgraph.graph.policy.PolicyChange;
+import io.idgraph.graph.profile.Holds;
 import io.idgraph.graph.profile.Holds.PairState;
 import io.idgraph.graph.profile.Profile;
 import io.idgraph.graph.query.ProfileExport;
@@ -51,7 +52,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import org.junit.jupiter.api.Assertions;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -125,12 +126,35 @@ class ReplicaFuzzTest {
     }
 
     @Test
+    void aCheckpointFinishesThePausedEventOfAnEpochAndNoOther() {
+        TenantReplica replica = newReplica();
+        soundLog().subList(0, 3).forEach(command -> replica.accept(command, 0));
+        replica.work(Integer.MAX_VALUE);
+        Event[] storm = IntStream.range(0, 20)
+                .mapToObj(i -> i % 2 == 0
+                        ? link(100 + i, "cookie:x", "cookie:y", "cookie:z")
+                        : operator(Op.UNLINK, "u" + i, 100 + i, "cookie:x", "cookie:y", "cookie:z"))
+                .toArray(Event[]::new);
+        replica.accept(epoch(replica, draft(replica, batch(storm)), 0), 0);
+        Home rules = replica.ownership().require().rules();
+        while (replica.hasWork() && !rules.isMidEvent()) {
+            replica.work(1);
+        }
+        assertThat(rules.isMidEvent()).isTrue();
+        long paused = rules.position();
+
+        chunksOf(replica.snapshot());
+
+        assertThat(rules.position()).isEqualTo(paused);
+    }
+
+    @Test
     void aShardsCheckpointInFragments() {
         ShardContext node = newNode();
         Shard original = new Shards(node).create(1);
         var replica = new TenantReplica(original, TENANT, node);
         soundLog().forEach(command -> replica.accept(command, 0));
-        replica.finishWork();
+        replica.work(Integer.MAX_VALUE);
         original.resumeAfterLoss(1);
 
         fuzz(List.of(chunksOf(original.snapshot())), damaged -> {
@@ -150,7 +174,12 @@ class ReplicaFuzzTest {
         profile.link(0, 1, 1);
         profile.link(2, 3, 1);
         profile.holds()
-                .change(1, Identifier.of("login:held").packed(), 0, Kind.COOKIE, 1, PairState.NONE, PairState.HELD);
+                .change(
+                        1,
+                        Identifier.of("login:held").packed(),
+                        0,
+                        Kind.COOKIE,
+                        new Holds.Change(PairState.NONE, PairState.HELD, 1, 1, 1767225600000L));
         profile.splitOffTwin(BitSet.valueOf(new long[] {0b1100}));
 
         fuzz(List.of(List.of(new ByteWriter().add(profile::writeTo).toBytes())), damaged -> {
@@ -195,7 +224,7 @@ class ReplicaFuzzTest {
         Consumer<Command> commit = command -> {
             log.add(command);
             var result = replica.accept(command, 0);
-            replica.finishWork();
+            replica.work(Integer.MAX_VALUE);
             assertThat(result).isCompleted();
         };
         var policy = new ByteWriter().add(PolicyChange.NONE::writeTo).varint(0);
@@ -254,7 +283,7 @@ class ReplicaFuzzTest {
                     platform.beat(),
                     SETTINGS,
                     memory,
-                    new ScratchFile(platform.disk(), Assertions::fail),
+                    new ScratchFile(platform.disk()),
                     new WorkScheduler(loop, 1),
                     new RecentResults());
         } catch (IOException e) {
@@ -263,7 +292,7 @@ class ReplicaFuzzTest {
     }
 
     private static void finishAndRead(TenantReplica replica) {
-        replica.finishWork();
+        replica.work(Integer.MAX_VALUE);
         drain(new ProfileExport(replica.slice().records()));
         drain(new ProfileExport(replica.ownership().require().rules()));
         chunksOf(replica.snapshot());

@@ -17,6 +17,7 @@ import io.idgraph.graph.state.Home;
 import io.idgraph.graph.table.Keys;
 import io.idgraph.graph.table.Memory;
 import io.idgraph.replication.StateMachine.Snapshot;
+import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import java.util.ArrayList;
 import java.util.List;
@@ -37,7 +38,8 @@ class HomeOwnershipTest {
             Fragments.Fragment following = cutter.next();
             Ends ends = following == null ? Ends.TRANSFER : fragment.endsArray() ? Ends.ARRAY : Ends.NOTHING;
             assertThat(receiver.active()).isNull();
-            receiver.adopt(new Chunk(1, 7, index, ends, fragment.bytes()));
+            receiver.adopt(
+                    new Chunk(1, 7, index, ends, fragment.bytes()), new SliceReplica(new Slice(new Keys(1), memory)));
             if (index < 200 || index % 5_000 == 0) {
                 receiver = restored(receiver);
             }
@@ -48,8 +50,25 @@ class HomeOwnershipTest {
         assertThat(arraysOf(receiver.snapshotHome())).containsExactlyElementsOf(arraysOf(sent.snapshot()));
     }
 
+    @Test
+    void aHomeThatArrivesAfterALossLeaps() {
+        var slice = new SliceReplica(new Slice(new Keys(1), memory));
+        var before = new HomeOwnership(this::emptyHome);
+        before.resumeAfterLoss(new Leap(1_000_000), slice);
+        HomeOwnership receiver = restored(before);
+
+        List<byte[]> arrays = arraysOf(emptyHome().snapshot());
+        for (int index = 0; index < arrays.size(); index++) {
+            receiver.adopt(
+                    new Chunk(1, 7, index, index == arrays.size() - 1 ? Ends.TRANSFER : Ends.ARRAY, arrays.get(index)),
+                    slice);
+        }
+
+        assertThat(receiver.require().positionAfter(1)).isGreaterThan(Leap.LEAST);
+    }
+
     private HomeReplica emptyHome() {
-        return new HomeReplica(1, new Home(new Keys(1), memory), new Receipts(new RecentResults()), null);
+        return new HomeReplica(1, new Home(new Keys(1), memory), new Receipts(new RecentResults()));
     }
 
     private HomeReplica homeWithLargeProfile() {
@@ -66,8 +85,11 @@ class HomeOwnershipTest {
     private HomeOwnership restored(HomeOwnership original) {
         var progress = new ByteWriter();
         original.writeProgress(progress);
+        original.writeAgainstLoss(progress);
         var copy = new HomeOwnership(this::emptyHome);
-        copy.readProgress(progress.reader());
+        ByteReader in = progress.reader();
+        copy.readProgress(in);
+        copy.readAgainstLoss(in);
         arraysOf(original.snapshotHome()).forEach(copy::restoreHome);
         original.close();
         return copy;

@@ -82,11 +82,6 @@ public final class Holds {
         }
     }
 
-    /** For a pair that is not in doubt. */
-    public void change(int member, byte[] array, int offset, Kind kind, long mark, PairState from, PairState to) {
-        change(member, array, offset, kind, new Change(from, to, 0, Marks.NONE, mark));
-    }
-
     @Nullable
     UnlinkedPairs take(int member) {
         UnlinkedPairs pairs = of(member);

@@ -19,10 +19,29 @@ public final class ProfileIds {
     private static final long COUNTER_END = 1L << 46;
     private static final int ROUNDS = 4;
 
+    /** A counter's low bits only rise, and give the key of its record. The rest are its series. */
+    private static final int NUMBER_BITS = Keys.BITS;
+
+    private static final long SERIES_COUNT = Long.MAX_VALUE >>> NUMBER_BITS;
+
     private final Hasher64 hasher;
 
     public ProfileIds(Keys keys) {
         hasher = Hashing.komihash5_0(keys.seed());
+    }
+
+    /** The counter with this number in the series of a leap. Leaps less than nine hours apart never share one. */
+    public static long inSeries(long leapSeconds, long number) {
+        return (1 + leapSeconds % SERIES_COUNT) << NUMBER_BITS | number;
+    }
+
+    /** 0 until the tenant has leapt. */
+    public static long seriesOf(long counter) {
+        return counter >>> NUMBER_BITS;
+    }
+
+    public static long numberOf(long counter) {
+        return counter & (Keys.END - 1);
     }
 
     public String text(long counter) {
@@ -42,7 +61,7 @@ public final class ProfileIds {
         for (int round = ROUNDS - 1; round >= 0; round--) {
             bits = mix(Long.rotateLeft(bits, Integer.SIZE), round);
         }
-        return bits > 0 && bits < COUNTER_END ? bits : NONE;
+        return bits > 0 && numberOf(bits) < COUNTER_END ? bits : NONE;
     }
 
     /** Changes the high half by a function of the low half, so doing it twice undoes it. */

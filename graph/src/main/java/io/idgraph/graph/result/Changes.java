@@ -13,6 +13,7 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.ObjLongConsumer;
 
 /**
  * The stored form of {@link Change}s, which lie end to end. Numbers are varints, and IDs are their counters.
@@ -24,7 +25,7 @@ import java.util.Map;
  * </pre>
  */
 public final class Changes {
-    /** Above every counter. */
+    /** No counter has this value. */
     private static final long REMOVED = 1L << 48;
 
     private Changes() {}
@@ -55,6 +56,28 @@ public final class Changes {
             }
         }
         return Arrays.copyOfRange(changes, start, end);
+    }
+
+    /** Hands out the changes in order, in runs of whole positions. Only a run of one position passes {@code bytesMax}. */
+    public static void forEachRun(byte[] changes, int bytesMax, ObjLongConsumer<ByteReader> runAndLastPosition) {
+        ByteReader in = new ByteReader(changes);
+        int runStart = 0;
+        long runPosition = 0;
+        while (in.hasMore()) {
+            int start = in.position();
+            long position = skip(in);
+            while (in.hasMore() && in.fork().varint() == position) {
+                skip(in);
+            }
+            if (start > runStart && in.position() - runStart > bytesMax) {
+                runAndLastPosition.accept(new ByteReader(changes, runStart, start - runStart), runPosition);
+                runStart = start;
+            }
+            runPosition = position;
+        }
+        if (changes.length > 0) {
+            runAndLastPosition.accept(new ByteReader(changes, runStart, changes.length - runStart), runPosition);
+        }
     }
 
     private static Change read(ProfileIds ids, ByteReader in) {

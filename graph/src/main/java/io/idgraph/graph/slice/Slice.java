@@ -1,5 +1,6 @@
 package io.idgraph.graph.slice;
 
+import io.idgraph.graph.profile.ProfileIds;
 import io.idgraph.graph.table.Entries;
 import io.idgraph.graph.table.Keys;
 import io.idgraph.graph.table.LargeRecord;
@@ -140,8 +141,8 @@ public class Slice implements AutoCloseable {
         idRecord.resize(0);
         Mutations.writeKey(idRecord, ownerKey);
         idRecord.varint(ownerAge);
-        if (counter >>> Keys.BITS != 0) {
-            idRecord.varint(counter >>> Keys.BITS);
+        if (ProfileIds.seriesOf(counter) != 0) {
+            idRecord.varint(ProfileIds.seriesOf(counter));
         }
         putIdRecord(keys.id(counter), idRecord);
     }
@@ -153,7 +154,7 @@ public class Slice implements AutoCloseable {
         }
         Owner owner = new Owner(Mutations.readKey(record), record.varint());
         // An ID of a lost history can have the number of a live one, but not its series.
-        return (record.hasMore() ? record.varint() : 0) == counter >>> Keys.BITS ? owner : null;
+        return (record.hasMore() ? record.varint() : 0) == ProfileIds.seriesOf(counter) ? owner : null;
     }
 
     public byte @Nullable [] pair(long pairKey, byte[] name) {

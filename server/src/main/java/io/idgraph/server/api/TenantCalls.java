@@ -39,9 +39,18 @@ record TenantCalls(Tenants tenants) {
 
     /** The field is required, so that the caller says what may become of the tenant's data. */
     private CompletableFuture<Response> recover(Call call) {
-        JsonNode discard = JsonBody.read(call, List.of("discard")).path("discard");
+        JsonNode body = JsonBody.read(call, List.of("discard", "policy"));
+        JsonNode discard = body.path("discard");
+        JsonNode policy = body.path("policy");
+        JsonBody.require(
+                policy.isMissingNode()
+                        || (policy.isObject()
+                                && policy.propertyStream()
+                                        .allMatch(field -> PolicyJson.FIELDS.contains(field.getKey()))),
+                "policy must be an object with only the fields " + PolicyJson.FIELDS);
+        PolicyChange policyIfLost = policy.isObject() ? PolicyJson.read(policy) : null;
         JsonBody.require(discard.isBoolean(), "discard must be true or false");
-        return tenants.onLoop(call, (service, tenant) -> service.recover(tenant, discard.booleanValue()))
+        return tenants.onLoop(call, (service, tenant) -> service.recover(tenant, discard.booleanValue(), policyIfLost))
                 .thenApply(progress -> Response.json(json -> {
                     json.writeBooleanField("done", progress.done());
                     json.writeNumberField("position", progress.position());

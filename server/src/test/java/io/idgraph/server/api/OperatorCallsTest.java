@@ -31,6 +31,25 @@ class OperatorCallsTest {
     }
 
     @Test
+    void aCallThatWasSentTooLongAgoChangesNothing() {
+        String tenant = cluster.newTenant("{max_profile_size: 50}");
+        long now = admin.get("/v1/key").ok().get("now").asLong();
+        String late = "?sent_at=" + (now - 7_001);
+
+        admin.send("PUT", tenant + late, "{max_profile_size: 60}").fails(503, "unavailable");
+        admin.post(tenant + "/keys" + late, "{scope: 'read'}").fails(503, "unavailable");
+        admin.post("/v1/nodes/node-0/decommission" + late, "").fails(503, "unavailable");
+        admin.post("/v1/cluster/accept-loss" + late, "{gone: []}").fails(503, "unavailable");
+
+        assertThat(admin.get(tenant + "/keys").ok().get("keys")).isEmpty();
+        assertThat(admin.send("PUT", tenant + "?sent_at=" + now, "{}")
+                        .ok()
+                        .get("max_profile_size")
+                        .asInt())
+                .isEqualTo(50);
+    }
+
+    @Test
     void theDescriptionHasExactlyTheRoutes() {
         JsonNode description = admin.get("/v1/openapi.json").ok();
         List<String> described = new ArrayList<>();

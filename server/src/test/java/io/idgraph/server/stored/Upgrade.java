@@ -10,17 +10,15 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
 
-/** The one entry that an upgrade adds to a saved tenant's log, if its release had the first edition of the rules. */
+/** The one entry that an upgrade adds to a saved tenant's log, where the current edition of the rules begins. */
 record Upgrade(JsonNode savedPosition, long position) {
     private static final Duration PATIENCE = Duration.ofSeconds(30);
 
     static Upgrade await(TestClient admin, String tenant, JsonNode saved) {
         JsonNode end = saved.get("position");
-        if (saved.has("confirm_emails")) {
-            return new Upgrade(end, -1);
-        }
+
         long deadline = System.nanoTime() + PATIENCE.toNanos();
-        while (!admin.get(tenant).ok().has("confirm_emails") && System.nanoTime() < deadline) {
+        while (admin.get(tenant).ok().get("position").equals(end) && System.nanoTime() < deadline) {
             LockSupport.parkNanos(Duration.ofMillis(20).toNanos());
         }
         JsonNode added = admin.get(tenant + "/log?after=" + end).ok().get("events");
@@ -28,7 +26,10 @@ record Upgrade(JsonNode savedPosition, long position) {
         JsonNode entry = added.get(0);
         assertThat(List.of("op", "confirm_emails", "hashed_emails"))
                 .map(field -> entry.get(field).asText())
-                .containsExactly("policy", "false", "false");
+                .containsExactly(
+                        "policy",
+                        saved.path("confirm_emails").asText("false"),
+                        saved.path("hashed_emails").asText("false"));
         assertThat(System.currentTimeMillis() - entry.get("ts").asLong())
                 .isBetween(0L, Duration.ofMinutes(10).toMillis());
         return new Upgrade(end, entry.get("position").asLong());

@@ -1,0 +1,119 @@
+package io.idgraph.cluster.home;
+
+import io.idgraph.cluster.epoch.LeaderContext;
+import io.idgraph.cluster.shard.Command;
+import io.idgraph.cluster.shard.Shard;
+import io.idgraph.cluster.shard.Shards;
+import io.idgraph.cluster.state.Address;
+import io.idgraph.cluster.state.EpochHeader;
+import io.idgraph.cluster.state.Standing;
+import io.idgraph.cluster.state.TenantRef;
+import io.idgraph.control.api.TenantEntry;
+import io.idgraph.rpc.Calls;
+import io.idgraph.rpc.Futures;
+import io.idgraph.rpc.Method;
+import io.idgraph.wire.ByteReader;
+import io.idgraph.wire.ByteWriter;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sees that one tenant has one home, on behalf of the home that this node leads. It asks the other shards that the
+ * directory names, and their successors. Of two homes the one with the lower {@link Standing} gives way.
+ */
+public final class Rivals {
+    private final LeaderContext context;
+    private final Shard shard;
+    private final TenantRef tenant;
+    private @Nullable TenantEntry settledFor;
+    private boolean isLooking;
+
+    Rivals(LeaderContext context, Shard shard, TenantRef tenant) {
+        this.context = context;
+        this.shard = shard;
+        this.tenant = tenant;
+    }
+
+    public static void serve(Calls calls, Shards shards) {
+        calls.serve(Method.ASK_STANDING, (_, in) -> {
+            var address = Address.read(in);
+            return standingOn(shards.leader(address.shard()), address.tenant())
+                    .thenApply(standing -> standing.writeTo(new ByteWriter()));
+        });
+        calls.serve(
+                Method.CLAIM_HOME,
+                (_, in) -> giveWay(shards.leader(in.smallVarint()), TenantRef.read(in), in.varint(), Standing.read(in))
+                        .thenApply(_ -> new ByteWriter()));
+    }
+
+    boolean mayExist(@Nullable TenantEntry entry) {
+        return entry != null
+                && (entry.home() != shard.id() || entry.wantedHome() != shard.id())
+                && !entry.equals(settledFor);
+    }
+
+    /** In the background: after every move the directory names the former home for a while, and that may be down. */
+    void look(@Nullable TenantEntry entry) {
+        if (entry != null && !isLooking && mayExist(entry)) {
+            isLooking = true;
+            Futures.whenDone(Futures.attempt(() -> settle(entry)), (_, _) -> isLooking = false);
+        }
+    }
+
+    /** Completes once either this home or every rival has given way. */
+    CompletableFuture<Void> settle(TenantEntry entry) {
+        SortedMap<Integer, Standing> others = new TreeMap<>();
+        // Its own comes last: what the others said earlier cannot then come from a move that it has made since.
+        return gather(entry.home(), others)
+                .thenCompose(_ -> gather(entry.wantedHome(), others))
+                .thenCompose(_ -> standingOn(shard, tenant.id()))
+                .thenCompose(own ->
+                        own.isInOffice() ? decide(own, others.values()) : CompletableFuture.completedFuture(null))
+                .thenRun(() -> settledFor = entry);
+    }
+
+    private CompletableFuture<Void> gather(int other, Map<Integer, Standing> found) {
+        if (other == shard.id() || other == EpochHeader.NO_SHARD || found.containsKey(other)) {
+            return CompletableFuture.completedFuture(null);
+        }
+        return context.groups()
+                .toLeader(other, Method.ASK_STANDING, new Address(other, tenant.id()).request(), context.deadline())
+                .thenApply(Standing::read)
+                .thenCompose(standing -> {
+                    found.put(other, standing);
+                    return gather(standing.successor(), found);
+                });
+    }
+
+    private CompletableFuture<Void> decide(Standing own, Collection<Standing> others) {
+        List<Standing> rivals =
+                others.stream().filter(other -> other.isRivalOf(own)).toList();
+        Standing best = rivals.stream().reduce(own, (a, b) -> b.outranks(a) ? b : a);
+        return best.equals(own)
+                ? Futures.all(rivals.stream().map(rival -> claim(rival, own)).toList())
+                : giveWay(shard, tenant, own.lastMove(), best);
+    }
+
+    private CompletableFuture<ByteReader> claim(Standing rival, Standing own) {
+        ByteWriter request =
+                tenant.writeTo(new ByteWriter().varint(rival.shard())).varint(rival.lastMove());
+        return context.groups().toLeader(rival.shard(), Method.CLAIM_HOME, own.writeTo(request), context.deadline());
+    }
+
+    private static CompletableFuture<Void> giveWay(Shard loser, TenantRef tenant, long lastMove, Standing winner) {
+        return loser.propose(
+                        Command.of(Command.Kind.GIVE_WAY, tenant, winner.writeTo(new ByteWriter().varint(lastMove))))
+                .thenAccept(_ -> {});
+    }
+
+    private static CompletableFuture<Standing> standingOn(Shard shard, int tenant) {
+        return shard.latestEvenIfSetAside(tenant)
+                .thenApply(found -> found.map(here -> here.ownership().standing(shard.id()))
+                        .orElse(Standing.without(shard.id(), 0, EpochHeader.NO_SHARD)));
+    }
+}

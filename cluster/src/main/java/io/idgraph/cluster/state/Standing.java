@@ -1,0 +1,61 @@
+package io.idgraph.cluster.state;
+
+import io.idgraph.wire.ByteReader;
+import io.idgraph.wire.ByteWriter;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * What one shard has of a tenant's home. A shard that goes back to before it handed the home on has it in office again,
+ * and the two are then rivals.
+ *
+ * @param position the home's, or {@link #NO_HOME}
+ * @param lastMove see {@link HomeOwnership#lastMove}
+ * @param successor where the home has gone, or {@link EpochHeader#NO_SHARD} if it has not left
+ * @param slices the shards that hold its records
+ */
+public record Standing(
+        int shard, long position, long lastMove, int successor, List<Integer> slices, List<FormerHome> formerHomes) {
+    private static final long NO_HOME = -1;
+
+    /** Acknowledged entries decide, and those that follow a loss have the highest positions. */
+    private static final Comparator<Standing> BY_RANK = Comparator.comparingLong(Standing::position)
+            .thenComparingLong(Standing::lastMove)
+            .thenComparingInt(Standing::shard);
+
+    public static Standing without(int shard, long lastMove, int successor) {
+        return new Standing(shard, NO_HOME, lastMove, successor, List.of(), List.of());
+    }
+
+    public static Standing read(ByteReader in) {
+        return new Standing(
+                in.smallVarint(),
+                in.zigzag(),
+                in.varint(),
+                in.smallVarint(),
+                in.list(ByteReader::smallVarint),
+                in.list(FormerHome::read));
+    }
+
+    public ByteWriter writeTo(ByteWriter out) {
+        return out.varint(shard)
+                .zigzag(position)
+                .varint(lastMove)
+                .varint(successor)
+                .list(slices, (slice, to) -> to.varint(slice))
+                .list(formerHomes, FormerHome::writeTo);
+    }
+
+    public boolean isInOffice() {
+        return position != NO_HOME && successor == EpochHeader.NO_SHARD;
+    }
+
+    /** Whether it cannot be an earlier stage of the given home, which was in office at a later moment. */
+    public boolean isRivalOf(Standing home) {
+        return isInOffice() || lastMove > home.lastMove;
+    }
+
+    public boolean outranks(Standing other) {
+        return BY_RANK.compare(this, other) > 0;
+    }
+}

@@ -1,0 +1,98 @@
+package io.idgraph.cluster.history;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.idgraph.rpc.ServiceException;
+import io.idgraph.simulated.Machine;
+import io.idgraph.simulated.World;
+import io.idgraph.wire.ByteReader;
+import io.idgraph.wire.ByteWriter;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class HistoryTest {
+    private static final int RECORD_BYTES = 100_000;
+
+    private final World world = new World(1);
+    private final Machine machine = world.addMachine("n0");
+    private final ScratchFile scratch;
+    private final Set<Integer> setAside = new HashSet<>();
+    private final List<IOException> damage = new ArrayList<>();
+
+    HistoryTest() throws IOException {
+        scratch = new ScratchFile(machine.start().disk());
+    }
+
+    @Test
+    void aGapOutlastsACheckpointThoughThereIsNoRecord() {
+        History history = history();
+        history.dropThrough(1, 5);
+
+        assertThat(restored(history).keeps(1, 4)).isFalse();
+    }
+
+    @Test
+    void aTenantThatAwaitsRecoveryKeepsItsRecordsUntilItIsReplaced() {
+        History history = history();
+        append(history, 1, 1, 3);
+        append(history, 2, 1, 3);
+        setAside.add(1);
+        append(history, 3, 1, 30);
+
+        history = restored(history);
+
+        assertThat(history.keeps(2, 0)).isFalse();
+        assertThat(history.keeps(1, 0)).isTrue();
+        assertThat(positions(history, 1)).containsExactly(1L, 2L, 3L);
+        setAside.clear();
+        append(history, 3, 31, 40);
+        assertThat(history.keeps(1, 2)).isFalse();
+    }
+
+    @Test
+    void damageInTheScratchFileIsReportedAndNeverServedOrSaved() {
+        History history = history();
+        append(history, 1, 1, 5);
+        machine.drive().corrupt("scratch-history", 100);
+
+        assertThatThrownBy(() -> positions(history, 1)).isInstanceOf(ServiceException.class);
+        assertThat(damage).hasSize(1);
+        assertThat(Stream.generate(history.snapshot()::next).limit(100)).doesNotContainNull();
+    }
+
+    private History history() {
+        return new History(scratch, 10, setAside::contains, damage::add);
+    }
+
+    private void append(History history, int tenant, int first, int last) {
+        for (int position = first; position <= last; position++) {
+            history.append(new HistoryRecord(tenant, position, 1, new ByteReader(new byte[RECORD_BYTES])));
+        }
+        world.runFor(100);
+    }
+
+    private History restored(History original) {
+        History copy = history();
+        Stream.generate(original.snapshot()::next)
+                .takeWhile(Objects::nonNull)
+                .forEach(chunk -> copy.restore(new ByteReader(chunk)));
+        return copy;
+    }
+
+    private static List<Long> positions(History history, int tenant) {
+        var page = new ByteWriter();
+        history.page(tenant, 0, Long.MAX_VALUE, 100, page);
+        List<Long> positions = new ArrayList<>();
+        for (ByteReader in = page.reader(); in.hasMore(); ) {
+            positions.add(HistoryRecord.read(in).lastPosition());
+        }
+        return positions;
+    }
+}

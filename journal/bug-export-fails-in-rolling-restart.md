@@ -1,0 +1,7 @@
+# An export broke when another node was stopped
+
+- **Found by** a model following earlier testers' leads.
+- **It showed** when the shard's leader got SIGTERM.
+- **Cause:** the export's parts are in that node's memory, and a stop waited only for its own connections.
+- **Fix:** it waits up to 25 s for those parts too. A longer export is still cut off, with an error line: no other replica has its old profiles.
+- **Test:** `FeedsTest.aSlowExportKeepsItsPlaceAndOneOfADeadNodeDoesNot`, and `anExportOutlastsTheNodeThatItBeganOn`, which is expected to fail.
