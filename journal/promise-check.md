@@ -270,7 +270,7 @@ Every changed or deleted test was read against its earlier form. Most follow a c
 | The check's `judge/repair` and `statements/identifiers` | A login's hub rate, and values that links now leave out, went unchecked | Each has a statement |
 | `MemoryBudgetTest` | 92 bytes an identifier, not 85 | Stays: [seen times](seen-times.md) take the room, though nothing reads them yet |
 | `FailingDiskTest` | A proposal that no follower can store now waits, where it had to fail | Stays: the leader goes on serving reads, and the request has its own time limit |
-| The `kiosk` and `placeholder` storms | They run with `confirm_emails` off, so not under the default policy | Stays: their shoppers confirm nothing, and they expect everyone to end up whole |
+| The `kiosk` and `placeholder` storms | They run with `confirm_emails` off, so not under the default policy | They [run under the default policy](bug-k17-storms-under-default-policy.md), and expect the pairs that it holds |
 | `SharedValuesTest`, deleted | `import` no longer looks for a filler that recurs in a column that it reads | Stays: it now reads only known or named columns |
 
 A second reader went through the six changes that were made to the check after it had failed, and accepted five. The sixth let every key for all

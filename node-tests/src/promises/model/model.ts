@@ -67,7 +67,7 @@ export class Model {
   }
 
   /** Why the pair would be held if it were tried now. */
-  obstacle(edge: Edge, op = "retry"): string | undefined {
+  obstacle(edge: Edge, op = "retry", logins: string[] = []): string | undefined {
     const { ends } = edge;
     const [a, b] = [this.graph.profileOf(ends[0]), this.graph.profileOf(ends[1])];
     const { max_profile_size, limits, confirm_emails } = this.policy;
@@ -92,13 +92,18 @@ export class Model {
       return "shared";
     }
     const isRetry = op === "retry";
-    const doubtStands = isRetry && edge.isDoubted && confirm_emails;
+    const isGift = kindOf(ends[0]) !== "login" && this.isSecondEmailOfAny(edge, logins);
+    const doubtStands = isGift || (isRetry && edge.isDoubted && confirm_emails);
     const isInDoubt = this.isSecondEmail(ends[0], ends[1]) || this.isSecondEmail(ends[1], ends[0]) || doubtStands;
     return a !== b && isInDoubt && !edge.isConfirmed && !(isRetry && edge.wasLinked) ? "unconfirmed" : undefined;
   }
 
   private isWeak(identifier: string): boolean {
     return this.policy.weak_types.includes(kindOf(identifier));
+  }
+
+  private isSecondEmailOfAny({ ends }: Edge, others: string[]): boolean {
+    return ends.some((end) => others.some((other) => this.isSecondEmail(end, other)));
   }
 
   private isSecondEmail(end: string, other: string): boolean {
@@ -161,10 +166,12 @@ export class Model {
   }
 
   private attempt(edge: Edge, { op, position, identifiers }: EventEntry): void {
-    const reason = this.obstacle(edge, op);
+    const named = op === "link" ? identifiers : [];
+    const logins = named.filter((identifier) => kindOf(identifier) === "login");
+    const reason = this.obstacle(edge, op, logins);
     const [a, b] = [this.graph.profileOf(edge.ends[0]), this.graph.profileOf(edge.ends[1])];
-    const strong = op === "link" ? identifiers.filter((identifier) => !this.isWeak(identifier)) : [];
-    const mayBeAGift = edge.ends.some((end) => strong.some((other) => this.isSecondEmail(end, other)));
+    const strong = named.filter((identifier) => !this.isWeak(identifier));
+    const mayBeAGift = this.isSecondEmailOfAny(edge, strong);
     const wasDoubted = edge.state === "held" && edge.isDoubted === true;
     edge.isDoubted = !edge.isConfirmed && (wasDoubted || mayBeAGift || reason === "unconfirmed");
     this.tried.push(edge);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.idgraph.cli.terminal.Exit;
 import io.idgraph.client.Keys;
+import io.idgraph.client.Request;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -121,6 +122,37 @@ class EverydayCommandsTest {
                 .extracting(JsonNode::asText)
                 .containsExactlyInAnyOrder(
                         "login:ada", "email:first@example.com", email, "cookie:c", "cookie:meanwhile");
+    }
+
+    @Test
+    void aRejoinOnlyRetriesSoItUndoesNoRetractionAndBringsBackWhatALinkLeavesOut() throws IOException {
+        SharedCluster.newTenant("odd", Map.of());
+        status("release -t odd login:ada cookie:%22quoted%22");
+        status("block -t odd login:ada");
+
+        run("unblock -t odd --rejoin login:ada").succeeded();
+
+        assertThat(run("resolve -t odd login:ada").json().get("size").asInt()).isEqualTo(2);
+        JsonNode log = SharedCluster.cluster().client().tenant("odd").call(Request.get("log"));
+        assertThat(log.findValuesAsText("op")).containsExactly("policy", "release", "block", "unblock", "retry");
+    }
+
+    @Test
+    void aRejoinLeavesAloneWhatAnotherBlockCut() throws IOException {
+        SharedCluster.newTenant("parted", Map.of());
+        String ticket = "unblock -t parted --rejoin --id ticket device:tablet";
+        status("link -t parted login:ada device:tablet");
+        status("block -t parted device:tablet");
+        run(ticket).succeeded();
+        status("block -t parted device:tablet");
+        status("unblock -t parted device:tablet");
+
+        assertThat(run(ticket).err()).contains("nothing is rejoined");
+        status("block -t parted login:ada");
+        run("unblock -t parted --rejoin login:ada").succeeded();
+
+        assertThat(run("resolve -t parted login:ada").json().get("size").asInt())
+                .isOne();
     }
 
     @Test

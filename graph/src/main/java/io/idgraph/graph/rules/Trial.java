@@ -85,6 +85,7 @@ final class Trial {
         // A retry brings no news, so a doubt stands even if the first email has gone meanwhile.
         boolean inDoubt = isSecondEmail(a, b)
                 || isSecondEmail(b, a)
+                || (event.op() == Op.LINK && isCurrent() && (isKeptFromALogin(a, b) || isKeptFromALogin(b, a)))
                 || (isRetry && wasInDoubt(before) && home.limits().confirmsEmails());
         return inDoubt && !isConfirmed(event, before) && !(isRetry && before.wasLinked());
     }
@@ -107,6 +108,20 @@ final class Trial {
         for (int i = 0; end.kind == Kind.EMAIL && i < workspace.endCount(); i++) {
             End other = workspace.end(i);
             if (!other.sharesProfileWith(end) && !isWeak(other) && isSecondEmail(end, other)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /**
+     * Whether the end is a second email for one of the event's logins. Then it is not the partner's either, as when
+     * the buyer uses somebody else's browser.
+     */
+    private boolean isKeptFromALogin(End end, End partner) {
+        for (int i = 0; end.kind == Kind.EMAIL && partner.kind != Kind.LOGIN && i < workspace.endCount(); i++) {
+            End other = workspace.end(i);
+            if (other.kind == Kind.LOGIN && !other.sharesProfileWith(end) && isSecondEmail(end, other)) {
                 return true;
             }
         }

@@ -13,6 +13,8 @@ import io.idgraph.graph.profile.ProfileIds;
 import io.idgraph.graph.query.WholeResolution;
 import io.idgraph.graph.result.Decided;
 import io.idgraph.testkit.model.Identifiers;
+import java.lang.management.ManagementFactory;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -48,8 +50,23 @@ class BoundedCostTest {
         assertTurnsAreShort(IntStream.range(0, 50).mapToObj(i -> link(2, KIOSK, "crm:" + i)));
     }
 
+    /** Moving the rest of the list for each address takes seconds. */
     @Test
-    void aBlockedHashThatGetsItsAddressMovesNoOtherEntry() {
+    void addressesFromALongListOfBlockedHashesCostAboutWhatTheHashesDo() {
+        IntStream.range(0, 400_000)
+                .forEach(i -> tenant.home.blocklist().block(address(i).canonical()));
+        cpuNanosToLink(IntStream.range(10_000, 15_000).mapToObj(i -> address(i).canonical()));
+
+        long withHashes =
+                cpuNanosToLink(IntStream.range(0, 5000).mapToObj(i -> address(i).canonical()));
+        long withAddresses = cpuNanosToLink(IntStream.range(5000, 10_000).mapToObj(BoundedCostTest::address));
+
+        assertThat(withAddresses)
+                .isLessThan(10 * withHashes + Duration.ofMillis(500).toNanos());
+    }
+
+    @Test
+    void aBlockedHashIsListedByItsAddressOnceThatIsKnown() {
         String[] addresses = IntStream.range(0, 3)
                 .mapToObj(i -> "email:" + i + "@example.com")
                 .toArray(String[]::new);
@@ -89,6 +106,18 @@ class BoundedCostTest {
             done += turn.eventCount();
         }
         assertThat(bytes).isGreaterThan(16 << 20);
+    }
+
+    private long cpuNanosToLink(Stream<Identifier> emails) {
+        Event[] links =
+                emails.map(email -> new Event(Op.LINK, null, 1, List.of(email))).toArray(Event[]::new);
+        long start = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+        tenant.apply(links);
+        return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - start;
+    }
+
+    private static Identifier address(int number) {
+        return LocalTenant.identifier("email:" + number + "@example.com");
     }
 
     private void addCookies(String hub, int count) {

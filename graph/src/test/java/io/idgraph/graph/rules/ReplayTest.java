@@ -6,8 +6,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.idgraph.graph.event.Event;
+import io.idgraph.graph.event.Flags;
 import io.idgraph.graph.event.Op;
+import io.idgraph.graph.identifier.Identifier;
+import io.idgraph.graph.policy.Edition;
 import io.idgraph.graph.policy.PolicyChange;
+import io.idgraph.graph.result.Decided;
 import io.idgraph.graph.slice.SliceContent;
 import io.idgraph.testkit.model.Identifiers;
 import java.util.List;
@@ -61,6 +65,38 @@ class ReplayTest {
         sum.update(SliceContent.of(tenant.slice).toString().getBytes(UTF_8));
 
         assertThat(sum.getValue()).isEqualTo(2188892004L);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "SECOND, true, 1491345170",
+        "SECOND, false, 3712126851",
+        "CURRENT, true, 2115988621",
+        "CURRENT, false, 709719194"
+    })
+    void confirmationsBlocksAndHubsGiveWhatTheirEditionFirstGave(Edition edition, boolean hashed, long expected) {
+        Random random = new Random(1);
+        LocalTenant tenant = new LocalTenant();
+        PolicyChange policy =
+                new PolicyChange(30, Map.of("email_sha256", 2), null, null, null, null).withEmails(true, hashed);
+        tenant.home.changePolicy(edition == Edition.SECOND ? policy.underSecondEdition() : policy);
+        CRC32 sum = new CRC32();
+        for (int step = 0; step < 8000; step++) {
+            Op op = random.nextInt(6) > 0 ? Op.LINK : Op.values()[random.nextInt(6)];
+            List<Identifier> identifiers = random.ints(step / 20, step / 20 + 50)
+                    .distinct()
+                    .limit(2 + random.nextInt(2))
+                    .mapToObj(number -> anyType(number, random))
+                    .map(hashed ? LocalTenant::identifier : Identifier::of)
+                    .toList();
+            long ts = random.nextInt(40) == 0 ? step : 1_700_000_000_000L + (step - random.nextInt(500)) * 500_000L;
+            int flags = op == Op.LINK && random.nextInt(8) == 0 ? Flags.CONFIRMED : Flags.NONE;
+            Decided decided = tenant.apply(new Event(op, "e" + step, ts, identifiers, flags));
+            sum.update(decided.changes());
+            sum.update(decided.outcomes().status(0).ordinal());
+        }
+        sum.update(tenant.state().toString().getBytes(UTF_8));
+        assertThat(sum.getValue()).isEqualTo(expected);
     }
 
     private static String anyType(int number, Random random) {

@@ -59,6 +59,15 @@ class SecondEmailTest {
     }
 
     @Test
+    void norDoesTheRecipientJoinWhoeverOwnsTheBrowser() {
+        tenant.apply(link(NOW, "login:host", "cookie:borrowed"));
+
+        tenant.apply(link(NOW, LOGIN, SECOND, "cookie:borrowed"));
+
+        assertThat(tenant.resolve(SECOND).size()).isOne();
+    }
+
+    @Test
     void aGuestOnHerBrowserIsStillMadeWhole() {
         tenant.apply(link(NOW, SECOND, BROWSER), event(Op.BLOCK, "b", NOW, LOGIN, OWN));
 

@@ -56,11 +56,15 @@ class EmailRulesTest {
     }
 
     @Test
-    void withoutThePolicyTheyAreTwoThoughBothAreEmails() {
+    void withoutThePolicyTheyAreTwoIdentifiersButOneEmail() {
         tenant = cluster.newTenant("{hashed_emails:false}");
-        link(1, "'" + ADDRESS + "','cookie:b'");
+        link(1, "'" + ADDRESS + "','cookie:own'");
+        link(1, "'email:bob@example.com','cookie:b'");
 
         assertThat(link(2, "'" + HASH + "','cookie:b'").get("held")).isEqualTo(sharedWithBob(HASH));
+        assertThat(link(3, "'" + HASH + "','cookie:own'").get("status").asText())
+                .isEqualTo("applied");
+        assertThat(get("/resolve?identifier=cookie:own").get("size").asInt()).isEqualTo(3);
     }
 
     @Test

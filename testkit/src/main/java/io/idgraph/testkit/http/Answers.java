@@ -97,6 +97,19 @@ public final class Answers {
         return strings(response.json(), "blocked");
     }
 
+    public static Map<Pair, HoldReason> held(Response response) {
+        return held(response.json());
+    }
+
+    private static Map<Pair, HoldReason> held(JsonNode json) {
+        var held = new HashMap<Pair, HoldReason>();
+        for (JsonNode hold : json.path("held")) {
+            List<String> ends = strings(hold, "pair");
+            held.put(Pair.of(ends.get(0), ends.get(1)), constant(HoldReason.class, text(hold, "reason")));
+        }
+        return Map.copyOf(held);
+    }
+
     static List<String> strings(JsonNode json, String field) {
         return list(json.required(field), JsonNode::asText);
     }
@@ -123,15 +136,9 @@ public final class Answers {
 
     private static Result result(JsonNode json) {
         Status status = constant(Status.class, text(json, "status"));
-        var held = new HashMap<Pair, HoldReason>();
-        for (JsonNode hold : json.path("held")) {
-            List<String> ends = strings(hold, "pair");
-            held.put(Pair.of(ends.get(0), ends.get(1)), constant(HoldReason.class, text(hold, "reason")));
-        }
         return new Result(
                 status == Status.REFUSED ? 0 : number(json, "position"),
-                new Outcome(
-                        status, Map.copyOf(held), json.path("still_connected").asBoolean()));
+                new Outcome(status, held(json), json.path("still_connected").asBoolean()));
     }
 
     private static ProfileView profile(JsonNode json) {

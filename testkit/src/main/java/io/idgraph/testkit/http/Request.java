@@ -81,6 +81,10 @@ public record Request(String method, String target, byte[] body) {
         return get(path(tenant) + "/blocked?limit=1000");
     }
 
+    public static Request heldOf(String tenant, String identifier) {
+        return get(path(tenant) + "/held?identifier=" + encode(identifier));
+    }
+
     public static Request export(String tenant) {
         return get(path(tenant) + "/export");
     }

@@ -1,5 +1,7 @@
 package io.idgraph.testkit.model;
 
+import static java.util.function.Predicate.not;
+
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -10,6 +12,7 @@ import java.util.Map;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -163,8 +166,9 @@ public final class Model {
                     && !cutByBlock.contains(pair)
                     && link.ts() > retractions.getOrDefault(pair, Long.MIN_VALUE);
             if ((raiseMark(pair, link.ts()) || confirmsLate) && !linked.contains(pair)) {
-                tryPair(pair, Op.LINK, link.confirmed() || claimedAgain);
-                if (held.containsKey(pair) && namesSecondEmail(link, pair)) {
+                boolean mayBeAGift = !isLogin(pair.stronger()) && namesSecondEmail(link, pair, Model::isLogin);
+                tryPair(pair, Op.LINK, link.confirmed() || claimedAgain, mayBeAGift);
+                if (held.containsKey(pair) && namesSecondEmail(link, pair, not(new Obstacles(policy)::isWeak))) {
                     doubted.add(pair);
                 }
             }
@@ -172,12 +176,12 @@ public final class Model {
         return outcomeOf(pairs);
     }
 
-    /** Whether the link pairs an end of this pair, as a second email, with an identifier that is not weak. */
-    private boolean namesSecondEmail(Event link, Pair pair) {
+    /** Whether the link pairs an end of this pair, as a second email, with such an identifier. */
+    private boolean namesSecondEmail(Event link, Pair pair, Predicate<String> such) {
         var obstacles = new Obstacles(policy);
         return link.identifiers().stream()
                 .map(this::shown)
-                .filter(other -> !obstacles.isWeak(other))
+                .filter(such)
                 .map(profiles::of)
                 .anyMatch(profile -> Stream.of(shown(pair.stronger()), shown(pair.weaker()))
                         .anyMatch(end -> profiles.of(end).id != profile.id && obstacles.isSecondEmail(end, profile)));
@@ -206,7 +210,7 @@ public final class Model {
                 raiseMark(pair, ts);
             }
             if (!linked.contains(pair)) {
-                tryPair(pair, Op.RELEASE, true);
+                tryPair(pair, Op.RELEASE, true, false);
             }
         }
         return outcomeOf(pairs);
@@ -215,7 +219,7 @@ public final class Model {
     private Outcome retry(List<Pair> pairs) {
         for (Pair pair : pairs) {
             if (held.containsKey(pair)) {
-                tryPair(pair, Op.RETRY, false);
+                tryPair(pair, Op.RETRY, false, doubted.contains(pair) && policy.confirmEmails());
             }
         }
         return outcomeOf(pairs);
@@ -252,6 +256,10 @@ public final class Model {
         return spellings.key(identifier);
     }
 
+    private static boolean isLogin(String identifier) {
+        return identifier.startsWith("login:");
+    }
+
     private static long day(long ts) {
         return Math.floorDiv(ts, DAY_MILLIS);
     }
@@ -265,11 +273,11 @@ public final class Model {
         return true;
     }
 
-    private void tryPair(Pair pair, Op op, boolean confirms) {
+    private void tryPair(Pair pair, Op op, boolean confirms, boolean inDoubt) {
         if (confirms && !policy.firstRules()) {
             confirmed.add(pair);
         }
-        HoldReason reason = reasonToHold(pair, op);
+        HoldReason reason = reasonToHold(pair, op, inDoubt);
         if (reason != null) {
             held.put(pair, reason);
             if (reason == HoldReason.UNCONFIRMED) {
@@ -283,7 +291,7 @@ public final class Model {
         profiles.connect(spellings.shown(pair));
     }
 
-    private @Nullable HoldReason reasonToHold(Pair pair, Op op) {
+    private @Nullable HoldReason reasonToHold(Pair pair, Op op, boolean inDoubt) {
         if (blocked.containsKey(pair.stronger()) || blocked.containsKey(pair.weaker())) {
             return HoldReason.BLOCKED;
         }
@@ -292,8 +300,7 @@ public final class Model {
         boolean trusted = confirmed.contains(pair) || (op == Op.RETRY && cutByBlock.contains(pair));
         HoldReason reason =
                 new Obstacles(policy).between(a, profiles.of(a), b, profiles.of(b), op == Op.RELEASE, trusted);
-        boolean doubtStands = op == Op.RETRY && doubted.contains(pair) && policy.confirmEmails() && !inOneProfile(pair);
-        return reason == null && doubtStands && !trusted ? HoldReason.UNCONFIRMED : reason;
+        return reason == null && inDoubt && !trusted && !inOneProfile(pair) ? HoldReason.UNCONFIRMED : reason;
     }
 
     private void endHold(Pair pair) {

@@ -1,9 +1,15 @@
 package io.idgraph.testkit.storms;
 
+import static java.util.function.Predicate.not;
+
 import io.idgraph.testkit.history.ProfileView;
 import io.idgraph.testkit.http.Answers;
 import io.idgraph.testkit.http.Request;
+import io.idgraph.testkit.http.Response;
+import io.idgraph.testkit.model.HoldReason;
 import io.idgraph.testkit.model.Model;
+import io.idgraph.testkit.model.Pair;
+import io.idgraph.testkit.model.Profile;
 import io.idgraph.testkit.traffic.Accuracy;
 import io.idgraph.testkit.traffic.Backfill;
 import io.idgraph.testkit.traffic.Flood;
@@ -11,8 +17,10 @@ import io.idgraph.testkit.traffic.Hubs;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Gatherers;
@@ -79,6 +87,7 @@ final class Repairs {
                 .filter(identifier -> !deserveBlocks.contains(identifier))
                 .count();
         scene.report(Figure.atMost("wrongly_blocked", innocent, 0));
+        countEmailsApart(model);
         Accuracy accuracy = Accuracy.of(
                 scene.tenant(),
                 model.profiles().stream()
@@ -116,7 +125,7 @@ final class Repairs {
                     scene.resolve(some.stream().flatMap(List::stream).toList()).profiles();
             int next = 0;
             for (List<String> person : some) {
-                if (!isOwnAndWhole(profiles.subList(next, next + person.size()))) {
+                if (!isOwnAndWhole(person, profiles.subList(next, next + person.size()))) {
                     found.add(person);
                 }
                 next += person.size();
@@ -125,11 +134,43 @@ final class Repairs {
         return found;
     }
 
-    private static boolean isOwnAndWhole(List<@Nullable ProfileView> profilesOfOnePerson) {
-        ProfileView first = profilesOfOnePerson.getFirst();
-        return first != null
-                && first.size() == profilesOfOnePerson.size()
-                && profilesOfOnePerson.stream().allMatch(first::equals);
+    /** Nobody here confirms a second email, so one may be alone, if its pair with the login is held for that reason. */
+    private boolean isOwnAndWhole(List<String> person, List<@Nullable ProfileView> profiles) throws IOException {
+        int login = Hubs.placeOfLogin(person);
+        ProfileView own = profiles.get(login);
+        if (own == null || own.size() != Collections.frequency(profiles, own)) {
+            return false;
+        }
+        for (int i = 0; i < person.size(); i++) {
+            ProfileView profile = profiles.get(i);
+            boolean isAlone = profile != null && profile.size() == 1;
+            if (!own.equals(profile) && !(isAlone && isUnconfirmed(person.get(login), person.get(i)))) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private boolean isUnconfirmed(String login, String email) throws IOException {
+        Response page = scene.api().require(Request.heldOf(scene.tenant().name(), email));
+        return Answers.held(page).get(Pair.of(login, email)) == HoldReason.UNCONFIRMED;
+    }
+
+    /** Only the first to sign in at a placeholder has it for an email, which puts all their own in doubt. */
+    private void countEmailsApart(Model model) {
+        long apart = 0;
+        long withoutAny = 0;
+        for (List<String> person : hubs.caughtPeople()) {
+            Profile own = Objects.requireNonNull(model.resolve(person.get(Hubs.placeOfLogin(person))));
+            List<String> emails =
+                    person.stream().filter(each -> each.startsWith("email:")).toList();
+            long missing = emails.stream().filter(not(own.members()::contains)).count();
+            apart += missing;
+            withoutAny += missing > 0 && missing == emails.size() ? 1 : 0;
+        }
+        scene.report(Figure.of("emails_held_as_unconfirmed", apart));
+        int excused = kind == Hubs.Kind.PLACEHOLDER ? hubs.hubs().size() : 0;
+        scene.report(Figure.atMost("people_apart_from_all_their_emails", withoutAny, excused));
     }
 
     /** The time at which the condition was seen to hold, or at which patience ran out. */

@@ -43,9 +43,7 @@ public enum Storm {
             // Without repair the hub is never blocked, and the cap alone must hold.
             case HUB -> Policy.cappedAt(Policy.DEFAULT.maxProfileSize());
             case RING, CHAIN, STARS, DENSE, SHATTER, GREED -> Policy.cappedAt(LARGEST_CAP);
-            // These expect repair to make everyone whole, and no shopper of theirs confirms a second email.
-            case KIOSK, PLACEHOLDER -> Policy.DEFAULT.withEmails(false, true);
-            case BLOB, RACES, OVERLOAD -> Policy.DEFAULT;
+            case BLOB, KIOSK, PLACEHOLDER, RACES, OVERLOAD -> Policy.DEFAULT;
         };
     }
 

@@ -96,6 +96,14 @@ public final class Hubs {
         return people;
     }
 
+    /** Each of the {@link #caughtPeople} has one login. */
+    public static int placeOfLogin(List<String> person) {
+        return IntStream.range(0, person.size())
+                .filter(i -> person.get(i).startsWith("login:"))
+                .findFirst()
+                .orElseThrow();
+    }
+
     /** Whether the tenant's truth knows this identifier. Hubs and their lookalikes are spelled by hand. */
     public static boolean isGenerated(String identifier) {
         return !identifier.matches("\\w+:(kiosk|walk-in|family|keen)-.*");

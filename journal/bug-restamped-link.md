@@ -1,0 +1,7 @@
+# A link that is stamped anew undoes a retraction
+
+- **Found by** a model reading the manual.
+- **It showed** when a sender gave a link the present time on each attempt.
+- **Cause:** links are told apart by `ts`.
+- **No fix:** a link needs no `id`, and without one a restamped link is a new event in every byte. Keeping the IDs of those that have one would take a record for ever for each event, nine in ten of which store nothing today. This was judged, not tried.
+- **Test:** `IndistinguishableTest.aLinkThatIsStampedAnewUndoesNoRetraction`, expected to fail.

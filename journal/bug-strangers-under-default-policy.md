@@ -1,0 +1,7 @@
+# A guest on a shared browser, or the recipient of two gifts, is merged
+
+- **Found by** a model reading the manual.
+- **It showed** in 0.02% to 0.17% of the simulated shop's people.
+- **Cause:** a phone on a customer's cookie is taken for hers, and an address that comes on two days for her own.
+- **No fix:** those are also the events of a customer who checks out without signing in, and of one who has a new address. To hold the first would split everybody whose browser links before their login does. To hold the second would leave every change of address split for senders that cannot confirm.
+- **Test:** `IndistinguishableTest.aGuestOnABrowserThatKeptItsCookieIsNotTakenForTheLastLogin` and `aSecondGiftOnAnotherDayDoesNotJoinTheRecipient`, expected to fail.
