@@ -16,10 +16,17 @@ final class TenantBacklog {
 
     enum Trouble {
         NONE,
-        /** Its last attempt failed. */
+        /** Its last attempt found it unavailable. */
         NEW,
-        /** So did the one before. It sends one event at a time, so that such tenants do not wait for each other's. */
-        LASTING
+        /** So did the one before. */
+        LASTING,
+        /** It is overloaded, or has just been served again, and may need a patient node for a full request. */
+        SLOW;
+
+        /** Then it sends one event at a time, so that such tenants do not wait for each other's backlogs. */
+        boolean isUnavailable() {
+            return this == NEW || this == LASTING;
+        }
     }
 
     /** {@code number} counts all of a writer's events. */
@@ -47,13 +54,14 @@ final class TenantBacklog {
 
     void progressed() {
         giveUpAt = null;
-        trouble = Trouble.NONE;
+        trouble = trouble.isUnavailable() ? Trouble.SLOW : Trouble.NONE;
     }
 
     /** How long to wait before the next attempt, or null if it is time to give up. */
     @Nullable
-    Duration nextPause(RetryPolicy policy) {
-        trouble = trouble == Trouble.NONE ? Trouble.NEW : Trouble.LASTING;
+    Duration nextPause(RetryPolicy policy, boolean isOverloaded) {
+        Trouble ifUnavailable = trouble.isUnavailable() ? Trouble.LASTING : Trouble.NEW;
+        trouble = isOverloaded ? Trouble.SLOW : ifUnavailable;
         if (giveUpAt == null) {
             giveUpAt = Deadline.in(policy.retryFor());
             pauseMillis = FIRST_PAUSE_MILLIS;

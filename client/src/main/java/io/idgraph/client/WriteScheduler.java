@@ -119,7 +119,7 @@ final class WriteScheduler {
 
     private List<Part> take(Group group, Line line) {
         List<Part> parts = new ArrayList<>();
-        int eventsMax = group.trouble() == TenantBacklog.Trouble.LASTING ? 1 : Integer.MAX_VALUE;
+        int eventsMax = group.trouble().isUnavailable() ? 1 : Integer.MAX_VALUE;
         int count = 0;
         int bytes = 0;
         synchronized (buffer) {
@@ -172,7 +172,7 @@ final class WriteScheduler {
                 Objects.requireNonNullElse(answer.reason(), "unavailable"),
                 "the events of " + backlog.tenant + " must be sent again: "
                         + Objects.requireNonNullElse(answer.message(), answer.reason()));
-        Duration pause = backlog.nextPause(policy);
+        Duration pause = backlog.nextPause(policy, failure.status() == 429);
         if (pause == null) {
             buffer.fail(backlog, failure);
             return;

@@ -78,15 +78,17 @@ class MultiTenantWriterTest {
     }
 
     @Test
-    void aTenantInLastingTroubleSendsOneEventAtATime() {
-        node.behaviour = call -> save(call, tenant -> node.calls.size() <= 3);
+    void anUnavailableTenantSendsOneEventAtATime() {
+        node.behaviour = call ->
+                Reply.ok(save(call, tenant -> node.calls.size() <= 3).body().replace("overloaded", "unavailable"));
         MultiTenantWriter writer = node.client().build().writer();
         writer.add("sick", Event.link(1, "cookie:c"));
         writer.add("sick", Event.link(2, "cookie:c"));
 
         writer.close();
 
-        assertThat(node.calls.get(3).body().lines()).hasSize(1);
+        assertThat(node.calls.subList(1, 4))
+                .allMatch(call -> call.body().lines().count() == 1);
         assertThat(logs.get("sick")).containsExactly(1L, 2L);
     }
 
