@@ -12,6 +12,7 @@ import io.idgraph.control.catalog.ShardEntry;
 import io.idgraph.platform.Loop;
 import io.idgraph.platform.Platform;
 import io.idgraph.replication.Group;
+import io.idgraph.replication.Replicas;
 import io.idgraph.replication.ReplicationSettings;
 import io.idgraph.replication.StateMachine;
 import io.idgraph.replication.StateMachine.Snapshot;
@@ -119,6 +120,10 @@ final class BareCluster {
 
     Control control(String node) {
         return controls.get(node);
+    }
+
+    Replicas replicas(String node) {
+        return hosts.get(node);
     }
 
     List<Group> groupsOn(String node) {

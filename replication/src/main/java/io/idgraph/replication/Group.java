@@ -26,6 +26,12 @@ public interface Group {
     /** The nodes of the voting members. */
     List<String> voters();
 
+    /** The same, without a change that is not committed, and so may yet be undone. */
+    List<String> committedVoters();
+
+    /** The nodes of all members, learners too, before and after such a change. */
+    List<String> members();
+
     /**
      * Completes with the state machine's result once the entry is durable on a majority and applied here. Entries
      * proposed in one term commit in the order proposed. It fails at once, even on a leader, while its own disk is full or

@@ -29,15 +29,21 @@ public record Report(
         List<Change> recalled,
         @Nullable NodeLoad load) {
 
-    /** A group that the node leads. */
-    public record Lead(int group, long generation, List<String> voters, boolean settled) {}
+    /**
+     * A group that the node leads.
+     *
+     * @param voters only as far as that is committed
+     * @param members every node that the group may still need
+     */
+    public record Lead(int group, long generation, List<String> voters, List<String> members, boolean settled) {}
 
     public static Report read(ByteReader in) {
         return new Report(
                 NodeInfo.read(in),
                 in.bool() ? OptionalLong.of(in.i64()) : OptionalLong.empty(),
                 in.bool(),
-                in.list(lead -> new Lead(lead.smallVarint(), lead.varint(), Lists.readNodes(lead), lead.bool())),
+                in.list(lead -> new Lead(
+                        lead.smallVarint(), lead.varint(), Lists.readNodes(lead), Lists.readNodes(lead), lead.bool())),
                 in.list(Problem::read),
                 in.varint(),
                 in.list(Change::read),
@@ -54,6 +60,7 @@ public record Report(
                 (lead, item) -> item.varint(lead.group())
                         .varint(lead.generation())
                         .strings(lead.voters())
+                        .strings(lead.members())
                         .bool(lead.settled()));
         out.list(problems, Problem::writeTo).varint(controlGeneration).list(recalled, Change::writeTo);
         out.optional(load, NodeLoad::writeTo);

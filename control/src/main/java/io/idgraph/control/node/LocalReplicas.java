@@ -71,8 +71,12 @@ public final class LocalReplicas {
                 member == null ? OptionalLong.empty() : OptionalLong.of(member.incarnation()),
                 steady && member != null && complete && replicas.canWrite(),
                 led().stream()
-                        .map(group ->
-                                new Report.Lead(group.id(), group.generation(), sortedVoters(group), group.isSettled()))
+                        .map(group -> new Report.Lead(
+                                group.id(),
+                                group.generation(),
+                                sorted(group.committedVoters()),
+                                sorted(group.members()),
+                                group.isSettled()))
                         .toList(),
                 problems,
                 copy.catalog().generationOf(ShardEntry.CONTROL_GROUP),
@@ -105,7 +109,7 @@ public final class LocalReplicas {
             ShardEntry shard = catalog.group(group.id());
             if (shard != null
                     && group.generation() >= shard.generation()
-                    && !(group.isSettled() && shard.wanted().equals(sortedVoters(group)))) {
+                    && !(group.isSettled() && shard.wanted().equals(sorted(group.voters())))) {
                 group.moveTo(shard.wanted());
             }
         }
@@ -162,7 +166,7 @@ public final class LocalReplicas {
         return replicas.groups().stream().filter(Group::isLeader).toList();
     }
 
-    private static List<String> sortedVoters(Group group) {
-        return group.voters().stream().sorted().toList();
+    private static List<String> sorted(List<String> nodes) {
+        return nodes.stream().sorted().toList();
     }
 }

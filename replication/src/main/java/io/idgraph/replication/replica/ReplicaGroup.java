@@ -6,6 +6,7 @@ import io.idgraph.replication.log.GroupStore;
 import io.idgraph.replication.model.Membership;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A replica as its users see it. No call here runs Raft or the state machine, so all are safe from any callback. */
@@ -45,6 +46,18 @@ final class ReplicaGroup implements Group {
     @Override
     public List<String> voters() {
         return store.members().voters();
+    }
+
+    @Override
+    public List<String> committedVoters() {
+        return store.committed().members().voters();
+    }
+
+    @Override
+    public List<String> members() {
+        return Stream.concat(store.committed().members().nodes().stream(), store.members().nodes().stream())
+                .distinct()
+                .toList();
     }
 
     @Override
