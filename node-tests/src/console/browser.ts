@@ -8,7 +8,8 @@ export function launchChromium(): Promise<Browser> {
   const onPath = (process.env.PATH ?? "").split(delimiter).map((directory) => join(directory, "chromium"));
   const executablePath = process.env.CHROMIUM ?? onPath.find(existsSync);
   assert.ok(executablePath, "Put chromium on the PATH, or point CHROMIUM at Chromium or Chrome.");
-  return chromium.launch({ executablePath });
+  // Users' browsers keep pages for the Back button.
+  return chromium.launch({ executablePath, ignoreDefaultArgs: ["--disable-back-forward-cache"] });
 }
 
 /** One browser tab on the console, driven as a user would. */
@@ -44,6 +45,11 @@ export class Tab {
     await field.press("Enter");
   }
 
+  async signOut(): Promise<void> {
+    await this.page.getByRole("button", { name: "Sign out" }).click();
+    await this.page.getByRole("button", { name: "Sign in" }).waitFor();
+  }
+
   lookUp(text: string): Promise<void> {
     return this.navigate(() => this.enter("Identifier or profile ID", text));
   }
@@ -67,9 +73,10 @@ export class Tab {
   }
 
   /** The same, but the first answer is lost after the event was saved. */
-  async actTwice(name: string): Promise<string> {
+  async actTwice(name: string, meanwhile?: () => Promise<void>): Promise<string> {
     await this.page.route("**/events", (route) => route.fetch().then(() => route.abort()), { times: 1 });
     assert.match(await this.confirm(name), /did not answer/);
+    await meanwhile?.();
     const dialog = this.page.getByRole("dialog").last();
     await dialog.getByRole("button").last().click();
     const result = await dialog.locator(".notice:not(.bad)").innerText();
@@ -85,7 +92,7 @@ export class Tab {
     return dialog.locator(".notice").innerText();
   }
 
-  private async closeDialog(): Promise<void> {
+  async closeDialog(): Promise<void> {
     await this.page.getByRole("button", { name: "Close" }).last().click();
     await this.page.waitForFunction(() => !document.querySelector("dialog, [aria-busy]"));
   }

@@ -1,35 +1,7 @@
 import assert from "node:assert/strict";
-import { after, before, type TestContext, test } from "node:test";
-import { Cluster } from "../cluster.js";
-import { launchChromium, Tab } from "./browser.js";
-
-const NEW_YEAR = Date.UTC(2026, 0, 1);
-const HOUR = 3_600_000;
-const ADA = [
-  ["login:ada", "email:ada@example.com"],
-  ["login:ada", "device:tablet"],
-  ["device:tablet", "cookie:c1"],
-];
-
-const browser = await launchChromium();
-after(() => browser.close());
-const cluster = await Cluster.create();
-before(() => cluster.up());
-after(() => cluster.remove());
-let tenants = 0;
-
-/** Makes a tenant whose links are an hour apart, and opens the console with a key of it. */
-async function withLinks(context: TestContext, scope: "read" | "admin", links: string[][], policy = {}) {
-  const tenant = `/v1/tenants/shop-${++tenants}`;
-  await cluster.call(0, "PUT", tenant, policy);
-  const events = links.map((identifiers, index) => ({ ts: NEW_YEAR + index * HOUR, identifiers }));
-  await cluster.call(0, "POST", `${tenant}/events`, events);
-  return { tenant, tab: await Tab.signIn(context, browser, cluster.url(1), await cluster.newKey(tenant, scope)) };
-}
-
-async function resolve(tenant: string, identifier: string): Promise<{ profile_id: string; size: number }> {
-  return cluster.call(2, "GET", `${tenant}/resolve?${new URLSearchParams({ identifier })}`);
-}
+import { test } from "node:test";
+import { Tab } from "./browser.js";
+import { ADA, browser, cluster, HOUR, NEW_YEAR, resolve, send, withLinks } from "./fixture.js";
 
 test("a key must be able to read, and lasts until signing out", async (context) => {
   const { tenant, writeKey } = await cluster.newTenant("keys");
@@ -187,6 +159,46 @@ test("the search box takes an email or a phone as a ticket has it", async (conte
   assert.match(await tab.page.getByRole("status").innerText(), /also matches\s+login:4155552671/);
   await tab.lookUp("login:jane.smith@example.com");
   await tab.sees("No such identifier");
+});
+
+test("the search box finds an email under any label, in curly quotes and in any script", async (context) => {
+  const { tab } = await withLinks(context, "read", [["email:bob@example.com"], ["email:राम@उदाहरण.भारत"]]);
+  for (const text of ["Customer: bob@example.com", "“bob@example.com”", "‘bob@example.com’", "«bob@example.com»"]) {
+    await tab.lookUp(text);
+    assert.deepEqual(await tab.drawn(), ["email:bob@example.com"], text);
+  }
+  for (const text of ["राम@उदाहरण.भारत", "Ram <राम@उदाहरण.भारत>"]) {
+    await tab.lookUp(text);
+    assert.deepEqual(await tab.drawn(), ["email:राम@उदाहरण.भारत"], text);
+  }
+  await tab.lookUp("login: bob@example.com");
+  await tab.sees("No such identifier");
+});
+
+test("a value is looked up as it was typed before its invisible characters are dropped", async (context) => {
+  const { tenant, tab } = await withLinks(context, "read", [["cookie:ab"]]);
+  await send(tenant, { op: "release", id: "r", identifiers: ["cookie:a\u200Cb", "cookie:\uFEFFab"] });
+  for (const [text, shown] of Object.entries({ "a\u200Cb": "a‹U+200C›b", "\uFEFFab": "‹U+FEFF›ab" })) {
+    await tab.lookUp(text);
+    assert.equal(await tab.page.locator(".subject").textContent(), `cookie:${shown}`);
+    assert.match(await tab.page.getByRole("status").innerText(), /also matches\s+cookie:ab/);
+  }
+});
+
+test("the filter on links ignores spaces around its text", async (context) => {
+  const star = Array.from({ length: 20 }, (_, index) => ["login:ada", `cookie:c${index}`]);
+  const { tab } = await withLinks(context, "read", star);
+  await tab.lookUp("login:ada");
+  await tab.page.getByLabel("Filter links").fill(" cookie:c19 ");
+  assert.equal((await tab.rows("Links")).length, 1);
+});
+
+test("a link's Path ends with that link", async (context) => {
+  const { tab } = await withLinks(context, "read", [...ADA, ["login:ada", "cookie:c1"]]);
+  await tab.lookUp("login:ada");
+  await tab.navigate(() => tab.card("Links").getByRole("link", { name: "Path" }).click());
+  const chain = await tab.page.locator(".chain").getByRole("link").allInnerTexts();
+  assert.deepEqual([chain[0], ...chain.slice(1).sort()], ["login:ada", "cookie:c1", "device:tablet"]);
 });
 
 test("after an unblock its pairs give a true reason, and one action rejoins them, owner first", async (context) => {

@@ -1,17 +1,21 @@
 import { reload } from "./address.js";
+import { isAboutKey } from "./api.js";
 import { html, setChildren } from "./dom.js";
 import { outcomeOf } from "./outcomes.js";
 import { leftByBlock, rejoin } from "./rejoin.js";
 import { visible } from "./text.js";
 import { identifierLabel } from "./view.js";
-import { button, errorNotice, hint } from "./widgets.js";
+import { announce, button, errorNotice, hint } from "./widgets.js";
 
 /**
  * @import { Hold, Op } from "./api.js"
  * @import { Child } from "./dom.js"
  * @import { View } from "./view.js"
  * @typedef {{verb: string, question: string, effect: string}} Wording
+ * @typedef {{afterwards?: () => void, ts?: number}} Options `afterwards` brings the page up to date
  */
+
+const REREAD_MS = 1000;
 
 /** @type {Record<Op | "rejoin", Wording>} */
 const ACTIONS = {
@@ -52,10 +56,10 @@ const ACTIONS = {
  * @param {View} view
  * @param {Op} op
  * @param {string[]} identifiers
- * @param {() => void} [afterwards] brings the page up to date
+ * @param {Options} [options]
  */
-export function actionButton(view, op, identifiers, afterwards) {
-  return adminButton(view, ACTIONS[op], identifiers, () => confirmAction(view, op, identifiers, afterwards));
+export function actionButton(view, op, identifiers, options) {
+  return adminButton(view, ACTIONS[op], identifiers, () => confirmAction(view, op, identifiers, options));
 }
 
 /** @param {View} view @param {string} identifier */
@@ -80,16 +84,37 @@ function adminButton(view, { verb }, identifiers, onClick) {
  * @param {View} view
  * @param {Op} op
  * @param {string[]} identifiers
- * @param {() => void} afterwards
+ * @param {Options} options
  */
-export function confirmAction(view, op, identifiers, afterwards = reload) {
+export function confirmAction(view, op, identifiers, { afterwards = reload, ts } = {}) {
   ask(view, ACTIONS[op], identifiers, afterwards, async (id) => {
-    const event = { op, id, identifiers };
+    const event = { op, id, identifiers, ts };
     const [result] = await view.tenant.send([event]);
+    const read = () => outcomeOf(view, event, result);
     const [first = ""] = identifiers;
-    const mayRejoin = op === "unblock" && (await leftByBlock(view.tenant, first)).length > 0;
-    return [await outcomeOf(view, event, result), mayRejoin && rejoinButton(view, first)];
+    const mayRejoin =
+      op === "unblock" &&
+      result.status !== "refused" &&
+      !(await view.tenant.isBlocked(first)) &&
+      (await leftByBlock(view.tenant, first)).length > 0;
+    // Automatic repair may join a piece to another profile at any time after the split.
+    return [op === "unlink" ? await keptCurrent(read) : await read(), mayRejoin && rejoinButton(view, first)];
   });
+}
+
+/** A notice that is read again for as long as it is shown. @param {() => Promise<Element>} read */
+async function keptCurrent(read) {
+  const place = html("div", {}, await read());
+
+  async function reread() {
+    if (place.isConnected) {
+      announce(place, await read());
+      setTimeout(reread, REREAD_MS);
+    }
+  }
+
+  setTimeout(reread, REREAD_MS);
+  return place;
 }
 
 /**
@@ -116,29 +141,44 @@ function ask(view, { verb, question, effect }, identifiers, afterwards, act) {
     html("div", { class: "row buttons" }, close, confirm),
   );
   let sent = false;
+  let sending = false;
+  let closesWithPage = false;
 
   async function send() {
-    sent = true;
+    sent = sending = true;
+    dialog.setAttribute("closedby", "none");
     confirm.disabled = close.disabled = true;
     try {
       setChildren(outcome, ...(await act(eventId)));
       confirm.remove();
     } catch (error) {
-      setChildren(outcome, errorNotice(error, "It is safe to send this again."));
+      const advice = isAboutKey(error) ? "Sign out, and sign in with another key." : "It is safe to send this again.";
+      setChildren(outcome, errorNotice(error, advice));
     }
+    sending = false;
+    dialog.removeAttribute("closedby");
     confirm.disabled = close.disabled = false;
     close.textContent = "Close";
     close.focus();
   }
 
-  dialog.addEventListener("cancel", (escapeKey) => close.disabled && escapeKey.preventDefault());
   dialog.addEventListener("close", () => {
+    // A browser that does not know closedby lets Escape through.
+    if (sending) {
+      dialog.showModal();
+      return;
+    }
     dialog.remove();
-    if (sent && !view.left.aborted) {
-      afterwards();
+    if (sent && !closesWithPage) {
+      (view.left.aborted ? reload : afterwards)();
     }
   });
-  view.left.addEventListener("abort", () => dialog.close());
+  view.left.addEventListener("abort", () => {
+    if (!sending) {
+      closesWithPage = true;
+      dialog.close();
+    }
+  });
   document.body.append(dialog);
   dialog.showModal();
 }

@@ -2,13 +2,13 @@
  * @typedef {[string, string]} Pair
  * @typedef {{pair: Pair, ts: number | null}} Link
  * @typedef {{pair: Pair, reason: string}} HeldPair
- * @typedef {HeldPair & {ts: number | null, was_linked: boolean}} Hold
+ * @typedef {HeldPair & {ts: number | null, was_linked: boolean, by_last_block?: boolean}} Hold
  * @typedef {{profile_id: string, version: number, as_of: number, size: number}} Profile
  * @typedef {Profile & {links: Link[], truncated: boolean}} LinkedProfile
  * @typedef {{identifier: string, partners: number, blocked: boolean}} Hub
  * @typedef {{received_at: number, source: string, id: string | null, reason: string, identifier?: string}} Refusal
  * @typedef {"unlink" | "release" | "retry" | "block" | "unblock"} Op
- * @typedef {{op: Op | "link", id: string, identifiers: string[], ts?: number, confirmed?: boolean}} Event
+ * @typedef {{op: Op, id: string, identifiers: string[], ts?: number}} Event
  * @typedef {{status: string, position?: number, held?: HeldPair[], message?: string}} Result
  * @typedef {{id: string, url: string, state: string, zone: string, bytes: number}} ClusterNode
  * @typedef {{leader: string | null, replicas: string[]}} Group
@@ -31,6 +31,11 @@ export class ApiError extends Error {
     super(message);
     this.code = code;
   }
+}
+
+/** @param {unknown} error */
+export function isAboutKey(error) {
+  return error instanceof ApiError && ["unauthorized", "forbidden"].includes(error.code);
 }
 
 /** The HTTP API of the node that served this page. */
@@ -156,11 +161,25 @@ export class TenantApi {
     return (await this.held(identifier, Number.POSITIVE_INFINITY)).holds;
   }
 
-  /** Tells whether an identifier is blocked, or undefined if the tenant has too many blocks to tell from one page. */
-  async blockTest() {
-    const { blocked, cursor } = await this.blocked({ limit: LARGEST_PAGE });
-    const known = new Set(blocked);
-    return (/** @type {string} */ identifier) => known.has(identifier) || (cursor === null ? false : undefined);
+  /** @param {string} identifier in any spelling, and perhaps never seen */
+  async isBlocked(identifier) {
+    /** @type {{blocked: boolean}} */
+    const { blocked } = await this.#get("held", { identifier, details: "true", limit: "1" });
+    return blocked;
+  }
+
+  /** The pairs that have no blocked end. It reads no more of the blocks than it must. @param {Hold[]} holds */
+  async freeOfBlocks(holds) {
+    let free = holds;
+    /** @type {string | null | undefined} */
+    let cursor;
+    while (cursor !== null && free.length > 0) {
+      const page = await this.blocked({ cursor, limit: LARGEST_PAGE });
+      const blocked = new Set(page.blocked);
+      free = free.filter(({ pair }) => !pair.some((end) => blocked.has(end)));
+      cursor = page.cursor;
+    }
+    return new Set(free);
   }
 
   /** @param {{cursor?: string, limit?: string}} query @returns {Promise<{blocked: string[], cursor: string | null}>} */

@@ -1,7 +1,7 @@
 import { html, setChildren } from "./dom.js";
 import { table } from "./tables.js";
 import { count, mebibytes, number, time } from "./text.js";
-import { badge, card, errorNotice, facts, hint, notice, row } from "./widgets.js";
+import { announce, badge, card, errorNotice, facts, hint, notice, row } from "./widgets.js";
 
 /**
  * @import { Cluster, Group, Shard } from "./api.js"
@@ -45,17 +45,6 @@ export async function clusterPage(view) {
 
   void refresh();
   return [verdict, details];
-}
-
-/**
- * A screen reader speaks every new notice, so an unchanged one stays.
- * @param {Element} place
- * @param {Element} next
- */
-function announce(place, next) {
-  if (place.textContent !== next.textContent) {
-    setChildren(place, next);
-  }
 }
 
 /** @param {Cluster} cluster */

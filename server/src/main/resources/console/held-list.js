@@ -1,7 +1,7 @@
 import { actionButton, rejoinButton } from "./actions.js";
 import { html, setChildren } from "./dom.js";
 import { table } from "./tables.js";
-import { count, HELD_BECAUSE, heldBecause, number, time } from "./text.js";
+import { count, HELD_BECAUSE, heldBecause, number, passesFilter, time } from "./text.js";
 import { button, errorNotice, hint, input, row } from "./widgets.js";
 
 /**
@@ -17,8 +17,9 @@ const READ_AT_ONCE = 2000;
  * Held pairs, newest first. The list of a whole tenant keeps its filter, its length and its place after an action.
  * @param {View} view
  * @param {string} [identifier] only this one's pairs
+ * @param {boolean} [isBlocked] whether that one is
  */
-export function heldList(view, identifier) {
+export function heldList(view, identifier, isBlocked) {
   /** @type {Hold[]} */
   let holds = [];
   let isWhole = true;
@@ -51,14 +52,13 @@ export function heldList(view, identifier) {
     // On a profile's page an action also changes the graph, so that page is read again whole.
     const afterwards = identifier ? undefined : () => readAndFocus(matches().indexOf(hold));
     const ops = /** @type {const} */ (["retry", "release", "unlink"]);
-    return row(...ops.map((op) => actionButton(view, op, hold.pair, afterwards)));
+    // With the time of the click, a release would pass for a sighting of the pair.
+    const timeOf = (/** @type {string} */ op) => (op === "release" ? (hold.ts ?? 0) : undefined);
+    return row(...ops.map((op) => actionButton(view, op, hold.pair, { afterwards, ts: timeOf(op) })));
   }
 
   function matches() {
-    const wanted = text.value.trim().toLowerCase();
-    return holds.filter(
-      (hold) => [hold.reason, ""].includes(reason.value) && hold.pair.some((end) => end.toLowerCase().includes(wanted)),
-    );
+    return holds.filter((hold) => [hold.reason, ""].includes(reason.value) && passesFilter(hold.pair, text.value));
   }
 
   function show() {
@@ -75,15 +75,16 @@ export function heldList(view, identifier) {
   async function read() {
     whole.ariaBusy = "true";
     try {
-      const [found, isBlocked] = await Promise.all([view.tenant.held(identifier, mostRead), view.tenant.blockTest()]);
+      const found = await view.tenant.held(identifier, mostRead);
       // The stored reason is that of the last try, and an unblock tries nothing.
-      /** @param {Hold} hold */
-      const isLifted = (hold) => hold.reason === "blocked" && hold.pair.every((end) => isBlocked(end) === false);
+      const lifted = await view.tenant.freeOfBlocks(
+        isBlocked ? [] : found.holds.filter((hold) => hold.reason === "blocked"),
+      );
       holds = found.holds
-        .map((hold) => (isLifted(hold) ? { ...hold, reason: "unblocked" } : hold))
+        .map((hold) => (lifted.has(hold) ? { ...hold, reason: "unblocked" } : hold))
         .sort((a, b) => (b.ts ?? 0) - (a.ts ?? 0));
       isWhole = found.isWhole;
-      const mayRejoin = identifier && holds.some((hold) => hold.reason === "unblocked");
+      const mayRejoin = identifier && !isBlocked && holds.some((hold) => hold.by_last_block);
       setChildren(offer, mayRejoin && rejoinButton(view, identifier));
       setChildren(problem);
       show();

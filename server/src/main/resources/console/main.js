@@ -5,7 +5,8 @@ import { overviewPage } from "./overview-page.js";
 import { pathPage } from "./path-page.js";
 import { profilePage } from "./profile-page.js";
 import { blockedPage, heldPage, refusalsPage } from "./review-pages.js";
-import { signIn, signOut } from "./session.js";
+import { listTenants, RETRY_MS, signIn, signOut } from "./session.js";
+import { trimmed } from "./text.js";
 import { View } from "./view.js";
 import { badge, button, form, input, loading, notice, row } from "./widgets.js";
 
@@ -39,6 +40,7 @@ let shown = new AbortController();
 function showPage() {
   shown.abort();
   shown = new AbortController();
+  const isForeign = leaveForeignAddress();
   const { page: name, query } = currentAddress();
   const page = PAGES.find((candidate) => candidate.name === name) ?? PAGES[0];
   const view = new View(session, query.get("tenant") || (session.tenants?.[0] ?? ""), query, shown.signal);
@@ -46,22 +48,67 @@ function showPage() {
   const content = view.tenant.name || page.name === "cluster" ? loading(page.content(view)) : noTenant();
 
   document.title = `${page.title} · idgraph`;
-  showChoices(view, page);
-  setChildren(main, html("div", { class: "row spread" }, heading, button("Refresh", reload)), content);
+  showTenants(view);
+  showTabs(view, page);
+  setChildren(
+    main,
+    html("div", { class: "row spread" }, heading, button("Refresh", reload)),
+    isForeign && foreign(),
+    content,
+  );
   heading.focus();
+  if (session.ownTenant === null) {
+    void relistTenants(view);
+  }
+}
+
+/** The tab's history may be that of another key, and an address holds what was looked up. */
+function leaveForeignAddress() {
+  const tenant = currentAddress().query.get("tenant");
+  if (!tenant || session.ownTenant === null || tenant === session.ownTenant) {
+    return false;
+  }
+  history.replaceState(null, "", address("overview", { tenant: session.ownTenant }));
+  return true;
+}
+
+function foreign() {
+  return notice("bad", "This key may not do that", "That address is another tenant's. This is your own.");
+}
+
+/** @param {View} view */
+async function relistTenants(view) {
+  const tenants = view.left.aborted ? undefined : await listTenants(session.api);
+  if (view.left.aborted) {
+    return;
+  }
+  if (tenants === undefined) {
+    setTimeout(() => relistTenants(view), RETRY_MS);
+  } else if (tenants.join() !== session.tenants?.join()) {
+    session.tenants = tenants;
+    if (view.tenant.name) {
+      showTenants(view);
+    } else {
+      showPage();
+    }
+  }
 }
 
 function noTenant() {
   return session.tenants
-    ? notice("neutral", "There is no tenant yet", "Make one with “idgraph tenant create NAME”, then reload this page.")
-    : notice("warning", "The tenants could not be listed", "The Cluster page may say why. Reload to try again.");
+    ? notice("neutral", "There is no tenant yet", "Make one with “idgraph tenant create NAME”, then press Refresh.")
+    : notice("warning", "The tenants could not be listed", "The Cluster page may say why. This page keeps trying.");
 }
 
-/** @param {View} view @param {Page} current */
-function showChoices(view, current) {
+/** @param {View} view */
+function showTenants(view) {
   const tenants = [...new Set([...(session.tenants ?? []), view.tenant.name])];
   setChildren(tenantChoice, ...tenants.map((name) => html("option", { selected: name === view.tenant.name }, name)));
   tenantChoice.disabled = tenants.length < 2;
+}
+
+/** @param {View} view @param {Page} current */
+function showTabs(view, current) {
   const links = PAGES.filter((page) => !page.unlisted).map((page) =>
     html("a", { href: view.address(page.name), "aria-current": page === current && "page" }, page.title),
   );
@@ -69,7 +116,7 @@ function showChoices(view, current) {
 }
 
 function header() {
-  const lookUp = () => go(address("profile", { tenant: tenantChoice.value, q: search.value.trim() }));
+  const lookUp = () => go(address("profile", { tenant: tenantChoice.value, q: trimmed(search.value) }));
   const role = session.isClusterAdmin ? "Cluster admin" : session.mayChange ? "Tenant admin" : "Read only";
   return html(
     "header",

@@ -10,6 +10,7 @@ import { notice } from "./widgets.js";
  */
 
 const MOST_STEPS_SHOWN = 12;
+const MOST_MEMBERS_NAMED = 3;
 
 /** @param {View} view @param {Event} event @param {Result} result */
 export async function outcomeOf(view, { op, identifiers: [first = "", second = ""] }, result) {
@@ -30,12 +31,14 @@ export async function outcomeOf(view, { op, identifiers: [first = "", second = "
 
 /** @param {View} view @param {"block" | "unblock"} op @param {string} identifier @param {string} saved */
 async function blockOutcome(view, op, identifier, saved) {
-  const spelled = (await view.tenant.spelling(identifier)) ?? identifier;
-  // One that was never seen has no known spelling, so its absence from the list proves nothing.
-  if (op === "unblock" && (await view.tenant.blockTest())(spelled)) {
-    return notice("warning", "Blocked again since", saved);
+  if (await view.tenant.isBlocked(identifier)) {
+    return op === "block"
+      ? notice("good", "Blocked", saved)
+      : notice("warning", "Still blocked", "It is under a newer block.", saved);
   }
-  return notice("good", op === "block" ? "Blocked" : "Unblocked", saved);
+  return op === "block"
+    ? notice("warning", "Unblocked since", "Another event has lifted this block.", saved)
+    : notice("good", "Unblocked", saved);
 }
 
 /** @param {View} view @param {string} first @param {string} second @param {string} saved */
@@ -75,9 +78,14 @@ async function link(view, first, second, result, saved) {
 function profiles(view, ...identifiers) {
   return Promise.all(
     identifiers.map(async (identifier) => {
-      const { profile_id, size } = await view.tenant.resolve(identifier);
+      const { profile_id, size, links } = await view.tenant.links(identifier);
       const id = html("code", {}, profile_id);
-      return html("span", {}, view.link(identifier), " is in ", id, `, of ${count(size, "identifier")}.`);
+      const nearest = [...new Set(links.flatMap((each) => each.pair))].filter((other) => other !== identifier);
+      const named = nearest
+        .slice(0, MOST_MEMBERS_NAMED)
+        .flatMap((other, index) => [index ? ", " : ", with ", view.link(other)]);
+      const end = nearest.length > MOST_MEMBERS_NAMED ? " …" : ".";
+      return html("span", {}, view.link(identifier), " is in ", id, `, of ${count(size, "identifier")}`, ...named, end);
     }),
   );
 }

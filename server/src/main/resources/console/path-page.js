@@ -10,18 +10,39 @@ import { card, field, form, hint, input, loading, notice } from "./widgets.js";
 export async function pathPage(view) {
   const from = view.query.get("from") ?? "";
   const to = view.query.get("to") ?? "";
+  const via = view.query.get("via");
   const fromInput = input({ value: from, placeholder: "login:ada" });
   const toInput = input({ value: to, placeholder: "cookie:c1" });
   const find = () => go(view.address("path", { from: fromInput.value, to: toInput.value }));
   return [
     form("Find path", find, field("From", fromInput), field("To", toInput)),
-    from && to ? loading(chain(view, from, to)) : hint("Shows why two identifiers are the same person."),
+    from && to ? loading(chain(view, from, to, via)) : hint("Shows why two identifiers are the same person."),
   ];
 }
 
-/** @param {View} view @param {string} from @param {string} to */
-async function chain(view, from, to) {
-  const { path, links, as_of } = await view.tenant.explain(from, to);
+/**
+ * A shortest chain that ends with the link between two identifiers, or undefined if they are not linked.
+ * @param {View} view
+ * @param {string} from
+ * @param {string} one
+ * @param {string} other
+ */
+async function chainToLink({ tenant }, from, one, other) {
+  const [toOne, toOther, between] = await Promise.all([
+    tenant.explain(from, one),
+    tenant.explain(from, other),
+    tenant.explain(one, other),
+  ]);
+  const [near, last] = toOne.links.length <= toOther.links.length ? [toOne, other] : [toOther, one];
+  return near.path && between.links.length === 1
+    ? { path: [...near.path, last], links: [...near.links, ...between.links], as_of: near.as_of }
+    : undefined;
+}
+
+/** @param {View} view @param {string} from @param {string} to @param {string | null} via the other end of a link of `to` */
+async function chain(view, from, to, via) {
+  const toLink = via ? await chainToLink(view, from, via, to) : undefined;
+  const { path, links, as_of } = toLink ?? (await view.tenant.explain(from, to));
   if (path === null) {
     for (const end of [from, to]) {
       if ((await view.tenant.spelling(end)) === undefined) {
@@ -39,5 +60,8 @@ async function chain(view, from, to) {
   const summary = hint(
     `${count(links.length, "link")}, as of position ${as_of}. Times are UTC. There may be other chains.`,
   );
-  return [card("Shortest chain", summary, html("ol", { class: "chain" }, ...steps))];
+  return [
+    via && !toLink && notice("warning", "That link is gone"),
+    card(toLink ? "Shortest chain to the link" : "Shortest chain", summary, html("ol", { class: "chain" }, ...steps)),
+  ];
 }

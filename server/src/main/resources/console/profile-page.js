@@ -4,7 +4,7 @@ import { drawGraph } from "./graph.js";
 import { heldList } from "./held-list.js";
 import { search } from "./search.js";
 import { pagedTable, pagesOf } from "./tables.js";
-import { count, number, shorten, time, visible } from "./text.js";
+import { count, number, passesFilter, shorten, time, visible } from "./text.js";
 import { identifierLabel } from "./view.js";
 import { badge, card, facts, hint, input, notice, row } from "./widgets.js";
 
@@ -21,11 +21,11 @@ const MOST_DRAWN = 16;
 export async function profilePage(view) {
   const typed = view.query.get("q") ?? "";
   const { identifier, others, redirectedFrom } = await search(view.tenant, typed);
-  const [profile, isBlocked] = await Promise.all([view.tenant.links(identifier), view.tenant.blockTest()]);
+  const [profile, isBlocked] = await Promise.all([view.tenant.links(identifier), view.tenant.isBlocked(identifier)]);
   return [
     redirectedFrom &&
       notice("neutral", "This ID was merged away", `${redirectedFrom} now leads to ${profile.profile_id}.`),
-    subject(view, identifier, isBlocked(identifier)),
+    subject(view, identifier, isBlocked),
     ![identifier, profile.profile_id, redirectedFrom].includes(typed) &&
       hint("Looked up ", html("bdi", {}, shorten(visible(typed), 120)), " as ", identifierLabel(identifier), "."),
     others.length > 0 && notice("warning", "It also matches", ...others.map((other) => view.link(other))),
@@ -38,17 +38,16 @@ export async function profilePage(view) {
     }),
     graph(view, identifier, profile),
     links(view, identifier, profile),
-    card("Held pairs of this identifier", heldList(view, identifier)),
+    card("Held pairs of this identifier", heldList(view, identifier, isBlocked)),
   ];
 }
 
-/** @param {View} view @param {string} identifier @param {boolean | undefined} blocked */
+/** @param {View} view @param {string} identifier @param {boolean} blocked */
 function subject(view, identifier, blocked) {
   return row(
     html("span", { class: "subject" }, identifierLabel(identifier)),
     blocked && badge("bad", "blocked"),
-    blocked !== true && actionButton(view, "block", [identifier]),
-    blocked !== false && actionButton(view, "unblock", [identifier]),
+    actionButton(view, blocked ? "unblock" : "block", [identifier]),
   );
 }
 
@@ -73,7 +72,7 @@ function links(view, identifier, profile) {
   const actions = ({ pair }) =>
     row(
       !pair.includes(identifier) &&
-        html("a", { href: view.address("path", { from: identifier, to: pair[1] }) }, "Path"),
+        html("a", { href: view.address("path", { from: identifier, to: pair[1], via: pair[0] }) }, "Path"),
       actionButton(view, "unlink", pair),
     );
   /** @type {Column<Link>[]} */
@@ -87,8 +86,7 @@ function links(view, identifier, profile) {
   const list = html("div");
 
   function showMatches() {
-    const wanted = filter.value.toLowerCase();
-    const matches = profile.links.filter(({ pair }) => pair.some((end) => end.toLowerCase().includes(wanted)));
+    const matches = profile.links.filter(({ pair }) => passesFilter(pair, filter.value));
     setChildren(list, pagedTable(columns, pagesOf(matches), "No links."));
   }
 

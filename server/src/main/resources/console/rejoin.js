@@ -3,20 +3,19 @@
 import { count, number } from "./text.js";
 import { notice } from "./widgets.js";
 
-/** @import { Event, Hold, TenantApi } from "./api.js" */
+/** @import { Event, Hold, Link, TenantApi } from "./api.js" */
 
 const EVENTS_PER_REQUEST = 1000;
 
 /**
- * The pairs that wait only because a block once held them. Those that it cut go first, so that whoever provoked the
+ * The pairs that the identifier's last block was holding. Those that it cut go first, so that whoever provoked the
  * block cannot take the place of the identifier's owner.
  * @param {TenantApi} tenant
  * @param {string} identifier
  */
 export async function leftByBlock(tenant, identifier) {
-  const [holds, isBlocked] = await Promise.all([tenant.allHeld(identifier), tenant.blockTest()]);
-  return holds
-    .filter(({ pair, reason, was_linked }) => (was_linked || reason === "blocked") && !pair.some(isBlocked))
+  return (await tenant.allHeld(identifier))
+    .filter((hold) => hold.by_last_block)
     .sort(
       (a, b) =>
         Number(b.was_linked) - Number(a.was_linked) ||
@@ -33,24 +32,42 @@ function weakness(end) {
 
 /** @param {TenantApi} tenant @param {string} identifier @param {Hold[]} holds @param {string} id */
 export async function rejoin(tenant, identifier, holds, id) {
-  /** @type {Event[]} A retry could not bring back a second email, and a link counts only above the mark. */
-  const events = holds.map(({ pair, ts, was_linked }) =>
-    was_linked
-      ? { op: "link", id, ts: (ts ?? 0) + 1, confirmed: true, identifiers: pair }
-      : { op: "retry", id, ts: ts ?? 0, identifiers: pair },
-  );
-  const results = [];
-  for (let from = 0; from < events.length; from += EVENTS_PER_REQUEST) {
-    results.push(...(await tenant.send(events.slice(from, from + EVENTS_PER_REQUEST))));
+  if (await tenant.isBlocked(identifier)) {
+    return notice("warning", "Blocked again", "Its pairs stay held until it is unblocked.");
   }
-  const stillHeld = new Set((await tenant.allHeld(identifier)).map(({ pair }) => JSON.stringify(pair)));
-  const linked = results.filter(
-    ({ status }, index) =>
-      status === "applied" || (status === "duplicate" && !stillHeld.has(JSON.stringify(holds[index]?.pair))),
-  ).length;
+  if (holds.length === 0) {
+    return notice("neutral", "Nothing to rejoin", "No pair is waiting because of its last block.");
+  }
+  /** @type {Event[]} Only a retry cannot undo a retraction that comes meanwhile. */
+  const events = holds.map(({ pair, ts }) => ({ op: "retry", id, ts: ts ?? 0, identifiers: pair }));
+  for (let from = 0; from < events.length; from += EVENTS_PER_REQUEST) {
+    await tenant.send(events.slice(from, from + EVENTS_PER_REQUEST));
+  }
+  const [profile, stillHeld] = await Promise.all([tenant.links(identifier), tenant.allHeld(identifier)]);
+  const linked = await countLinked(tenant, holds, profile.links, stillHeld);
   const title = `Linked ${number(linked)} of ${count(holds.length, "pair")}`;
-  const profile = `Its profile has ${count((await tenant.resolve(identifier)).size, "identifier")}.`;
+  const size = `Its profile has ${count(profile.size, "identifier")}.`;
   return linked === holds.length
-    ? notice("good", title, profile)
-    : notice("warning", title, profile, "Those that the policy keeps apart are listed under Held links.");
+    ? notice("good", title, size)
+    : notice("warning", title, size, "The others are listed under Held links, unless they have been retracted.");
+}
+
+/**
+ * @param {TenantApi} tenant
+ * @param {Hold[]} tried
+ * @param {Link[]} links some of those that there are now
+ * @param {Hold[]} stillHeld
+ */
+async function countLinked(tenant, tried, links, stillHeld) {
+  const nameOf = (/** @type {Link} */ { pair }) => JSON.stringify(pair.toSorted());
+  const listed = new Set(links.map(nameOf));
+  const held = new Set(stillHeld.map(nameOf));
+  let linked = 0;
+  for (const hold of tried) {
+    const name = nameOf(hold);
+    if (listed.has(name) || (!held.has(name) && (await tenant.explain(...hold.pair)).links.length === 1)) {
+      linked++;
+    }
+  }
+  return linked;
 }

@@ -1,9 +1,10 @@
 import { actionButton, confirmAction } from "./actions.js";
-import { html } from "./dom.js";
+import { html, setChildren } from "./dom.js";
 import { heldList } from "./held-list.js";
+import { identifierToBlock } from "./search.js";
 import { pagedTable, table } from "./tables.js";
-import { shorten, time, visible } from "./text.js";
-import { badge, card, field, form, hint, input } from "./widgets.js";
+import { shorten, time, trimmed, visible } from "./text.js";
+import { badge, card, errorNotice, field, form, hint, input } from "./widgets.js";
 
 /** @import { View } from "./view.js" */
 
@@ -16,7 +17,25 @@ export async function heldPage(view) {
 /** @param {View} view */
 export async function blockedPage(view) {
   const entered = input({ placeholder: "device:kiosk-7" });
-  const block = () => confirmAction(view, "block", [entered.value.trim()]);
+  const problem = html("div");
+
+  async function block() {
+    if (problem.ariaBusy) {
+      return;
+    }
+    problem.ariaBusy = "true";
+    setChildren(problem);
+    try {
+      const identifier = await identifierToBlock(view.tenant, trimmed(entered.value));
+      if (!view.left.aborted) {
+        confirmAction(view, "block", [identifier]);
+      }
+    } catch (error) {
+      setChildren(problem, errorNotice(error));
+    }
+    problem.ariaBusy = null;
+  }
+
   const list = pagedTable(
     [
       { title: "Identifier", cell: (identifier) => view.link(identifier) },
@@ -30,6 +49,7 @@ export async function blockedPage(view) {
   );
   return [
     view.session.mayChange && form("Block", block, field("Identifier to block", entered)),
+    problem,
     card("Blocked identifiers", hint("These link to nothing. An operator or automatic repair blocked them."), list),
   ];
 }

@@ -6,9 +6,11 @@ import { ApiError } from "./api.js";
  */
 
 const PROFILE_ID = /^p[0-9a-f]{16}$/;
-const EMAIL = /[^\s<>()[\]",;:'][^\s<>()[\]",;:]*@[\p{L}\p{N}-]+(?:\.[\p{L}\p{N}-]+)+/gu;
+const EMAIL = /[^\s<>()[\]",;:'\p{Pi}\p{Pf}„‚][^\s<>()[\]",;:“”„«»]*@[\p{L}\p{M}\p{N}_-]+(?:\.[\p{L}\p{M}\p{N}_-]+)+/gu;
 /** The whole text, but for a label. Digits in a sentence are as likely an order's number. */
 const PHONE = /^(?:\p{L}+[.:]\s*)?(\(?\+?(?:[\s().\p{Pd}/]*\d){7,15})\.?$/u;
+const CONTACT_LABEL = /^(?:e-?mail|mailto|from|to|phone|tel|mobile)\s*:/i;
+const ID_TYPES = ["login", "device", "cookie"];
 const MOST_EMAILS = 5;
 
 /**
@@ -22,9 +24,8 @@ export async function search(tenant, typed) {
     const profile = await tenant.profile(typed);
     return { identifier: profile.identifiers[0], others: [], redirectedFrom: profile.redirected_from };
   }
-  const tried = readings(typed);
-  const answers = await Promise.all(tried.map((reading) => tenant.spelling(reading).catch(keepIfInvalid)));
-  const [identifier, ...others] = new Set(answers.filter((answer) => typeof answer === "string"));
+  const { tried, answers, known } = await lookUp(tenant, typed);
+  const [identifier, ...others] = known;
   if (identifier !== undefined) {
     return { identifier, others };
   }
@@ -36,19 +37,70 @@ export async function search(tenant, typed) {
   throw new ApiError("unknown_identifier", `looked for ${unknown.join(", ")}.${invalid.join("")}`);
 }
 
+/**
+ * The one identifier that a text stands for, whether or not it has been seen.
+ * @param {TenantApi} tenant
+ * @param {string} typed
+ */
+export async function identifierToBlock(tenant, typed) {
+  const { tried, answers, known } = await lookUp(tenant, typed);
+  if (typed.includes(":") && typeof answers[0] === "string") {
+    return answers[0];
+  }
+  const contacts = contactsIn(typed);
+  const isWhole = typed.includes(":") && (!CONTACT_LABEL.test(typed) || /^(?:email|phone):/i.test(typed));
+  const unseen = contacts.length === 0 && isWhole ? [typed] : contacts;
+  const meant = known.length > 0 && contacts.length < 2 ? known : unseen;
+  const [identifier] = meant;
+  if (identifier === undefined) {
+    throw new ApiError("malformed", "give a type and a value, as in device:kiosk-7, or a whole email or phone");
+  }
+  if (meant.length > 1) {
+    throw new ApiError("malformed", `this could be ${meant.join(" or ")}. Enter one of them`);
+  }
+  const answer = answers[tried.indexOf(identifier)];
+  if (answer instanceof ApiError) {
+    throw answer;
+  }
+  return identifier;
+}
+
+/** Each reading's answer is its spelling, undefined, or why it is not valid. @param {TenantApi} tenant @param {string} typed */
+async function lookUp(tenant, typed) {
+  const tried = [...new Set(readings(typed))];
+  const answers = await Promise.all(tried.map((reading) => tenant.spelling(reading).catch(keepIfInvalid)));
+  return { tried, answers, known: [...new Set(answers.filter((answer) => typeof answer === "string"))] };
+}
+
 /** The identifiers that a text may stand for, the most literal first. @param {string} typed */
 function readings(typed) {
-  const text = typed.replace(/\p{Cf}/gu, "").trim();
-  const emails = (text.match(EMAIL) ?? []).slice(0, MOST_EMAILS).map((email) => `email:${email}`);
-  const phone = PHONE.exec(text)?.[1]?.replace(/\p{Pd}/gu, "-");
-  const contacts = phone ? [`phone:${phone}`] : emails;
+  const contacts = contactsIn(typed);
   if (typed.includes(":")) {
-    // Under any other type, a number or an address is that type's own value.
-    const isOtherType = /^(?!(?:e-?mail|mailto|from|to|phone|tel|mobile):)\w+:/i.test(text);
-    return [...new Set([typed, ...(isOtherType ? [] : contacts)])];
+    return [typed, ...contacts];
   }
-  const ids = ["login", "device", "cookie"].map((type) => `${type}:${text}`);
-  return contacts.length > 0 && /[\s<(+]/.test(text) ? contacts : [...contacts, ...ids];
+  const text = withoutInvisibles(typed);
+  const isProse = contacts.length > 0 && /[\s<(+]/.test(text);
+  const ids = (/** @type {string} */ value) => (isProse ? [] : ID_TYPES.map((type) => `${type}:${value}`));
+  const exact = text === typed ? [] : [...(/^\S+@\S+$/.test(typed) ? [`email:${typed}`] : []), ...ids(typed)];
+  return [...exact, ...contacts, ...ids(text)];
+}
+
+/** The phone or the emails that a text gives. @param {string} typed */
+function contactsIn(typed) {
+  const text = withoutInvisibles(typed);
+  const emails = [...new Set(text.match(EMAIL))].slice(0, MOST_EMAILS).map((email) => `email:${email}`);
+  const [, type = "", space] = /^(\w+):(\s)?/.exec(text) ?? [];
+  if (type && !CONTACT_LABEL.test(text)) {
+    // Under any other type, a number or an address is that type's own value. "Customer: " is a label, not a type.
+    return space && !ID_TYPES.includes(type.toLowerCase()) ? emails : [];
+  }
+  const phone = PHONE.exec(text)?.[1]?.replace(/\p{Pd}/gu, "-");
+  return phone ? [`phone:${phone}`] : emails;
+}
+
+/** @param {string} text */
+function withoutInvisibles(text) {
+  return text.replace(/\p{Cf}/gu, "").trim();
 }
 
 /** @param {unknown} error */

@@ -1,12 +1,29 @@
-import { Api, ApiError } from "./api.js";
+import { Api, ApiError, isAboutKey } from "./api.js";
 import { html, setChildren } from "./dom.js";
 import { button, errorNotice, field, form, hint, input } from "./widgets.js";
 
-/** @typedef {{api: Api, tenants?: string[], isClusterAdmin: boolean, mayChange: boolean}} Session */
+/**
+ * @typedef {object} Session
+ * @property {Api} api
+ * @property {string | null} ownTenant null for a key for every tenant
+ * @property {string[] | undefined} tenants as last listed
+ * @property {boolean} isClusterAdmin
+ * @property {boolean} mayChange
+ */
 
 /** In sessionStorage, so that the key survives a reload but not the tab. */
 const STORED_KEY = "idgraph-key";
-const RETRY_MS = 2000;
+export const RETRY_MS = 2000;
+
+// A page that the browser keeps for its Back button still has its key, which may be signed out meanwhile.
+addEventListener("pagehide", () => setChildren(document.body));
+addEventListener("pageshow", (event) => {
+  if (event.persisted) {
+    // Nothing that the kept page had under way may show while it reloads.
+    document.documentElement.hidden = true;
+    location.reload();
+  }
+});
 
 /** Asks for a key until one works, unless this tab already has one. @returns {Promise<Session>} */
 export function signIn() {
@@ -17,7 +34,7 @@ export function signIn() {
       "main",
       { class: "sign-in card" },
       html("h1", { class: "brand" }, "idgraph"),
-      form("Sign in", () => attempt(key.value.trim()), field("Key", key)),
+      form("Sign in", () => attempt(key.value.trim(), true), field("Key", key)),
       problem,
       hint("Use a tenant's read or admin key, or the cluster's admin key. It is kept in this tab only."),
     );
@@ -27,11 +44,14 @@ export function signIn() {
       key.focus();
     }
 
-    /** @param {string} candidate */
-    async function attempt(candidate) {
+    /** @param {string} candidate @param {boolean} isTyped */
+    async function attempt(candidate, isTyped = false) {
       try {
         const session = await open(candidate);
-        sessionStorage.setItem(STORED_KEY, candidate);
+        // Storing a key again could undo a sign-out that came during the attempt.
+        if (isTyped) {
+          sessionStorage.setItem(STORED_KEY, candidate);
+        }
         resolve(session);
       } catch (error) {
         if (isOutage(error) && candidate === sessionStorage.getItem(STORED_KEY)) {
@@ -57,7 +77,7 @@ export function signIn() {
 
 /** Whether an error says nothing about the key. @param {unknown} error */
 function isOutage(error) {
-  return error instanceof ApiError && !["unauthorized", "forbidden"].includes(error.code);
+  return error instanceof ApiError && !isAboutKey(error);
 }
 
 /** @param {Element} reason */
@@ -87,7 +107,11 @@ async function open(key) {
       `a ${scope} key ${scope === "write" ? "can only send links" : "sees too little"}, so use a read or admin key`,
     );
   }
-  // The Cluster page is needed most when the control group is down and cannot list the tenants.
-  const tenants = tenant === null ? (await api.tenants().catch(() => undefined))?.tenants : [tenant];
-  return { api, tenants, isClusterAdmin: cluster_admin, mayChange: scope === "admin" };
+  const tenants = tenant === null ? await listTenants(api) : [tenant];
+  return { api, ownTenant: tenant, tenants, isClusterAdmin: cluster_admin, mayChange: scope === "admin" };
+}
+
+/** Undefined in an outage, since the Cluster page is needed most when the tenants cannot be listed. @param {Api} api */
+export async function listTenants(api) {
+  return (await api.tenants().catch(() => undefined))?.tenants;
 }

@@ -1,5 +1,7 @@
 /** Characters that draw nothing, pass for a plain space, or reorder their neighbours. */
 const UNSEEN = /(?! )[\p{Cc}\p{Cf}\p{Z}\p{Default_Ignorable_Code_Point}]/gu;
+/** In 1973. A lower time only orders events: it is in seconds, or stands for none. */
+const FIRST_DATE = 1e11;
 
 /** Spells out unseen characters, so that they cannot disguise one identifier as another. @param {string} text */
 export function visible(text) {
@@ -7,6 +9,17 @@ export function visible(text) {
     const hex = (character.codePointAt(0) ?? 0).toString(16).toUpperCase();
     return `‹U+${hex.padStart(4, "0")}›`;
   });
+}
+
+/** Trims as the server does. A string's own trim() also drops a byte-order mark. @param {string} text */
+export function trimmed(text) {
+  return text.replace(/^\p{White_Space}+|\p{White_Space}+$/gu, "");
+}
+
+/** Whether either end contains a filter's text. @param {string[]} pair @param {string} filter */
+export function passesFilter(pair, filter) {
+  const wanted = trimmed(filter).toLowerCase();
+  return pair.some((end) => end.toLowerCase().includes(wanted));
 }
 
 /**
@@ -30,12 +43,12 @@ export function splitIdentifier(identifier) {
 }
 
 /**
- * A time in UTC. A released link has none, and an event that came without one has 0.
+ * A time in UTC.
  * @param {number | null} millis
  * @param {"minute" | "second"} precision
  */
 export function time(millis, precision = "second") {
-  if (!millis) {
+  if (millis === null || millis < FIRST_DATE) {
     return "no time";
   }
   const date = new Date(millis);

@@ -96,6 +96,17 @@ export function form(submitLabel, onSubmit, ...fields) {
   return element;
 }
 
+/**
+ * A screen reader speaks every new notice, so an unchanged one stays.
+ * @param {Element} place
+ * @param {Element} next
+ */
+export function announce(place, next) {
+  if (place.textContent !== next.textContent) {
+    setChildren(place, next);
+  }
+}
+
 /** A place that shows content once it has loaded, or the reason why it did not. @param {Promise<Child[]>} content */
 export function loading(content) {
   const place = html("div", { class: "stack", "aria-busy": "true" }, hint("Loading…"));

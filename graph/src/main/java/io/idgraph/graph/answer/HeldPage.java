@@ -11,14 +11,19 @@ import org.jspecify.annotations.Nullable;
  *
  * @param cursor where the next page starts; null at the end
  * @param lastBlock if the pairs are one identifier's, its last block, for {@link Hold#isDueToBlock}
+ * @param blocked if the pairs are one identifier's, whether that block is in force
  */
 public record HeldPage(
-        List<Hold> held, @Nullable String cursor, @Nullable Long lastBlock) {
+        List<Hold> held, @Nullable String cursor, @Nullable Long lastBlock, boolean blocked) {
     public static HeldPage read(ByteReader in) {
-        return new HeldPage(in.list(Hold::read), in.optional(ByteReader::string), in.optional(ByteReader::zigzag));
+        return new HeldPage(
+                in.list(Hold::read), in.optional(ByteReader::string), in.optional(ByteReader::zigzag), in.bool());
     }
 
     public void writeTo(ByteWriter out) {
-        out.list(held, Hold::writeTo).optionalString(cursor).optional(lastBlock, (block, to) -> to.zigzag(block));
+        out.list(held, Hold::writeTo)
+                .optionalString(cursor)
+                .optional(lastBlock, (block, to) -> to.zigzag(block))
+                .bool(blocked);
     }
 }

@@ -39,6 +39,7 @@ public final class HeldWalk {
     private boolean overtaken;
     private @Nullable Addresses addresses;
     private @Nullable Long lastBlock;
+    private boolean blocked;
 
     /** Takes the pairs that touch one of the identifiers, or those that touch none. */
     private record Filter(List<Identifier> identifiers, boolean touching) {
@@ -73,6 +74,7 @@ public final class HeldWalk {
     /** Goes straight to the pairs if the identifier's profile lists them, and else looks through them all. */
     void listThoseOf(Identifier identifier) {
         identifier.writeTo(rounds.ask(Placement.HOME, ReadOp.LAST_BLOCK, (in, _) -> lastBlock = in.zigzag()));
+        identifier.writeTo(rounds.ask(Placement.HOME, ReadOp.IS_BLOCKED, (in, _) -> blocked = in.bool()));
         List<Finding<Optional<List<Identifier>>>> findings = new ArrayList<>(1);
         rounds.whenAnswered(() -> {
             overtaken = !findings.getFirst().isProven();
@@ -106,7 +108,7 @@ public final class HeldWalk {
         if (overtaken || !found.areProven()) {
             throw new OvertakenException();
         }
-        return new HeldPage(found.respelt(), nextKey == Keys.END ? null : Cursors.text(nextKey), lastBlock);
+        return new HeldPage(found.respelt(), nextKey == Keys.END ? null : Cursors.text(nextKey), lastBlock, blocked);
     }
 
     /** Answers {@link ReadOp#HELD_PAIRS}: the pairs, the key to go on from, and whether the page is full. */

@@ -83,6 +83,9 @@ record ProfileCalls(Tenants tenants) {
         return read(call, Query.held(only, call.text("cursor"), call.limit(DEFAULT_PAGE, PAGE_MAX)))
                 .thenApply(page -> Response.json(json -> {
                     JsonParts.holds(json, page, details);
+                    if (details && only != null) {
+                        json.writeBooleanField("blocked", page.blocked());
+                    }
                     json.writeStringField("cursor", page.cursor());
                 }));
     }
