@@ -128,6 +128,25 @@ class CatalogTest {
     }
 
     @Test
+    void aLostReplacementIsRecalledAndNeverUndone() {
+        EVERY_KIND.forEach(catalog::apply);
+        Catalog restored = Catalog.read(catalog.writeTo(new ByteWriter()).reader());
+        catalog.apply(new Change.StandInAsked(1, 0));
+        catalog.apply(new Change.TenantReplaced(1, 2));
+        assertThat(LostChanges.between(restored, catalog)).isEmpty();
+
+        LostChanges.between(catalog, restored)
+                .forEach(change -> restored.apply(
+                        Change.read(new ByteWriter().add(change::writeTo).reader())));
+
+        assertThat(restored.tenants()).extracting(tenant -> tenant.entry().id()).containsExactly(2);
+        assertThat(restored.isReplaced(1, -1))
+                .as("whether its records may be freed")
+                .isFalse();
+        assertThat(LostChanges.between(catalog, restored)).isEmpty();
+    }
+
+    @Test
     void keysStopAtTheLimit() {
         IntStream.rangeClosed(0, ApiKeys.PER_TENANT_MAX).forEach(i -> catalog.apply(created("key " + i)));
         assertThat(catalog.keys().of("shop")).hasSize(ApiKeys.PER_TENANT_MAX);
