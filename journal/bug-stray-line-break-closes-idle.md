@@ -3,5 +3,5 @@
 - **Found by** a model testing the guards.
 - **It showed** 10 seconds after the request.
 - **Cause:** it started the clock of the next head.
-- **Fix:** that clock starts only when bytes of a head remain. Likewise a refused upload that keeps up its rate is read to its end, so that its sender sees the answer.
+- **Fix:** that clock starts only when bytes of a head remain.
 - **Test:** `HttpListenerTest.aLineBreakAfterABodyDoesNotStartTheNextHeadsClock`.

@@ -60,7 +60,7 @@ class RoomTest {
                 connect().send(head("POST", "/v1/batch", null, bytes) + " ".repeat(bytes - 1));
             }
         }
-        TestCluster.await(() -> node.listener.inFlightBytes() > ROOM_BYTES / 4);
+        TestCluster.await(() -> node.listener.inFlightBytes() > ROOM_BYTES / 8);
         String batch = "{batch:[{userId:'a', pad:'" + "x".repeat(ROOM_BYTES / 5) + "'}], writeKey:'write'}";
 
         TestCluster.await(() -> node.client(null).post("/v1/batch", batch).status() == 410);

@@ -26,6 +26,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import javax.net.SocketFactory;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -127,6 +128,20 @@ class HttpListenerTest implements Application {
                         .read()
                         .body())
                 .isEqualTo("ok");
+    }
+
+    @Test
+    void aRefusedBodyThatKeepsUpItsRateIsReadToItsEnd() throws IOException {
+        int parts = 100;
+        RawClient client = connect(new HttpLimits(BODY_BYTES_MAX, 100, LONG, 1_500, LONG, 1))
+                .send(head("/denied", "Content-Length: " + parts));
+        for (int i = 0; i < parts; i++) {
+            client.send("x");
+            LockSupport.parkNanos(25_000_000);
+        }
+
+        assertThat(client.read().status()).isEqualTo(401);
+        assertThat(client.send(post("/echo", "ok")).read().body()).isEqualTo("ok");
     }
 
     @Test
