@@ -12,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.FutureTask;
 import java.util.stream.Stream;
 import java.util.zip.Deflater;
 import org.apache.commons.compress.compressors.gzip.GzipCompressorOutputStream;
@@ -21,6 +22,7 @@ import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @ExtendWith(SharedCluster.class)
 class ImportTest {
@@ -155,6 +157,46 @@ class ImportTest {
         assertThat(run.exitCode()).isEqualTo(Exit.FAILED);
         assertThat(tenant.info().identifiers()).isZero();
         assertThat(run.err()).contains("is not whole, valid gzip");
+    }
+
+    @Test
+    void sendsNothingOfDamagedGzipFromANamedPipe() throws Exception {
+        Tenant tenant = SharedCluster.newTenant("damaged-pipe", Map.of());
+        Path pipe = directory.resolve("pipe.gz");
+        assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor())
+                .isZero();
+        String damaged = gzip("login,cookie\n" + "eve,cookie-of-eve\n".repeat(20_000) + "bob,cookie-of-bob\n")
+                .replace("of-bob", "of-eve");
+        var writing = new FutureTask<>(() -> Files.writeString(pipe, damaged, ISO_8859_1));
+        Thread.ofPlatform().daemon().start(writing);
+
+        Run run = Run.onSharedCluster("import", pipe.toString(), "--tenant", "damaged-pipe");
+
+        writing.get();
+        assertThat(tenant.info().identifiers()).isZero();
+        assertThat(run.err()).contains("is not whole, valid gzip");
+    }
+
+    @Test
+    @ExpectedToFail("nothing in a file says whose numbers its logins are")
+    void twoSystemsThatNumberTheirCustomersAlikeStayApart() throws IOException {
+        Tenant tenant = SharedCluster.newTenant("two-numberings", Map.of());
+
+        importing("two-numberings", "user_id,email\n17,ines@example.com\n").succeeded();
+        importing("two-numberings", "customer_id,email\n17,omar@example.org\n").succeeded();
+
+        assertThat(tenant.info().profiles()).isEqualTo(2);
+    }
+
+    @Test
+    @ExpectedToFail("a switchboard looks like one person's number on two rows")
+    void colleaguesWhoShareAPhoneStayApart() throws IOException {
+        Tenant tenant = SharedCluster.newTenant("switchboard", Map.of());
+
+        importing("switchboard", "Email,Phone,Mobile\nines@example.com,+14155550141,\n,+14155550141,+14155550152\n")
+                .succeeded();
+
+        assertThat(tenant.info().profiles()).isEqualTo(2);
     }
 
     @Test
