@@ -8,6 +8,7 @@ import io.idgraph.graph.state.LookupCoverage;
 import io.idgraph.graph.table.Keys;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
@@ -62,12 +63,18 @@ final class LookupFillPlanner implements ScatterGather<EpochPlan> {
         long end = Math.min(Keys.END, question.varint());
         int bytesMax = question.smallVarint();
         ByteWriter content = new ByteWriter();
+        LongArrayList keys = new LongArrayList();
         while (from < end && content.size() < bytesMax) {
-            from = slice.walk(Table.PROFILES, from, Math.min(PROFILES_PER_STEP, bytesMax / Byte.MAX_VALUE + 1), key -> {
-                if (key < end) {
-                    slice.copyTo(content, Table.PROFILES, key);
+            keys.clear();
+            from = slice.walk(
+                    Table.PROFILES, from, Math.min(PROFILES_PER_STEP, bytesMax / Byte.MAX_VALUE + 1), keys::add);
+            for (int i = 0; i < keys.size() && keys.getLong(i) < end; i++) {
+                if (content.size() >= bytesMax) {
+                    from = keys.getLong(i);
+                    break;
                 }
-            });
+                slice.copyTo(content, Table.PROFILES, keys.getLong(i));
+            }
         }
         return new ByteWriter(content.size() + 32)
                 .varint(Math.min(from, end))

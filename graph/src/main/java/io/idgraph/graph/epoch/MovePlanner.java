@@ -53,22 +53,29 @@ final class MovePlanner implements ScatterGather<EpochPlan> {
         return plan;
     }
 
-    /** Copies in steps that widen until each brings a fair part of what is wanted. Always takes at least one point. */
+    /**
+     * Copies in steps that widen until each brings a fair part of what is wanted, and narrow where they would bring more
+     * than all of it, as in a crowded slot. Always takes at least one point, which no sender can crowd.
+     */
     static byte[] answer(Slice slice, ByteReader question) {
-        int bytesMax = question.smallVarint();
+        int bytesMax = Math.max(1, question.smallVarint());
         RangeMove move = RangeMove.read(question);
         ByteWriter content = new ByteWriter();
         long width = Math.max(1, Keys.POINTS / CROWDING_MAX * bytesMax / (slice.bytes() + bytesMax + 1));
         long point = move.firstPoint();
-        do {
+        while (point < move.endPoint() && content.size() < bytesMax) {
             long end = Math.min(move.endPoint(), point + width);
             int before = content.size();
-            slice.copyRangeTo(content, Keys.firstKeyOf(point), Keys.firstKeyOf(end));
+            int stepBytesMax = end - point > 1 ? bytesMax : Integer.MAX_VALUE;
+            if (!slice.copyRangeTo(content, Keys.firstKeyOf(point), Keys.firstKeyOf(end), stepBytesMax)) {
+                width = Math.max(1, (end - point) / STEPS_MIN);
+                continue;
+            }
             if (content.size() - before <= bytesMax / STEPS_MIN) {
                 width *= 2;
             }
             point = end;
-        } while (point < move.endPoint() && content.size() < bytesMax);
+        }
         return new ByteWriter(content.size() + 32)
                 .varint(point)
                 .nested(content.reader())

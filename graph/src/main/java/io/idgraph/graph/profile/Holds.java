@@ -50,6 +50,7 @@ public final class Holds {
     private int members;
     private long heldEnds;
     private long contentBytes;
+    private long listBytes;
 
     public @Nullable UnlinkedPairs of(int member) {
         return member < byMember.length ? byMember[member] : null;
@@ -114,6 +115,7 @@ public final class Holds {
         members = 0;
         heldEnds = 0;
         contentBytes = 0;
+        listBytes = 0;
     }
 
     void restore(ByteReader in, int profileSize, boolean withTimes) {
@@ -137,6 +139,11 @@ public final class Holds {
         return contentBytes;
     }
 
+    /** Of the held partners that the members list. */
+    public long listBytes() {
+        return listBytes;
+    }
+
     long heapBytes() {
         return contentBytes + (long) Integer.BYTES * byMember.length;
     }
@@ -144,6 +151,7 @@ public final class Holds {
     private void tally(UnlinkedPairs pairs, int sign) {
         members += sign;
         heldEnds += sign * pairs.held();
+        listBytes += (long) sign * pairs.listBytes();
         contentBytes += (long) sign * pairs.heapBytes();
     }
 }

@@ -129,6 +129,10 @@ public final class UnlinkedPairs {
                 && PackedIdentifier.equal(heldList, 0, array, offset);
     }
 
+    int listBytes() {
+        return heldList.length;
+    }
+
     int heapBytes() {
         return OBJECT_BYTES + heldList.length + arrivals.heapBytes();
     }

@@ -63,7 +63,7 @@ final class ProfileStore {
             return;
         }
         Profile profile = draft.profile;
-        boolean giant = profile.twin() != null || home.giantLine().place(profile);
+        boolean giant = profile.twin() != null || home.giantLine().place(profile, home.edition());
         if (draft.isUnborn()) {
             draft.handle = home.counters().newHandle(giant);
         } else if (Slice.isGiant(draft.handle) != giant) {

@@ -234,9 +234,12 @@ public class Slice implements AutoCloseable {
         store.copyTo(out, table, key);
     }
 
-    /** Writes the mutations that would restore the keys from {@code from} up to but not including {@code to}. */
-    public void copyRangeTo(ByteWriter out, long from, long to) {
-        store.copyRangeTo(out, from, to);
+    /**
+     * Writes the mutations that would restore the keys from {@code from} up to but not including {@code to}. If they
+     * come to more than {@code bytesMax}, it soon gives up, writes nothing and returns false.
+     */
+    public boolean copyRangeTo(ByteWriter out, long from, long to, int bytesMax) {
+        return store.copyRangeTo(out, from, to, bytesMax);
     }
 
     /** Whether a table other than the index has a record under this key. */

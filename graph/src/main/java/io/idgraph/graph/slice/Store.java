@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** A slice's tables, by key, with the watchers that must hear of each write first. */
@@ -142,22 +143,28 @@ final class Store {
     /** Writes the mutations that would restore these entries of a table, calling back after each. */
     void copyTo(ByteWriter out, Table table, Entries entries, Runnable afterEach) {
         for (int i = 0; i < entries.size(); i++) {
-            if (table == Table.INDEX) {
-                Mutations.addToIndex(out, entries.key(i), entries.value(i));
-            } else {
-                touchNext(table, entries, i);
-                copyTo(out, table, entries.key(i));
-            }
+            copyEntryTo(out, table, entries, i);
             afterEach.run();
         }
     }
 
-    void copyRangeTo(ByteWriter out, long from, long to) {
-        inSteps(from, to, (table, entries) -> copyTo(out, table, entries, () -> {}));
+    boolean copyRangeTo(ByteWriter out, long from, long to, int bytesMax) {
+        int start = out.size();
+        BooleanSupplier fits = () -> out.size() - start <= bytesMax;
+        inSteps(from, to, fits, (table, entries) -> {
+            for (int i = 0; i < entries.size() && fits.getAsBoolean(); i++) {
+                copyEntryTo(out, table, entries, i);
+            }
+        });
+        if (fits.getAsBoolean()) {
+            return true;
+        }
+        out.resize(start);
+        return false;
     }
 
     void dropRange(long from, long to) {
-        inSteps(from, to, (table, entries) -> {
+        inSteps(from, to, () -> true, (table, entries) -> {
             for (int i = 0; i < entries.size(); i++) {
                 if (table == Table.INDEX) {
                     removeFromIndex(entries.key(i), entries.value(i));
@@ -237,6 +244,15 @@ final class Store {
         return record;
     }
 
+    private void copyEntryTo(ByteWriter out, Table table, Entries entries, int next) {
+        if (table == Table.INDEX) {
+            Mutations.addToIndex(out, entries.key(next), entries.value(next));
+        } else {
+            touchNext(table, entries, next);
+            copyTo(out, table, entries.key(next));
+        }
+    }
+
     /** Call before using each entry, in order. */
     private void touchNext(Table table, Entries entries, int next) {
         if (next % keysToTouch.length == 0) {
@@ -248,10 +264,10 @@ final class Store {
         }
     }
 
-    private void inSteps(long from, long to, BiConsumer<Table, Entries> step) {
+    private void inSteps(long from, long to, BooleanSupplier goesOn, BiConsumer<Table, Entries> step) {
         Entries entries = new Entries();
         for (Table table : Table.values()) {
-            for (long cursor = from; cursor < to; entries.clear()) {
+            for (long cursor = from; cursor < to && goesOn.getAsBoolean(); entries.clear()) {
                 cursor = collect(table, cursor, to, KEYS_PER_STEP, entries);
                 step.accept(table, entries);
             }

@@ -1,5 +1,6 @@
 package io.idgraph.graph.state;
 
+import io.idgraph.graph.policy.Edition;
 import io.idgraph.graph.profile.Profile;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
@@ -10,6 +11,11 @@ import io.idgraph.wire.ByteWriter;
  */
 public final class GiantLine {
     private static final int UNSET = 0;
+
+    // Keep the profiles of an event's 16 identifiers within one entry of the log, whatever their members are like. They
+    // decide handles, so a change needs a new edition.
+    private static final int PAIR_BYTES_MAX = 512 << 10;
+    private static final int BYTES_PER_LINKED_PAIR = 16;
 
     private int size = UNSET;
 
@@ -41,6 +47,11 @@ public final class GiantLine {
         return mean;
     }
 
+    /** Whether its pairs make a profile too large to travel, however few members it has. */
+    public static boolean isHeavy(Profile profile) {
+        return profile.holds().listBytes() + (long) BYTES_PER_LINKED_PAIR * profile.linkedPairs() > PAIR_BYTES_MAX;
+    }
+
     public boolean allowsTwinOf(int members) {
         return isSet() && members > size;
     }
@@ -54,8 +65,8 @@ public final class GiantLine {
     }
 
     /** Whether a profile that is being written goes to the home. */
-    public boolean place(Profile profile) {
-        if (profile.size() > size()) {
+    public boolean place(Profile profile, Edition edition) {
+        if (profile.size() > size() || (edition.compareTo(Edition.SECOND) > 0 && isHeavy(profile))) {
             return true;
         }
         profilesSent++;

@@ -167,11 +167,16 @@ final class SpreadTenant {
         }
     }
 
-    void fillLookupTable(int copiedSizeMax, int bytesMax) {
-        if (!home.lookupCoverage().isComplete()) {
-            run(new Asking<>(EpochPlanner.fillLookupTable(placement, home.lookupCoverage(), copiedSizeMax, bytesMax))
-                    .finish());
+    /** Returns the size of the plan, or 0 if the table was complete. */
+    int fillLookupTable(int copiedSizeMax, int bytesMax) {
+        if (home.lookupCoverage().isComplete()) {
+            return 0;
         }
+        EpochPlan plan = new Asking<>(
+                        EpochPlanner.fillLookupTable(placement, home.lookupCoverage(), copiedSizeMax, bytesMax))
+                .finish();
+        run(plan);
+        return plan.byteSize();
     }
 
     @Nullable

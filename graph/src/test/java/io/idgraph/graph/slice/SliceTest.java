@@ -74,7 +74,7 @@ class SliceTest {
         long from = Keys.END / 10;
         ByteWriter range = new ByteWriter();
         ByteWriter drop = new ByteWriter();
-        slice.copyRangeTo(range, from, Keys.END);
+        slice.copyRangeTo(range, from, Keys.END, Integer.MAX_VALUE);
         Mutations.dropRange(drop, from, Keys.END);
         Slice receiver = new Slice(keys, memory);
         receiver.apply(range.toBytes());
