@@ -136,7 +136,9 @@ final class MixedLookups {
                 call.request(),
                 tenant.entry(),
                 atLeast,
-                least -> call.onLoop(() -> service.resolve(tenant.entry(), identifiers, members, least)),
+                // A tenant's failure does not fail the call, so nothing further out would ask again.
+                least -> ReadShares.persistently(
+                        call, () -> call.onLoop(() -> service.resolve(tenant.entry(), identifiers, members, least))),
                 Resolution::asOf);
     }
 

@@ -56,12 +56,17 @@ final class ReadShares {
         });
     }
 
-    private static <T> CompletableFuture<T> inTurn(
-            Turns turns, int weight, Call call, Supplier<CompletableFuture<T>> read) {
-        CompletableFuture<T> first = once(turns, weight, call, read);
+    /** Asks again for a while, if the answering node puts the read off. */
+    static <T> CompletableFuture<T> persistently(Call call, Supplier<CompletableFuture<T>> read) {
+        CompletableFuture<T> first = read.get();
         return first.state() == Future.State.SUCCESS
                 ? first
-                : persist(first, call, call.request().ageMillis(), () -> once(turns, weight, call, read));
+                : persist(first, call, call.request().ageMillis(), read);
+    }
+
+    private static <T> CompletableFuture<T> inTurn(
+            Turns turns, int weight, Call call, Supplier<CompletableFuture<T>> read) {
+        return persistently(call, () -> once(turns, weight, call, read));
     }
 
     private static <T> CompletableFuture<T> once(

@@ -1,5 +1,6 @@
 package io.idgraph.server.api;
 
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -7,6 +8,8 @@ import io.idgraph.server.TestClient;
 import io.idgraph.server.TestCluster;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 
@@ -61,6 +64,32 @@ class MixedLookupsTest {
         }
     }
 
+    /** Each answer is so long that the tenant must rest after it, so the calls behind it are put off. */
+    @Test
+    void lookupsThatArePutOffAreAskedAgain() {
+        String large = cluster.newTenant("{}");
+        int profiles = 30;
+        int size = 250;
+        String links = IntStream.range(0, profiles * (size - 1))
+                .mapToObj(i -> "{ts: 1, identifiers: ['%s', '%s']}".formatted(longCookie(i), longCookie(i + profiles)))
+                .collect(joining(",", "[", "]"));
+        admin.post(large + "/events", links).ok();
+        String[] lookups = IntStream.range(0, profiles)
+                .mapToObj(i -> lookup(large, longCookie(i), null))
+                .toArray(String[]::new);
+
+        List<CompletableFuture<JsonNode>> answers = IntStream.range(0, 3)
+                .mapToObj(_ ->
+                        CompletableFuture.supplyAsync(() -> resolve(admin, true, lookups), Thread::startVirtualThread))
+                .toList();
+
+        for (CompletableFuture<JsonNode> answer : answers) {
+            JsonNode first = answer.join().at("/profiles/0");
+            assertThat(first.path("error").asText()).isEmpty();
+            assertThat(first.get("identifiers")).hasSize(size);
+        }
+    }
+
     @Test
     void aKeySeesOnlyWhatItMay() {
         TestClient client = cluster.client(cluster.newKey(whole, "resolve"));
@@ -91,6 +120,10 @@ class MixedLookupsTest {
     private static JsonNode resolve(TestClient client, boolean members, String... lookups) {
         String body = "{\"members\": %s, \"lookups\": [%s]}".formatted(members, String.join(",", lookups));
         return client.post("/v1/resolve", body).ok();
+    }
+
+    private static String longCookie(int number) {
+        return "cookie:" + number + "/long.value".repeat(22);
     }
 
     private static String nameOf(String tenantPath) {
