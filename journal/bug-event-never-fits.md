@@ -6,3 +6,5 @@
 - **Fix:** in the third edition a profile whose pairs take over 512 KiB is a giant too, so 16 that travel come to under 20 MiB. The lookup table's step ends with the profile that fills it.
 - **Cost:** such profiles take the home's heap, not the slices' memory.
 - **Tests:** `EntrySizeTest.profilesWithManyHeldPairsDoNotTravel` and `aStepOfTheLookupTableEndsWithTheProfileThatFillsIt`.
+- **Still open** for such profiles that an earlier release stored in slices: each goes to the home only when it next changes. Until then an event that names over 31 MiB of them gets 503, and must be sent as pairs. `thoseThatTheSecondEditionStoredDoNotTravelAfterTheUpgrade` is expected to fail.
+- **Considered and dropped:** an epoch without events that lifts them to the home. A reader holds the home only to a position, which such an epoch would not raise, so a replica that lacked it would answer that the identifier is unknown. The read set would have to come in several entries instead.

@@ -48,7 +48,7 @@ public final class GiantLine {
     }
 
     /** Whether its pairs make a profile too large to travel, however few members it has. */
-    public static boolean isHeavy(Profile profile) {
+    private static boolean isHeavy(Profile profile) {
         return profile.holds().listBytes() + (long) BYTES_PER_LINKED_PAIR * profile.linkedPairs() > PAIR_BYTES_MAX;
     }
 

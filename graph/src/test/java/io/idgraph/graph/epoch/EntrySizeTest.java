@@ -18,6 +18,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An epoch is one entry of a log, so its plan must stay small whatever the tenant holds. */
 class EntrySizeTest {
@@ -78,6 +79,16 @@ class EntrySizeTest {
         holdPairsBetweenFullProfiles();
 
         assertThat(tenant.home.giants().size(Table.PROFILES)).isZero();
+    }
+
+    @Test
+    @ExpectedToFail("a profile that an earlier release left in a slice goes to the home only when it next changes")
+    void thoseThatTheSecondEditionStoredDoNotTravelAfterTheUpgrade() {
+        tenant.home.changePolicy(cap().underSecondEdition());
+        holdPairsBetweenFullProfiles();
+        tenant.home.changePolicy(PolicyChange.upgrade(1));
+
+        assertThat(tenant.draft(List.of(unlinkOfAll())).plan().byteSize()).isLessThan(PAIR_RECORDS_BYTES);
     }
 
     private static PolicyChange cap() {
