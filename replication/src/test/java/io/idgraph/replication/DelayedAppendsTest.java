@@ -56,6 +56,17 @@ class DelayedAppendsTest {
     }
 
     @Test
+    void norIsItPassedOnWhileThatTakesTooLong() {
+        List<Message> forwards = new ArrayList<>();
+        cluster.drop((_, message) -> message instanceof Message.Forward && !forwards.add(message));
+        List.of("b", "c").forEach(node -> cluster.drive(node).setSyncMicros(2_000_000, 2_000_000));
+
+        cluster.write(0, 8, LARGE);
+
+        assertThat(forwards).hasSizeLessThanOrEqualTo(1);
+    }
+
+    @Test
     void butOneThatWasLostIs() {
         cluster.machine("c").kill();
         cluster.world.runFor(2000);

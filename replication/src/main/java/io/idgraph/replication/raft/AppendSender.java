@@ -53,6 +53,7 @@ final class AppendSender {
         /** The end of a large batch that went straight to it, and that it is not known to lack. */
         long largeEndIndex;
 
+        long sentAtMillis;
         long directUntilMillis = Long.MIN_VALUE;
         Loop.@Nullable Timer directTimer;
         boolean wasSentAll;
@@ -245,8 +246,11 @@ final class AppendSender {
     }
 
     private void askIfArrived(Follower follower, long flow) {
+        if (loop.millis() - follower.sentAtMillis >= FORWARD_TIMEOUT_MILLIS) {
+            // On links this slow, whatever the partner passed on would come too late, and be sent twice.
+            follower.directUntilMillis = loop.millis() + DIRECT_MILLIS;
+        }
         EntryId end = store.log().idAt(follower.largeEndIndex);
-        noteSent(follower, flow, end.index());
         owner.send(follower.node, new Message.Append(store.term(), end, store.commitIndex(), flow, false, List.of()));
     }
 
@@ -261,10 +265,12 @@ final class AppendSender {
 
     /** The request travels behind the entries, so it need not wait for the partner to acknowledge them. */
     private void forward(Message.Append empty, Follower through, Follower follower) {
+        long previous = empty.previous().index();
         if (follower.directTimer == null) {
             follower.directTimer = loop.schedule(FORWARD_TIMEOUT_MILLIS, () -> goDirect(follower));
+        } else if (follower.sentIndex > previous) {
+            return; // The partner has been asked already.
         }
-        long previous = empty.previous().index();
         long last = store.log().endOfRun(previous, through.sentIndex, FORWARDED_BYTES);
         if (last == previous) {
             follower.due = true;
@@ -293,6 +299,7 @@ final class AppendSender {
         follower.toldCommitIndex = flow == 0 ? store.commitIndex() : Math.min(store.commitIndex(), last);
         follower.wasSentAll = last == store.log().lastIndex();
         follower.sentIndex = last;
+        follower.sentAtMillis = loop.millis();
     }
 
     /** Not for a follower that is far behind, since the partner would have to read its disk. */
