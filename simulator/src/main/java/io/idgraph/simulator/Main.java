@@ -21,6 +21,9 @@ public final class Main {
     @Option(names = "--threads", scope = CommandLine.ScopeType.INHERIT, description = "Seeds to run at once.")
     private int threads = Runtime.getRuntime().availableProcessors();
 
+    @Option(names = "--drills", scope = CommandLine.ScopeType.INHERIT, description = "Run operators' drills, with growth and restores, instead of storms of faults.")
+    private boolean drills;
+
     private Main() {}
 
     public static void main(String[] arguments) {
@@ -34,7 +37,7 @@ public final class Main {
             @Option(names = "--stop-after", defaultValue = "20", description = "Failures to stop at.") int failures,
             @Option(names = "--counts", description = "Also print how often each fault and step came up.")
                     boolean counts) {
-        var sweep = new Sweep(System.out, from, count, failures);
+        var sweep = new Sweep(System.out, kind(), from, count, failures);
         boolean passed = sweep.run(threads);
         if (counts) {
             sweep.printCounts();
@@ -64,7 +67,7 @@ public final class Main {
 
     @Command(description = "Runs one seed, and prints its faults, calls and log lines.")
     int replay(@Parameters(paramLabel = "SEED") long seed) {
-        Report report = Simulation.run(seed, System.out::println);
+        Report report = kind().run(seed, System.out::println);
         Throwable failure = report.failure();
         if (failure != null) {
             failure.printStackTrace(System.out);
@@ -73,5 +76,9 @@ public final class Main {
                 "seed %d %s, trace hash %016x%n",
                 seed, report.failure() == null ? "passed" : "FAILED", report.traceHash());
         return report.failure() == null ? 0 : 1;
+    }
+
+    private Simulation.Kind kind() {
+        return drills ? Simulation::drill : Simulation::run;
     }
 }

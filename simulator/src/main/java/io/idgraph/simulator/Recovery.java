@@ -16,15 +16,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What a healed cluster must do with no operator's help. It also collects what the checker still needs. */
-record Recovery(World world, Observer observer, Cluster cluster) {
-    private static final long LIMIT_MILLIS = 60_000;
-    private static final long POLL_MILLIS = 200;
+record Recovery(World world, Observer observer, Cluster cluster, Patience patience) {
     private static final long CLIENTS_RUN_ON_MILLIS = 1_000;
     private static final int IDENTIFIERS_COMPARED = 16;
     private static final int PAGE = 5_000;
@@ -32,34 +28,34 @@ record Recovery(World world, Observer observer, Cluster cluster) {
     void demand(List<Tenant> tenants, List<Client> clients) {
         world.runFor(CLIENTS_RUN_ON_MILLIS);
         clients.forEach(Client::stop);
-        eventually(() -> clients.stream().allMatch(Client::isIdle) ? null : "a call never ended");
+        patience.eventually(() -> clients.stream().allMatch(Client::isIdle) ? null : "a call never ended");
         for (Tenant tenant : tenants) {
             if (tenant.lastInfo() == null) {
-                answered(
+                patience.answered(
                         "a new tenant",
                         () -> tenant.put(anyNode(), 0, tenant.plan().partitions()));
             }
         }
         for (Client client : clients) {
-            answered("a write", () -> client.write(anyNode()));
+            patience.answered("a write", () -> client.write(anyNode()));
             for (SimulatedNode node : cluster.members()) {
-                answered("a read", () -> client.resolve(node, 8, world.chance(0.5) ? Read.LATEST : 0));
+                patience.answered("a read", () -> client.resolve(node, 8, world.chance(0.5) ? Read.LATEST : 0));
             }
         }
-        eventually(cluster::ailment);
-        eventually(this::nodeNotUp);
+        patience.eventually(cluster::ailment);
+        patience.eventually(this::nodeNotUp);
         tenants.forEach(this::finish);
         world.runFor(1);
     }
 
     private void finish(Tenant tenant) {
-        eventually(() -> {
-            TenantInfo info = succeeds(tenant.describe(anyNode())) ? tenant.lastInfo() : null;
+        patience.eventually(() -> {
+            TenantInfo info = patience.succeeds(tenant.describe(anyNode())) ? tenant.lastInfo() : null;
             return info != null && info.shards().size() >= info.policy().partitions()
                     ? null
                     : "a tenant did not spread: " + info;
         });
-        answered("an export", () -> tenant.export(anyNode()));
+        patience.answered("an export", () -> tenant.export(anyNode()));
         readAllChanges(tenant);
 
         History pieced = tenant.history();
@@ -85,7 +81,7 @@ record Recovery(World world, Observer observer, Cluster cluster) {
         for (String identifier : newest) {
             Map<Long, Set<Link>> linksByPosition = new HashMap<>();
             for (SimulatedNode node : cluster.members()) {
-                answered(
+                patience.answered(
                         "the links",
                         () -> tenant.links(node, identifier, found -> {
                             Set<Link> links = Set.copyOf(found.links());
@@ -102,7 +98,7 @@ record Recovery(World world, Observer observer, Cluster cluster) {
     private void readAllChanges(Tenant tenant) {
         for (long after = 0; ; ) {
             long from = after;
-            answered("the changes", () -> tenant.changes(anyNode(), from, PAGE));
+            patience.answered("the changes", () -> tenant.changes(anyNode(), from, PAGE));
             var page = tenant.history().changePages().getLast().changes();
             if (page.isEmpty()) {
                 return;
@@ -115,13 +111,13 @@ record Recovery(World world, Observer observer, Cluster cluster) {
         long end;
         do {
             end = copy.logEnd();
-            answered("the log", () -> tenant.extendLog(anyNode(), copy, PAGE));
+            patience.answered("the log", () -> tenant.extendLog(anyNode(), copy, PAGE));
         } while (copy.logEnd() > end);
     }
 
     private @Nullable String nodeNotUp() {
         var view = anyNode().call("cluster", node -> node.administration().cluster());
-        if (!succeeds(view.handle((_, thrown) -> thrown == null))) {
+        if (!patience.succeeds(view.handle((_, thrown) -> thrown == null))) {
             return "no view of the cluster";
         }
         List<String> up = view.join().nodes().stream()
@@ -133,31 +129,7 @@ record Recovery(World world, Observer observer, Cluster cluster) {
                 : "a node is not up and ready: " + view.join();
     }
 
-    private void answered(String what, Supplier<CompletableFuture<Boolean>> call) {
-        eventually(() -> succeeds(call.get()) ? null : "no answer to " + what + ": " + cluster.ailment());
-    }
-
-    private boolean succeeds(CompletableFuture<Boolean> call) {
-        return world.await(call, LIMIT_MILLIS);
-    }
-
-    private void eventually(Complaint complaint) {
-        long deadline = world.millis() + LIMIT_MILLIS;
-        for (String found = complaint.find(); found != null; found = complaint.find()) {
-            if (world.millis() > deadline) {
-                throw new AssertionError("a minute after healing, " + found);
-            }
-            world.runFor(POLL_MILLIS);
-        }
-    }
-
     private SimulatedNode anyNode() {
         return world.pick(cluster.members());
-    }
-
-    private interface Complaint {
-        /** Null if all is well. */
-        @Nullable
-        String find();
     }
 }

@@ -1,5 +1,6 @@
 package io.idgraph.simulator;
 
+import java.util.function.BiConsumer;
 import io.idgraph.simulated.World;
 import io.idgraph.simulator.faults.Nemesis;
 import io.idgraph.simulator.run.Cluster;
@@ -30,12 +31,26 @@ public final class Simulation {
         this.observer = observer;
     }
 
+    /** Makes one kind of run from a seed. */
+    interface Kind {
+        Report run(long seed, @Nullable Consumer<String> trace);
+    }
+
     public static Report run(long seed, @Nullable Consumer<String> trace) {
+        return run(seed, trace, (world, observer) -> new Simulation(world, observer).play());
+    }
+
+    /** Runs a {@link Drill} instead. */
+    public static Report drill(long seed, @Nullable Consumer<String> trace) {
+        return run(seed, trace, (world, observer) -> new Drill(world, observer).play());
+    }
+
+    private static Report run(long seed, @Nullable Consumer<String> trace, BiConsumer<World, Observer> play) {
         var world = new World(seed);
         var observer = new Observer(world, trace);
         Throwable failure = null;
         try {
-            observer.observe(new Simulation(world, observer)::play);
+            observer.observe(() -> play.accept(world, observer));
         } catch (AssertionError | RuntimeException | StackOverflowError thrown) {
             failure = thrown;
         }
@@ -66,7 +81,7 @@ public final class Simulation {
         world.runFor(scenario.stormMillis());
         nemesis.heal();
 
-        new Recovery(world, observer, cluster).demand(tenants, clients);
+        new Recovery(world, observer, cluster, new Patience(world, cluster)).demand(tenants, clients);
         tenants.forEach(this::judge);
     }
 

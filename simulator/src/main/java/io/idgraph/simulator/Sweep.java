@@ -15,6 +15,7 @@ final class Sweep {
     private static final int LINE_CHARACTERS_MAX = 400;
 
     private final PrintStream out;
+    private final Simulation.Kind kind;
     private final long endSeed;
     private final int failuresMax;
     private final SortedMap<String, Long> counts = new TreeMap<>();
@@ -22,8 +23,9 @@ final class Sweep {
     private long passed;
     private int failed;
 
-    Sweep(PrintStream out, long firstSeed, long seeds, int failuresMax) {
+    Sweep(PrintStream out, Simulation.Kind kind, long firstSeed, long seeds, int failuresMax) {
         this.out = out;
+        this.kind = kind;
         this.nextSeed = firstSeed;
         this.endSeed = firstSeed + seeds;
         this.failuresMax = failuresMax;
@@ -48,7 +50,7 @@ final class Sweep {
 
     private void work() {
         for (long seed = takeSeed(); seed < endSeed; seed = takeSeed()) {
-            add(Simulation.run(seed, null));
+            add(kind.run(seed, null));
         }
     }
 

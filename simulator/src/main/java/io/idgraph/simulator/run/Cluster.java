@@ -26,6 +26,7 @@ public final class Cluster {
     private final World world;
     private final Observer observer;
     private final NodeSettings settings;
+    private final LeaderWatch leaderWatch;
     private final Map<String, String> founders = new TreeMap<>();
     private final SortedMap<String, SimulatedNode> nodes = new TreeMap<>();
     private final SortedSet<String> leaving = new TreeSet<>();
@@ -37,6 +38,7 @@ public final class Cluster {
         this.world = world;
         this.observer = observer;
         this.settings = settings;
+        this.leaderWatch = new LeaderWatch(world, observer);
         world.network().requireAddresses();
         world.onTaskFailure(this::taskFailed);
         for (int i = 0; i < size; i++) {
@@ -56,7 +58,18 @@ public final class Cluster {
         nodes().forEach(node -> node.groups().stream()
                 .filter(group -> group.leader() != null)
                 .forEach(group -> groupsSeen.add(group.id())));
+        leaderWatch.look(nodes());
         world.schedule(WATCH_MILLIS, this::watchForGroups);
+    }
+
+    /** For nodes that start with a history which was given up without them, and have yet to hear of that. */
+    public void excuseTwoLeadersFor(long millis) {
+        leaderWatch.excuseFor(millis);
+    }
+
+    /** A restore takes away the groups that were founded after its backup. */
+    public void forgetGroups() {
+        groupsSeen.clear();
     }
 
     /** A new machine, not yet started. */

@@ -241,15 +241,18 @@ public final class Tenant {
         return call(via, what, withEntry(request), onAnswer, (_, _) -> {});
     }
 
-    /** Looking a name up has its own time limit, so a call that had to wait for that goes no further. */
     private <R extends @Nullable Object> Function<IdentityService, CompletableFuture<R>> withEntry(Request<R> request) {
-        return service -> {
-            CompletableFuture<TenantEntry> lookup = service.tenant(plan.name());
-            boolean cached = lookup.isDone();
-            return lookup.thenCompose(entry -> cached
-                    ? request.apply(service, entry)
-                    : ServiceException.failed(Failure.UNAVAILABLE, "the name was new to this node"));
-        };
+        return service -> withEntry(plan.name(), service, request);
+    }
+
+    /** Looking a name up has its own time limit, so a call that had to wait for that goes no further. */
+    static <R extends @Nullable Object> CompletableFuture<R> withEntry(
+            String name, IdentityService service, BiFunction<IdentityService, TenantEntry, CompletableFuture<R>> request) {
+        CompletableFuture<TenantEntry> lookup = service.tenant(name);
+        boolean cached = lookup.isDone();
+        return lookup.thenCompose(entry -> cached
+                ? request.apply(service, entry)
+                : ServiceException.failed(Failure.UNAVAILABLE, "the name was new to this node"));
     }
 
     private <R extends @Nullable Object> CompletableFuture<Boolean> call(
