@@ -18,6 +18,15 @@ history a generation. A replica below its node's hint stops leading. Logs that a
 the later history ignores the earlier one's elections. The first design compared only terms, and there the old history learned the new term
 from a shared member and deposed the new leader.
 
-**Cost.** A group whose nodes all rebooted waits for its nodes to ask their seeds, and for most of the nodes that the directory names.
+Unmarked snapshots know nothing of nodes that were added since, so a group with most disks unproven also waits as a restore does, for at
+most 10 seconds.
 
-**Test.** `LeftoverReplicaTest`.
+**Cost.** After a power loss of two nodes of the control group, the cluster serves about 5 seconds later. A rebooted group also waits for most of
+the nodes that the directory names.
+
+**Still open.** Unmarked snapshots of a cluster that has since grown, with the newer nodes neither emptied nor running, serve at their old
+generation. If those nodes start later, a shard can have two histories of which neither gives way. Raising the generation at every power loss
+was rejected: rebooted leftovers that are cut off from the directory would then erase the live group.
+
+**Tests.** `LeftoverReplicaTest`, and the simulator's drills. For what is open, its
+`unmarkedSnapshotsAndNewerNodesThatStartMuchLaterEndWithOneHistory` is expected to fail.

@@ -16,7 +16,7 @@ public interface Guide {
         return true;
     }
 
-    /** Whether a group whose disks are all copies may reopen by itself: any newer replicas have had time to show. */
+    /** Whether a group whose disks are copies, or may be, can go on: any newer replicas have had time to show. */
     default boolean mayReopen(int group) {
         return true;
     }

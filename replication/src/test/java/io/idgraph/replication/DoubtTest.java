@@ -48,6 +48,15 @@ class DoubtTest {
     }
 
     @Test
+    void aGroupThatLostPowerDoesNotWaitForEverForTheControlGroup() {
+        cluster.mayReopen = false;
+        ABC.forEach(node -> cluster.machine(node).losePower());
+        ABC.forEach(cluster::start);
+
+        cluster.write(1);
+    }
+
+    @Test
     void restartsAndRebootsOfOneAtATimeRaiseNoDoubt() {
         for (String node : ABC) {
             cluster.machine(node).losePower();

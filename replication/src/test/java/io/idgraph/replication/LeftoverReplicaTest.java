@@ -1,5 +1,6 @@
 package io.idgraph.replication;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static io.idgraph.replication.TestCluster.ABC;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -76,6 +77,31 @@ class LeftoverReplicaTest {
         cluster.uninformed.clear();
 
         assertOnlyTheLiveGroupServes();
+    }
+
+    @Test
+    void andUntilNodesThatTheyNeverKnewHaveHadTimeToCall() {
+        cluster.mayReopen = false;
+        ABC.forEach(node -> cluster.rebootOnSnapshot(node, backups.get(node)));
+        cluster.world.runFor(4000);
+
+        cluster.hints.put("a", AFTER);
+
+        assertOnlyTheLiveGroupServes();
+    }
+
+    @Test
+    @ExpectedToFail("Unmarked snapshots that have served keep their generation, so neither history gives way")
+    void unmarkedSnapshotsAndNewerNodesThatStartMuchLaterEndWithOneHistory() {
+        DEF.forEach(node -> cluster.machine(node).kill());
+        ABC.forEach(node -> cluster.rebootOnSnapshot(node, backups.get(node)));
+        cluster.awaitLeader(0);
+
+        DEF.forEach(cluster::start);
+        cluster.nodes.forEach(node -> cluster.hints.put(node, new Hint(0, 3, ABC, DEF)));
+
+        cluster.world.runFor(10_000);
+        assertThat(cluster.leaders(0)).hasSize(1);
     }
 
     @Test

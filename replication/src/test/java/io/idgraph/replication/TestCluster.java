@@ -38,6 +38,9 @@ final class TestCluster {
     /** These have not yet asked their peers for a newer copy. */
     final Set<String> uninformed = new HashSet<>();
 
+    /** Whether nodes that a backup lacks have had time to show themselves. */
+    boolean mayReopen = true;
+
     private final ReplicationSettings settings;
     private final Map<Integer, List<Member>> laterFounders = new TreeMap<>();
     private final List<History> histories = new ArrayList<>();
@@ -96,6 +99,11 @@ final class TestCluster {
             @Override
             public boolean hasAskedAround() {
                 return !uninformed.contains(node);
+            }
+
+            @Override
+            public boolean mayReopen(int group) {
+                return mayReopen;
             }
         });
         host.start();

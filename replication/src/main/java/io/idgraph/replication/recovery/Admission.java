@@ -32,6 +32,7 @@ public final class Admission {
     private static final Logger LOG = LoggerFactory.getLogger(Admission.class);
     private static final int FIRST_COMPLAINT_HEARTBEATS = 20;
     private static final int COMPLAINT_HEARTBEATS = 120;
+    private static final int DOUBT_SILENCES_MAX = 10;
 
     private final NodeContext context;
     private final GroupStore store;
@@ -45,6 +46,7 @@ public final class Admission {
 
     private RollCall rollCall;
     private @Nullable LogCopy copy;
+    private long inDoubtSinceMillis = Long.MAX_VALUE;
     private int termAfterCopy;
     private int waitedHeartbeats;
 
@@ -163,6 +165,10 @@ public final class Admission {
         return rollCall.rosterSince(millis, state());
     }
 
+    boolean hasHadTimeToAnswer(String node) {
+        return rollCall.hasHadTimeToAnswer(node);
+    }
+
     /** Whether no leader speaks, and no reopening has released this replica or any that is still calling. */
     boolean isStuck() {
         return isLonely() && !rollCall.isReleased();
@@ -171,6 +177,7 @@ public final class Admission {
     void reset() {
         rollCall = new RollCall(context, store.id());
         copy = null;
+        inDoubtSinceMillis = Long.MAX_VALUE;
         waitedHeartbeats = 0;
     }
 
@@ -208,10 +215,10 @@ public final class Admission {
 
     private void advance() {
         EntryId target = copy == null && !isProven() && isWanted() ? rollCall.target(state()) : null;
-        if (target != null) {
-            boolean isInDoubt = !rollCall.isReleased()
+        boolean isInDoubt = target != null && !rollCall.isReleased()
                     && target.term() > 0
                     && rollCall.roster(state()).isInDoubt();
+        if (target != null && (!isInDoubt || hasWaitedForNewerNodes())) {
             termAfterCopy = isInDoubt ? target.term() + Doubt.SKIPPED_TERMS : 0;
             copy = new LogCopy(context, store, owner, target, () -> sourceOf(target));
             copy.pull();
@@ -226,6 +233,13 @@ public final class Admission {
                 }
             });
         }
+    }
+
+    /** The disks may be snapshots, so they wait as a restore does. Not for long, as the control group may be down. */
+    private boolean hasWaitedForNewerNodes() {
+        inDoubtSinceMillis = Math.min(inDoubtSinceMillis, context.now());
+        return context.guide().mayReopen(store.id())
+                || context.now() - inDoubtSinceMillis >= DOUBT_SILENCES_MAX * context.settings().silenceMillis();
     }
 
     private void admit() {

@@ -79,7 +79,9 @@ public final class Rescue {
 
     private @Nullable Stall stallOf(Survivors survivors) {
         boolean isHeir = !owner.applied().isStranded() && context.self().equals(survivors.heir());
-        Stall.Cause cause = isHeir && context.guide().hasAskedAround() ? survivors.stallCause() : null;
+        boolean hasHeardAll = context.guide().hasAskedAround()
+                && survivors.present().absent().stream().allMatch(admission::hasHadTimeToAnswer);
+        Stall.Cause cause = isHeir && hasHeardAll ? survivors.stallCause() : null;
         return cause == null ? null : survivors.stall(store.id(), context.self(), cause);
     }
 

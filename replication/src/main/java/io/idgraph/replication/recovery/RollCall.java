@@ -25,6 +25,7 @@ final class RollCall {
     private final long nonce;
     private final Map<String, Heard> answers = new TreeMap<>();
     private final Set<String> contacts = new TreeSet<>();
+    private final Map<String, Long> firstAskedMillis = new TreeMap<>();
     private boolean isReleased;
 
     RollCall(NodeContext context, int group) {
@@ -39,7 +40,14 @@ final class RollCall {
     }
 
     void call(ReplicaState own) {
-        nodesToAsk(own).forEach(node -> context.send(node, group, new Call(nonce, own)));
+        for (String node : nodesToAsk(own)) {
+            firstAskedMillis.putIfAbsent(node, context.now());
+            context.send(node, group, new Call(nonce, own));
+        }
+    }
+
+    boolean hasHadTimeToAnswer(String node) {
+        return context.now() - firstAskedMillis.getOrDefault(node, context.now()) >= context.settings().silenceMillis();
     }
 
     private List<String> nodesToAsk(ReplicaState own) {
