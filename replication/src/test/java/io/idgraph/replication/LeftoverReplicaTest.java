@@ -1,6 +1,5 @@
 package io.idgraph.replication;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static io.idgraph.replication.TestCluster.ABC;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -10,6 +9,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A group moves from a, b and c to d, e and f, and replicas that never heard of it come back. */
 class LeftoverReplicaTest {

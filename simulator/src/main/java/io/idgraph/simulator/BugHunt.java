@@ -25,8 +25,9 @@ record BugHunt(long seeds, int threads) {
         Path classes = Files.createTempDirectory("idgraph-planted-");
         try {
             bug.compileInto(classes);
-            for (Matcher failure = FAILURE.matcher(sweepWith(classes)); failure.find(); ) {
-                if (Simulation.run(Long.parseLong(failure.group(1)), null).failure() == null) {
+            Simulation.Kind kind = bug.needsDrill() ? Simulation::drill : Simulation::run;
+            for (Matcher failure = FAILURE.matcher(sweepWith(classes, bug.needsDrill())); failure.find(); ) {
+                if (kind.run(Long.parseLong(failure.group(1)), null).failure() == null) {
                     return failure.group();
                 }
             }
@@ -39,12 +40,13 @@ record BugHunt(long seeds, int threads) {
         }
     }
 
-    private String sweepWith(Path classes) throws IOException {
+    private String sweepWith(Path classes, boolean drills) throws IOException {
         List<String> command = new ArrayList<>();
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
         command.addAll(ManagementFactory.getRuntimeMXBean().getInputArguments());
         command.addAll(List.of("-cp", classes + File.pathSeparator + PlantedBug.classPath(), Main.class.getName()));
         command.addAll(List.of("seeds", String.valueOf(seeds), "--stop-after=1", "--threads=" + threads));
+        command.add("--drills=" + drills);
         Process sweep = new ProcessBuilder(command)
                 .redirectError(ProcessBuilder.Redirect.INHERIT)
                 .start();

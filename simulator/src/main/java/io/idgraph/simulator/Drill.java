@@ -1,12 +1,11 @@
 package io.idgraph.simulator;
 
-import java.util.function.Consumer;
-import io.idgraph.rpc.Futures;
 import io.idgraph.cluster.NodeSettings;
 import io.idgraph.cluster.shard.ShardSettings;
 import io.idgraph.control.api.ControlSettings;
 import io.idgraph.platform.Beat;
 import io.idgraph.replication.ReplicationSettings;
+import io.idgraph.rpc.Futures;
 import io.idgraph.simulated.Drive;
 import io.idgraph.simulated.World;
 import io.idgraph.simulator.run.Cluster;
@@ -19,6 +18,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /** One seed's run of what operators do over months: growth, long absences, backups and restores, under light traffic. */
@@ -75,7 +75,8 @@ final class Drill {
         ControlSettings usual = ControlSettings.defaults();
         return new NodeSettings(
                 world.pick(List.of(ReplicationSettings.defaults(), ReplicationSettings.tiny())),
-                new ControlSettings(usual.heartbeatMillis(), REBUILD_MILLIS, 500, usual.movesPerNode(), usual.eventsPerCore()),
+                new ControlSettings(
+                        usual.heartbeatMillis(), REBUILD_MILLIS, 500, usual.movesPerNode(), usual.eventsPerCore()),
                 ShardSettings.defaults(),
                 Beat.Settings.DEFAULT);
     }
@@ -97,7 +98,8 @@ final class Drill {
     private void beAwayForLong() {
         step("a long absence");
         SimulatedNode away = anyNode();
-        List<SimulatedNode> peers = cluster.nodes().stream().filter(node -> !node.equals(away)).toList();
+        List<SimulatedNode> peers =
+                cluster.nodes().stream().filter(node -> !node.equals(away)).toList();
         SimulatedNode restored = world.pick(peers);
         Drive.Image snapshot = restored.machine().drive().copy();
         away.kill();
@@ -127,7 +129,8 @@ final class Drill {
         step("a backup");
         stopAll();
         Map<String, Drive.Image> disks = new HashMap<>();
-        cluster.nodes().forEach(node -> disks.put(node.name(), node.machine().drive().copy()));
+        cluster.nodes()
+                .forEach(node -> disks.put(node.name(), node.machine().drive().copy()));
         backups.add(new Backup(disks, registers.stream().map(Register::saved).toList()));
         cluster.nodes().forEach(SimulatedNode::start);
     }
@@ -138,7 +141,9 @@ final class Drill {
                 .filter(node -> !backup.disks().containsKey(node.name()))
                 .toList();
         boolean isMarked = world.chance(0.7);
-        Newer fate = newer.isEmpty() || !isMarked ? Newer.EMPTIED : world.pick(List.of(Newer.values()));
+        Newer fate = newer.isEmpty()
+                ? Newer.EMPTIED
+                : world.pick(isMarked ? List.of(Newer.values()) : List.of(Newer.EMPTIED, Newer.STARTED));
         step(isMarked ? "a restore of copies" : "a restore of snapshots");
         if (!newer.isEmpty()) {
             step("a restore after growth, with the newer nodes " + fate);
@@ -165,7 +170,10 @@ final class Drill {
             startSoon(newer);
         } else if (world.chance(0.4)) {
             step("a restart during a restore");
-            world.runUntil(() -> cluster.nodes().stream().anyMatch(node -> !node.groups().isEmpty()), RESTORE_MILLIS);
+            world.runUntil(
+                    () -> cluster.nodes().stream()
+                            .anyMatch(node -> !node.groups().isEmpty()),
+                    RESTORE_MILLIS);
             world.runFor(world.chance(0.5) ? 0 : world.random().nextInt(3_000));
             stopAll();
             startSoon(cluster.nodes());
@@ -203,7 +211,8 @@ final class Drill {
     }
 
     private void acceptLoss() {
-        Futures.detach(anyNode().call("accept-loss", node -> node.administration().acceptLoss(List.of())));
+        Futures.detach(
+                anyNode().call("accept-loss", node -> node.administration().acceptLoss(List.of())));
     }
 
     private void demandHealth() {

@@ -21,7 +21,10 @@ public final class Main {
     @Option(names = "--threads", scope = CommandLine.ScopeType.INHERIT, description = "Seeds to run at once.")
     private int threads = Runtime.getRuntime().availableProcessors();
 
-    @Option(names = "--drills", scope = CommandLine.ScopeType.INHERIT, description = "Run operators' drills, with growth and restores, instead of storms of faults.")
+    @Option(
+            names = "--drills",
+            scope = CommandLine.ScopeType.INHERIT,
+            description = "Run operators' drills, with growth and restores, instead of storms of faults.")
     private boolean drills;
 
     private Main() {}

@@ -35,6 +35,11 @@ record PlantedBug(String name, String description, Path source, String original,
         return bugs;
     }
 
+    /** Whether it takes a {@link Drill} to show it. */
+    boolean needsDrill() {
+        return name.startsWith("drill-");
+    }
+
     /** Leaves the faulty classes in the directory, to go ahead of the real ones on a class path. */
     void compileInto(Path directory) throws IOException {
         Path edited = Files.writeString(directory.resolve(source.getFileName()), editedSource());

@@ -1,6 +1,5 @@
 package io.idgraph.simulator;
 
-import java.util.function.BiConsumer;
 import io.idgraph.simulated.World;
 import io.idgraph.simulator.faults.Nemesis;
 import io.idgraph.simulator.run.Cluster;
@@ -13,6 +12,7 @@ import io.idgraph.testkit.history.Verdict;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 

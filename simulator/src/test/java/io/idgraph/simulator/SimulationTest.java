@@ -15,6 +15,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class SimulationTest {
     private static final int SEEDS = 60;
+    private static final int DRILLS = 16;
 
     @Test
     void theFirstSeedsKeepEveryPromiseAndMeetEveryFault() {
@@ -23,13 +24,7 @@ class SimulationTest {
                 .mapToObj(seed -> Simulation.run(seed, null))
                 .toList();
 
-        Set<String> happened = new TreeSet<>();
-        for (Report report : reports) {
-            if (report.failure() != null) {
-                throw new AssertionError("failed: ./idgraph simulate replay " + report.seed(), report.failure());
-            }
-            happened.addAll(report.counts().keySet());
-        }
+        Set<String> happened = happenedIn(reports, "./idgraph simulate replay ");
         for (Fault fault : Fault.values()) {
             assertThat(happened).contains(fault == Fault.AMBUSH ? "ambushed: PLAN_EPOCH" : "fault: " + fault);
         }
@@ -39,6 +34,23 @@ class SimulationTest {
                         "called: ADOPT_HOME",
                         "called: DRAFT_EPOCH",
                         "called: PASS_ON_WRITE_SETS");
+    }
+
+    @Test
+    void theFirstDrillsGiveNothingOutTwiceAndMeetEveryStep() {
+        List<Report> reports = LongStream.rangeClosed(1, DRILLS)
+                .parallel()
+                .mapToObj(seed -> Simulation.drill(seed, null))
+                .toList();
+
+        assertThat(happenedIn(reports, "./idgraph simulate --drills replay "))
+                .contains(
+                        "drill: a long absence",
+                        "drill: a restore of copies",
+                        "drill: a restore of snapshots",
+                        "drill: a restore after growth, with the newer nodes STARTED",
+                        "drill: a restore after growth, with the newer nodes STARTED_LATE",
+                        "drill: a restart during a restore");
     }
 
     @ParameterizedTest
@@ -52,5 +64,16 @@ class SimulationTest {
         assertThat(trace).isNotEmpty();
         assertThat(traced.traceHash()).isEqualTo(silent.traceHash());
         assertThat(traced.counts()).isEqualTo(silent.counts());
+    }
+
+    private static Set<String> happenedIn(List<Report> reports, String replayCommand) {
+        Set<String> happened = new TreeSet<>();
+        for (Report report : reports) {
+            if (report.failure() != null) {
+                throw new AssertionError("failed: " + replayCommand + report.seed(), report.failure());
+            }
+            happened.addAll(report.counts().keySet());
+        }
+        return happened;
     }
 }

@@ -215,9 +215,10 @@ public final class Admission {
 
     private void advance() {
         EntryId target = copy == null && !isProven() && isWanted() ? rollCall.target(state()) : null;
-        boolean isInDoubt = target != null && !rollCall.isReleased()
-                    && target.term() > 0
-                    && rollCall.roster(state()).isInDoubt();
+        boolean isInDoubt = target != null
+                && !rollCall.isReleased()
+                && target.term() > 0
+                && rollCall.roster(state()).isInDoubt();
         if (target != null && (!isInDoubt || hasWaitedForNewerNodes())) {
             termAfterCopy = isInDoubt ? target.term() + Doubt.SKIPPED_TERMS : 0;
             copy = new LogCopy(context, store, owner, target, () -> sourceOf(target));
@@ -239,7 +240,8 @@ public final class Admission {
     private boolean hasWaitedForNewerNodes() {
         inDoubtSinceMillis = Math.min(inDoubtSinceMillis, context.now());
         return context.guide().mayReopen(store.id())
-                || context.now() - inDoubtSinceMillis >= DOUBT_SILENCES_MAX * context.settings().silenceMillis();
+                || context.now() - inDoubtSinceMillis
+                        >= DOUBT_SILENCES_MAX * context.settings().silenceMillis();
     }
 
     private void admit() {

@@ -47,7 +47,8 @@ final class RollCall {
     }
 
     boolean hasHadTimeToAnswer(String node) {
-        return context.now() - firstAskedMillis.getOrDefault(node, context.now()) >= context.settings().silenceMillis();
+        return context.now() - firstAskedMillis.getOrDefault(node, context.now())
+                >= context.settings().silenceMillis();
     }
 
     private List<String> nodesToAsk(ReplicaState own) {

@@ -44,7 +44,10 @@ final class LeaderWatch {
                 long since = rivalsSince.getOrDefault(rivals, world.millis());
                 found.put(rivals, since);
                 long within = Math.min(RECENT_MILLIS, world.millis() - since - MARGIN_MILLIS);
-                if (groups.values().stream().filter(group -> group.stalenessMillis() < within).count() > 1) {
+                if (groups.values().stream()
+                                .filter(group -> group.stalenessMillis() < within)
+                                .count()
+                        > 1) {
                     observer.fail("a promise was broken: group " + id + " is led by each of " + rivals.nodes(), null);
                 }
             }

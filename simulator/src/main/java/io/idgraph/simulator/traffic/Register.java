@@ -47,14 +47,17 @@ public final class Register {
     /** Saves somebody new through one node, and looks for them through another. */
     public CompletableFuture<Boolean> addPerson(SimulatedNode writer, SimulatedNode reader) {
         String person = "login:person-" + people++;
-        var batch = Translation.batch(List.of(Event.link(world.millis(), person)), writer.machine().wallMillis());
+        var batch = Translation.batch(
+                List.of(Event.link(world.millis(), person)), writer.machine().wallMillis());
         return call(writer, (service, entry) -> service.write(entry, "", batch), outcomes -> {
                     observer.count("events acknowledged", 1);
-                    observer.trace(() -> name + " has " + person + " at " + outcomes.position(0) + " via " + writer.name());
+                    observer.trace(
+                            () -> name + " has " + person + " at " + outcomes.position(0) + " via " + writer.name());
                     give("position " + outcomes.position(0), person);
                     saved.add(person);
                 })
-                .thenCompose(isSaved -> isSaved ? find(reader, List.of(person)) : CompletableFuture.completedFuture(false));
+                .thenCompose(
+                        isSaved -> isSaved ? find(reader, List.of(person)) : CompletableFuture.completedFuture(false));
     }
 
     public CompletableFuture<Boolean> audit(SimulatedNode via) {
@@ -73,7 +76,8 @@ public final class Register {
     private CompletableFuture<Boolean> find(SimulatedNode via, List<String> sought) {
         return call(
                 via,
-                (service, entry) -> service.resolve(entry, Translation.identifiers(sought), false, IdentityService.LATEST),
+                (service, entry) ->
+                        service.resolve(entry, Translation.identifiers(sought), false, IdentityService.LATEST),
                 found -> check(via, sought, found));
     }
 
@@ -101,7 +105,9 @@ public final class Register {
     }
 
     private <R> CompletableFuture<Boolean> call(
-            SimulatedNode via, BiFunction<IdentityService, TenantEntry, CompletableFuture<R>> request, Consumer<R> onAnswer) {
+            SimulatedNode via,
+            BiFunction<IdentityService, TenantEntry, CompletableFuture<R>> request,
+            Consumer<R> onAnswer) {
         return via.call("a call of " + name, node -> Tenant.withEntry(name, node.service(), request))
                 .handle((answer, thrown) -> {
                     if (thrown == null) {
