@@ -110,6 +110,26 @@ class DirectoryTest {
     }
 
     @Test
+    void eachCallEndsByItsOwnDeadlineWhateverItWaitsBehind() {
+        List.of("n0", "n1", "n4").forEach(node -> world.machine(node).kill());
+        cluster.start("n4");
+        Directory directory = cluster.control("n4").directory();
+        long early = cluster.deadline("n4") - 6_500;
+        assertThat(failsWithin(600, directory.tenant("shop", early)))
+                .as("while the node starts")
+                .isTrue();
+        world.runFor(5_000);
+
+        directory.ensureTenant("patient", 1, cluster.deadline("n4"));
+        assertThat(failsWithin(600, directory.ensureTenant("hasty", 1, cluster.deadline("n4") - 6_500)))
+                .isTrue();
+    }
+
+    private boolean failsWithin(long millis, CompletableFuture<?> call) {
+        return world.runUntil(call::isCompletedExceptionally, millis);
+    }
+
+    @Test
     void aWipedNodeGetsTheDirectoryFromAPeerWhileTheControlGroupIsDown() {
         createKey();
         List.of("n0", "n2", "n4").forEach(node -> world.machine(node).kill());

@@ -95,13 +95,18 @@ public final class ControlLink {
 
     /** The same, but it also ends if the condition comes true by other means while the leader is silent. */
     CompletableFuture<Void> refreshUnless(BooleanSupplier condition, long deadline) {
-        var result = new CompletableFuture<Void>();
-        Loop.Timer timeout = loop.schedule(
-                Math.max(0, deadline - loop.millis()),
-                () -> result.completeExceptionally(
-                        new ServiceException(Failure.UNAVAILABLE, "the control group did not answer in time")));
-        Futures.whenDone(result, (_, _) -> timeout.cancel());
+        CompletableFuture<Void> result = failingAt(deadline);
         joinRefresh(condition, result);
+        return result;
+    }
+
+    /** One caller's wait for something that many share. */
+    <T> CompletableFuture<T> await(CompletableFuture<T> shared, long deadline) {
+        if (shared.isDone()) {
+            return shared;
+        }
+        CompletableFuture<T> result = failingAt(deadline);
+        Futures.forward(shared, result);
         return result;
     }
 
@@ -159,6 +164,16 @@ public final class ControlLink {
                         .thenApply(confirmed -> confirmed && unconfirmed.remove(node)))
                 .toList();
         return Futures.all(answers).thenApply(_ -> unconfirmed);
+    }
+
+    private <T> CompletableFuture<T> failingAt(long deadline) {
+        var result = new CompletableFuture<T>();
+        Loop.Timer timeout = loop.schedule(
+                Math.max(0, deadline - loop.millis()),
+                () -> result.completeExceptionally(
+                        new ServiceException(Failure.UNAVAILABLE, "the control group did not answer in time")));
+        Futures.whenDone(result, (_, _) -> timeout.cancel());
+        return result;
     }
 
     private void joinRefresh(BooleanSupplier condition, CompletableFuture<Void> result) {

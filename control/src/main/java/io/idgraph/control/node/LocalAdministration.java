@@ -106,7 +106,7 @@ public final class LocalAdministration implements Administration {
     @Override
     public CompletableFuture<KeyEntry> key(KeyHash hash) {
         long deadline = deadline();
-        return firstContact
+        return link.await(firstContact, deadline)
                 .thenCompose(_ -> cachedKey(hash) != null
                         ? firstContact
                         : link.refreshUnless(() -> cachedKey(hash) != null, deadline))

@@ -92,7 +92,7 @@ public final class LocalDirectory implements Directory {
     @Override
     public CompletableFuture<TenantEntry> tenant(String name, long deadline) {
         if (!askedAround.isDone()) {
-            return askedAround.thenCompose(_ -> tenant(name, deadline));
+            return link.await(askedAround, deadline).thenCompose(_ -> tenant(name, deadline));
         }
         TenantEntry cached = cachedTenant(name);
         return cached != null
@@ -116,7 +116,7 @@ public final class LocalDirectory implements Directory {
     @Override
     public CompletableFuture<TenantEntry> ensureTenant(String name, int partitions, long deadline) {
         if (!askedAround.isDone()) {
-            return askedAround.thenCompose(_ -> ensureTenant(name, partitions, deadline));
+            return link.await(askedAround, deadline).thenCompose(_ -> ensureTenant(name, partitions, deadline));
         }
         TenantRecord cached = copy.catalog().tenant(name);
         if (cached != null && cached.partitions() >= partitions) {

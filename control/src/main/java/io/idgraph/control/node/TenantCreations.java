@@ -5,8 +5,9 @@ import io.idgraph.platform.Loop;
 import io.idgraph.rpc.Futures;
 import io.idgraph.wire.ByteReader;
 import java.util.Collection;
-import java.util.LinkedHashSet;
-import java.util.Set;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -22,9 +23,8 @@ final class TenantCreations {
     private boolean calling;
 
     private static final class Batch {
-        final Set<String> names = new LinkedHashSet<>();
+        final Map<String, Long> deadlinesByName = new LinkedHashMap<>();
         final CompletableFuture<ByteReader> reply = new CompletableFuture<>();
-        long deadline = Long.MAX_VALUE;
     }
 
     TenantCreations(Loop loop, ControlLink link, CatalogCopy copy) {
@@ -37,12 +37,11 @@ final class TenantCreations {
     CompletableFuture<?> create(String name, long deadline) {
         Batch batch = waiting == null ? new Batch() : waiting;
         waiting = batch;
-        batch.names.add(name);
-        batch.deadline = Math.min(batch.deadline, deadline);
+        batch.deadlinesByName.merge(name, deadline, Math::max);
         if (!calling) {
             sendWaiting();
         }
-        return batch.reply;
+        return link.await(batch.reply, deadline);
     }
 
     CompletableFuture<ByteReader> ask(Collection<String> names, int partitions, long deadline) {
@@ -52,9 +51,13 @@ final class TenantCreations {
     private void sendWaiting() {
         Batch batch = waiting;
         waiting = null;
-        calling = batch != null;
         if (batch != null) {
-            CompletableFuture<ByteReader> reply = ask(batch.names, 1, batch.deadline);
+            batch.deadlinesByName.values().removeIf(deadline -> deadline <= loop.millis());
+        }
+        calling = batch != null && !batch.deadlinesByName.isEmpty();
+        if (batch != null && calling) {
+            CompletableFuture<ByteReader> reply =
+                    ask(batch.deadlinesByName.keySet(), 1, Collections.min(batch.deadlinesByName.values()));
             // The rest caps a cluster of any size near 2,000 such calls a second.
             Futures.whenDone(
                     reply, (_, _) -> loop.schedule(copy.catalog().nodes().size() / 2, this::sendWaiting));
