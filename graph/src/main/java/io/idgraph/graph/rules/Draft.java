@@ -18,6 +18,9 @@ final class Draft {
     Lineage lineage = new Lineage();
     long handle;
     boolean changed;
+    /** Whether it is big, and yet kept as bytes for want of room. */
+    boolean staysBytes;
+
 
     private Edition edition;
 
@@ -42,6 +45,7 @@ final class Draft {
         handle = storedHandle;
         profile = stored;
         changed = false;
+        staysBytes = false;
         lineage.startFrom(stored, edition);
     }
 
@@ -50,6 +54,7 @@ final class Draft {
         handle = UNBORN;
         profile = spare;
         changed = true;
+        staysBytes = false;
         lineage.startNew();
     }
 

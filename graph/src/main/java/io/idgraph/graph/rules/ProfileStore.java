@@ -39,6 +39,12 @@ final class ProfileStore {
         firstNewAge = home.counters().identifiers;
     }
 
+    /** For a big profile that had no room to become live. It is decoded and encoded for each event. */
+    void keepAsBytes(Draft draft) {
+        draft.staysBytes = true;
+        work.addBytes(draft.profile.bytes());
+    }
+
     /** Must come before any change to a draft's profile, so that open scans can keep what a live one was. */
     void willChange(Draft draft) {
         if (!draft.changed && draft.isLive()) {
@@ -76,7 +82,7 @@ final class ProfileStore {
     }
 
     private void store(Draft draft, Profile profile) {
-        if (PackedProfile.fits(profile)) {
+        if (PackedProfile.fits(profile) || draft.staysBytes) {
             record.resize(0);
             profile.writeTo(record);
             sliceOf(draft.handle).putProfile(draft.handle, record.array(), 0, record.size());

@@ -37,7 +37,7 @@ public final class Repeats {
 
     /** Applies the link if it is a repeat within this profile, and returns whether it was. */
     boolean apply(Slice slice, long handle, EventCursor link, Edition edition) {
-        if (!reader.fetch(slice, handle) || !isRepeat(link, edition)) {
+        if (!reader.fetch(slice, handle) || reader.isBigAsBytes() || !isRepeat(link, edition)) {
             return false;
         }
         if (marksRise) {

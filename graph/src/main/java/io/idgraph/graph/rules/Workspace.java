@@ -124,6 +124,9 @@ final class Workspace {
                 Draft draft = takeDraft();
                 Profile profile = reader.unpack(draft.spare);
                 draft.openStored(handle, profile);
+                if (reader.isBigAsBytes()) {
+                    store.keepAsBytes(draft);
+                }
                 placeIfMember(end, draft);
                 draftCount -= end.exists() ? 0 : 1;
             }

@@ -21,12 +21,12 @@ public final class ProfileReader {
 
     private long decodedHandle;
 
-    /** Returns false if the slice has no such profile. A big profile that was stored as bytes is live from now on. */
+    /** Returns false if the slice has no such profile. A big profile that was stored as bytes is live from now on, if there is room. */
     public boolean fetch(Slice slice, long handle) {
         if (!peek(slice, slice.keys().profile(handle))) {
             return false;
         }
-        if (live == null && !PackedProfile.isPacked(record.array(), 0)) {
+        if (isBigAsBytes() && slice.mayKeepLive()) {
             live = Profile.read(slice.keys(), reader());
             slice.keepLive(handle, live);
         }
@@ -45,7 +45,7 @@ public final class ProfileReader {
         if (!peek(slice, slice.keys().profile(handle))) {
             return false;
         }
-        if (live == null && !PackedProfile.isPacked(record.array(), 0)) {
+        if (isBigAsBytes()) {
             decoded = Profile.read(slice.keys(), reader());
             decodedHandle = handle;
             live = decoded;
@@ -57,6 +57,11 @@ public final class ProfileReader {
     public boolean peek(Slice slice, long profileKey) {
         live = (Profile) slice.liveProfileAt(profileKey);
         return live != null || slice.readProfileAt(profileKey, record);
+    }
+
+    /** Whether the profile fetched last is neither live nor packed. It can then only be {@link #unpack}ed. */
+    public boolean isBigAsBytes() {
+        return live == null && !PackedProfile.isPacked(record.array(), 0);
     }
 
     /** The profile fetched last: the live object if there is one, and else the spare, filled from the record. */

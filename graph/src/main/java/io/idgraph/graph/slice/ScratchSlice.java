@@ -77,6 +77,12 @@ public final class ScratchSlice extends Slice {
         profiles.put(keys().profile(handle), record, offset, length);
     }
 
+    /** Every replica must take the same path through an epoch, and a read set is bounded. */
+    @Override
+    public boolean mayKeepLive() {
+        return true;
+    }
+
     @Override
     public void keepLive(long handle, LargeRecord live) {
         profiles.keepLive(keys().profile(handle), live);

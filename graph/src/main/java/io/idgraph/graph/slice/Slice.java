@@ -111,6 +111,11 @@ public class Slice implements AutoCloseable {
         keepLive(handle, live);
     }
 
+    /** Whether there is room to {@link #keepLive} a record that is bytes, as all are after a restart or a move. */
+    public boolean mayKeepLive() {
+        return store.keepsBigProfilesLive || memory.hasHeapToSpare();
+    }
+
     /** Swaps a record's bytes for the object they decode to. This is not a write. */
     public void keepLive(long handle, LargeRecord live) {
         profiles.put(keys.profile(handle), live);

@@ -17,11 +17,15 @@ public final class Memory {
 
     private static final int FIRST_CHUNK_BYTES = 64 << 10;
     private static final int LARGEST_CHUNK_BYTES = 64 << 20;
+    /** Well below the half of the heap at which writes are refused. */
+    private static final int SPARE_BELOW_ONE_IN = 4;
+
     private static final Cleaner CLEANER = Cleaner.create();
 
     final Prefetch prefetch = new Prefetch();
 
     private final LongArrayList[] freeBlocks = new LongArrayList[BLOCK_SIZES];
+    private final long spareBelowBytes;
     private long nextPage;
     private long chunkEnd;
     private int nextChunkBytes = FIRST_CHUNK_BYTES;
@@ -30,6 +34,12 @@ public final class Memory {
     private long pooledBytes;
 
     public Memory() {
+        this(Runtime.getRuntime().maxMemory() / SPARE_BELOW_ONE_IN);
+    }
+
+    /** @param spareBelowBytes up to which {@link #heapBytes} there is heap to spare */
+    public Memory(long spareBelowBytes) {
+        this.spareBelowBytes = spareBelowBytes;
         Arrays.setAll(freeBlocks, _ -> new LongArrayList());
     }
 
@@ -41,6 +51,11 @@ public final class Memory {
     /** The part of {@link #usedBytes} that is on the Java heap. */
     public long heapBytes() {
         return heapBytes;
+    }
+
+    /** Whether a record may take more of the heap than it needs, for the sake of speed. */
+    public boolean hasHeapToSpare() {
+        return heapBytes < spareBelowBytes;
     }
 
     /** All pages ever handed out. Free ones are used again, and stay resident until then. */

@@ -1,5 +1,6 @@
 package io.idgraph.graph.rules;
 
+import io.idgraph.graph.table.Memory;
 import static io.idgraph.graph.rules.LocalTenant.event;
 import static io.idgraph.graph.rules.LocalTenant.link;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -94,6 +95,18 @@ class BoundedCostTest {
                 .isEqualTo(tenant.read(reads -> reads.resolve(asked, false)));
 
         assertThat(restored.slice.bytes() + restored.home.bytes()).isEqualTo(before);
+    }
+
+    @Test
+    void norDoRepeatsOnceTheHeapHasNoneToSpare() {
+        LocalTenant full = new LocalTenant(tenant.keys, new Memory(0));
+        IntStream.range(0, 100).forEach(i -> full.apply(link(1, KIOSK, "cookie:" + i)));
+        LocalTenant restored = full.restoredCopy();
+
+        restored.apply(link(2, KIOSK, "cookie:7"));
+
+        assertThat(restored.slice.heapBytes()).isZero();
+        assertThat(restored.seen("cookie:7")).isEqualTo(2);
     }
 
     private void assertTurnsAreShort(Stream<Event> events) {

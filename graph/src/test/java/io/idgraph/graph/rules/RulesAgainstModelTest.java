@@ -27,7 +27,7 @@ class RulesAgainstModelTest {
     private static final int SEEDS = Integer.getInteger("idgraph.seeds", 60);
     private static final long[] ODD_TIMES = {0, -1, Long.MIN_VALUE + 1, -(1L << 47), (1L << 47) - 1, Long.MAX_VALUE};
 
-    private final Memory memory = new Memory();
+    private Memory memory;
     private Random random;
 
     @Test
@@ -158,6 +158,8 @@ class RulesAgainstModelTest {
 
     private ModelComparison start(int seed, int collidingBits) {
         random = new Random(seed);
+        // Without heap to spare, big profiles stay bytes after a restart.
+        memory = seed % 4 == 2 ? new Memory(0) : new Memory();
         return new ModelComparison(
                 seed % 3 == 1 ? Keys.colliding(seed, collidingBits) : new Keys(seed), memory, random);
     }
