@@ -21,7 +21,6 @@ final class Draft {
     /** Whether it is big, and yet kept as bytes for want of room. */
     boolean staysBytes;
 
-
     private Edition edition;
 
     Draft(Home home) {

@@ -16,11 +16,12 @@ import java.util.List;
  */
 final class Lineage {
     private static final long NO_OWNER = -1;
+    private static final int GAINED_BYTES_KEPT_MAX = 16 << 10;
 
     /** This ID and those merged into it. */
     final LongArrayList formerIds = new LongArrayList(2);
     /** The identifiers that have this ID now and did not before, end to end. */
-    final ByteWriter gained = new ByteWriter();
+    ByteWriter gained = new ByteWriter();
 
     /** The hashes whose addresses the event has brought. */
     final List<Identifier> replacedHashes = new ArrayList<>(0);
@@ -62,6 +63,10 @@ final class Lineage {
     void gain(Lineage lost, Profile lostProfile) {
         for (int i = 0; i < lost.formerIds.size(); i++) {
             formerIds.add(lost.formerIds.getLong(i));
+        }
+        // A giant can lose its ID fifteen times in one event, and each loser would keep a copy of its members.
+        if (lost.gained.size() > GAINED_BYTES_KEPT_MAX) {
+            lost.gained = new ByteWriter();
         }
         lostProfile.writeMembers(gained);
         gainedCount += lostProfile.size();

@@ -1,6 +1,5 @@
 package io.idgraph.graph.rules;
 
-import io.idgraph.graph.table.Memory;
 import static io.idgraph.graph.rules.LocalTenant.event;
 import static io.idgraph.graph.rules.LocalTenant.link;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -10,9 +9,11 @@ import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.event.Op;
 import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.policy.PolicyChange;
+import io.idgraph.graph.profile.Profile;
 import io.idgraph.graph.profile.ProfileIds;
 import io.idgraph.graph.query.WholeResolution;
 import io.idgraph.graph.result.Decided;
+import io.idgraph.graph.table.Memory;
 import io.idgraph.testkit.model.Identifiers;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
@@ -49,6 +50,23 @@ class BoundedCostTest {
         addCookies(KIOSK, 5000);
 
         assertTurnsAreShort(IntStream.range(0, 50).mapToObj(i -> link(2, KIOSK, "crm:" + i)));
+    }
+
+    @Test
+    void anIdThatIsLostKeepsNoCopyOfWhatItHadGained() {
+        Profile giant = new Profile(tenant.keys);
+        for (int i = 0; i < 5000; i++) {
+            byte[] member = Identifier.of("cookie:member-" + i).packed();
+            giant.add(member, 0, member.length, i);
+        }
+        Lineage first = new Lineage();
+        Lineage second = new Lineage();
+
+        first.gain(new Lineage(), giant);
+        second.gain(first, giant);
+
+        assertThat(second.gained.size()).isEqualTo(giant.members().byteSize());
+        assertThat(first.gained.array().length).isLessThan(1000);
     }
 
     /** Moving the rest of the list for each address takes seconds. */
