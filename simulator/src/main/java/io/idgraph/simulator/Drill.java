@@ -18,7 +18,9 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
 /** One seed's run of what operators do over months: growth, long absences, backups and restores, under light traffic. */
@@ -43,6 +45,10 @@ final class Drill {
 
     private final World world;
     private final Observer observer;
+
+    /** Chooses the steps apart from the nodes' own draws, so that a seed keeps them when the product changes. */
+    private final RandomGenerator plan;
+
     private final Cluster cluster;
     private final Patience patience;
     private final List<Register> registers;
@@ -51,6 +57,7 @@ final class Drill {
     Drill(World world, Observer observer) {
         this.world = world;
         this.observer = observer;
+        this.plan = new SplittableRandom(world.random().nextLong());
         this.cluster = new Cluster(world, observer, drawSettings(world), Cluster.FOUNDERS);
         this.patience = new Patience(world, cluster);
         this.registers = IntStream.range(0, TENANTS)
@@ -65,7 +72,7 @@ final class Drill {
         demandHealth();
         backUp();
         for (int i = 0; i < STEPS; i++) {
-            world.pick(List.<Runnable>of(this::grow, this::beAwayForLong, this::backUp, this::restore, this::restore))
+            choose(List.<Runnable>of(this::grow, this::beAwayForLong, this::backUp, this::restore, this::restore))
                     .run();
             demandHealth();
         }
@@ -136,14 +143,14 @@ final class Drill {
     }
 
     private void restore() {
-        Backup backup = world.pick(backups);
+        Backup backup = choose(backups);
         List<SimulatedNode> newer = cluster.nodes().stream()
                 .filter(node -> !backup.disks().containsKey(node.name()))
                 .toList();
-        boolean isMarked = world.chance(0.7);
+        boolean isMarked = plan.nextDouble() < 0.7;
         Newer fate = newer.isEmpty()
                 ? Newer.EMPTIED
-                : world.pick(isMarked ? List.of(Newer.values()) : List.of(Newer.EMPTIED, Newer.STARTED));
+                : choose(isMarked ? List.of(Newer.values()) : List.of(Newer.EMPTIED, Newer.STARTED));
         step(isMarked ? "a restore of copies" : "a restore of snapshots");
         if (!newer.isEmpty()) {
             step("a restore after growth, with the newer nodes " + fate);
@@ -168,7 +175,7 @@ final class Drill {
             world.runFor(RESTORE_MILLIS);
             cluster.excuseTwoLeadersFor(NEWS_MILLIS);
             startSoon(newer);
-        } else if (world.chance(0.4)) {
+        } else if (plan.nextDouble() < 0.4) {
             step("a restart during a restore");
             world.runUntil(
                     () -> cluster.nodes().stream()
@@ -227,6 +234,10 @@ final class Drill {
     private void step(String what) {
         observer.trace(() -> "STEP: " + what);
         observer.count("drill: " + what, 1);
+    }
+
+    private <T> T choose(List<T> choices) {
+        return choices.get(plan.nextInt(choices.size()));
     }
 
     private SimulatedNode anyNode() {
