@@ -11,7 +11,6 @@ import io.idgraph.graph.event.Event;
 import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.event.Op;
 import io.idgraph.graph.policy.PolicyChange;
-import io.idgraph.graph.result.Outcomes;
 import io.idgraph.graph.result.Status;
 import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.Futures;
@@ -52,20 +51,6 @@ class MemorySharesTest {
 
         // A spread tenant also has lookup entries, which are not on the heap. Counted once, all would reach 15 MiB.
         assertThat(graphBytes(cluster)).isBetween(4L << 20, partitions == 1 ? 9L << 20 : 10L << 20);
-    }
-
-    @Test
-    void aFullTenantCanRetractAfterItsNeighbourHasFilledWhatItLeft() {
-        var cluster = new TestCluster(NodeSettings.defaults(), 2 * MEMORY_BYTES);
-        TenantEntry full = cluster.put("full", 1);
-        sendUntilRefused(cluster, full, 100, number -> link(1, wide("cookie", number, 500)));
-        for (String neighbour : List.of("second", "third")) {
-            sendUntilRefused(cluster, cluster.put(neighbour, 1), 40, number -> link(1, wide("cookie", number, 500)));
-        }
-
-        Outcomes retracted = cluster.write("n1", full, operator(Op.UNLINK, "u", 2, wide("cookie", 0, 500)));
-
-        assertThat(retracted.status(0)).isEqualTo(Status.APPLIED);
     }
 
     @Test

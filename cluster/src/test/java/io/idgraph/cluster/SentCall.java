@@ -1,6 +1,7 @@
 package io.idgraph.cluster;
 
 import io.idgraph.platform.Network;
+import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.Method;
 import io.idgraph.simulated.Message;
 import io.idgraph.wire.ByteReader;
@@ -8,6 +9,7 @@ import io.idgraph.wire.ByteWriter;
 
 /** A message on the simulated network, read as a call between nodes. */
 record SentCall(Message sent) {
+    private static final byte ERROR = 2;
     static final int HEADER_BYTES = 10;
 
     boolean isCall() {
@@ -36,5 +38,12 @@ record SentCall(Message sent) {
 
     ByteWriter body() {
         return new ByteWriter().raw(sent.bytes(), HEADER_BYTES, sent.bytes().length - HEADER_BYTES);
+    }
+
+    /** Makes a reply with a body into a failure without a message. */
+    void turnInto(Failure failure) {
+        sent.bytes()[0] = ERROR;
+        sent.bytes()[HEADER_BYTES - 1] = (byte) failure.ordinal();
+        sent.bytes()[HEADER_BYTES] = 0;
     }
 }

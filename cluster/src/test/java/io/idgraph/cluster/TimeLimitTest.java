@@ -4,17 +4,18 @@ import static io.idgraph.cluster.TestCluster.link;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.idgraph.cluster.api.IdentityService;
-import io.idgraph.control.api.KeyHash;
-import io.idgraph.control.api.KeyScope;
 import io.idgraph.control.api.TenantEntry;
+import io.idgraph.control.catalog.ShardEntry;
 import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.policy.PolicyChange;
 import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.Futures;
 import io.idgraph.rpc.Method;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** What a client was answered stays true, whatever its request's steps were still doing. */
@@ -22,16 +23,23 @@ class TimeLimitTest {
     private final TestCluster cluster = new TestCluster(NodeSettings.defaults());
     private final TenantEntry tenant = cluster.put("t", 1);
     private final String leader = cluster.leaderOfHome(tenant);
-    private final String gateway = leader.equals("n0") ? "n1" : "n0";
+    private final String gateway = Stream.of("n0", "n1", "n2")
+            .filter(node -> !node.equals(leader)
+                    && !cluster.node(node)
+                            .replicas()
+                            .group(ShardEntry.CONTROL_GROUP)
+                            .isLeader())
+            .findFirst()
+            .orElseThrow();
 
     @Test
     void aPutWhoseTimeIsOverDoesNotUndoALaterOne() {
-        cluster.world.network().isolate(List.of(gateway));
         Futures.detach(within(1000).putTenant("t", sizeCap(111)));
+        cluster.world.machine(gateway).pause();
         cluster.world.runFor(1100);
 
         cluster.call(leader, service -> service.putTenant("t", sizeCap(222)));
-        cluster.world.network().heal();
+        cluster.world.machine(gateway).resume();
         cluster.world.runFor(10_000);
 
         assertThat(cluster.call(leader, service -> service.describe(tenant))
@@ -61,10 +69,14 @@ class TimeLimitTest {
 
     @Test
     void aPutThatIsSavedIsNeverSaidToHaveChangedNothing() {
+        cluster.world.runFor(2_000);
+        Set<Long> toControl = new HashSet<>();
         cluster.world.network().setFilter(sent -> {
             var call = new SentCall(sent);
-            if (call.isRequest() && call.method() == Method.CHANGE_POLICY) {
-                floodControlGroup();
+            if (call.isRequest() && call.method() == Method.CONTROL) {
+                toControl.add(call.id());
+            } else if (call.isCall() && toControl.remove(call.id()) && call.isReplyWithBody()) {
+                call.turnInto(Failure.OVERLOADED);
             }
             return true;
         });
@@ -72,7 +84,7 @@ class TimeLimitTest {
         Failure failure = cluster.failureOf(
                 gateway, service -> service.putTenant("t", new PolicyChange(77, null, null, null, null, 2)));
 
-        assertThat(failure).isIn(null, Failure.UNAVAILABLE);
+        assertThat(failure).isEqualTo(Failure.UNAVAILABLE);
         assertThat(cluster.call(leader, service -> service.describe(tenant))
                         .policy()
                         .maxProfileSize())
@@ -93,17 +105,6 @@ class TimeLimitTest {
 
         assertThat(cluster.world.await(later, TestCluster.CALL_MILLIS)).isEmpty();
         assertThat(earlier).isCompletedExceptionally();
-    }
-
-    private void floodControlGroup() {
-        for (int step = 0; step < 20; step++) {
-            int first = step * 1100;
-            cluster.world.schedule(
-                    step,
-                    () -> IntStream.range(first, first + 1100)
-                            .forEach(i -> Futures.detach(cluster.administration(gateway)
-                                    .createKey("t", KeyHash.of("k" + i), KeyScope.READ, ""))));
-        }
     }
 
     private IdentityService within(long millis) {

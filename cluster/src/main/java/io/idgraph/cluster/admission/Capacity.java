@@ -154,7 +154,8 @@ public final class Capacity {
         MemorySurvey.Use used = MemorySurvey.measure(shards, context.memory());
         if (!used.equals(surveyed)) {
             surveyed = used;
-            survey = MemorySurvey.take(shards, used, tableBytesMax, heapBytesMax, ceilings);
+            survey =
+                    MemorySurvey.take(MemorySurvey.measureTenants(shards), used, tableBytesMax, heapBytesMax, ceilings);
         }
         usedAtSurvey = context.memory().usedBytes();
         heapShare = (double) used.heapBytes() / heapBytesMax;

@@ -7,9 +7,9 @@ import io.idgraph.graph.table.Memory;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
-import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectAVLTreeMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 
 /**
  * The room that one node has left, for each tenant. A tenant must leave an eighth or more of its own size free, both of the
@@ -31,25 +31,27 @@ record MemorySurvey(Room ofSmall, Int2ObjectMap<Room> ofLarge) {
         long cost() {
             return allBytes + heapBytes;
         }
+
+        Use plus(Use other) {
+            return new Use(allBytes + other.allBytes, heapBytes + other.heapBytes);
+        }
     }
 
     /** @param ceilings the size that each large tenant may reach by links, which this brings up to date */
-    static MemorySurvey take(Shards shards, Use used, long bytesMax, long heapBytesMax, Int2LongMap ceilings) {
-        var bytes = new Int2LongOpenHashMap();
-        for (Shard shard : shards.all()) {
-            shard.tenants().forEach(tenant -> bytes.addTo(tenant.ref().id(), tenant.bytes()));
-        }
+    static MemorySurvey take(
+            Int2ObjectMap<Use> byTenant, Use used, long bytesMax, long heapBytesMax, Int2LongMap ceilings) {
         long reserve = Math.max(RESERVE_BYTES_MIN, Math.min(bytesMax, heapBytesMax) / RESERVE_ONE_IN);
         long free = bytesMax - used.cost();
         long heapFree = heapBytesMax - used.heapBytes;
         Room ofSmall = withReserve(Math.min(free, heapFree), reserve);
         var large = new Int2ObjectAVLTreeMap<Room>();
-        for (var tenant : bytes.int2LongEntrySet()) {
-            if (tenant.getLongValue() > Math.min(bytesMax, heapBytesMax) / LARGE_ABOVE_ONE_IN) {
-                var own = new Use(tenant.getLongValue(), heapBytesOf(tenant.getIntKey(), shards));
+        for (var tenant : byTenant.int2ObjectEntrySet()) {
+            Use own = tenant.getValue();
+            if (own.allBytes > Math.min(bytesMax, heapBytesMax) / LARGE_ABOVE_ONE_IN) {
+
                 long room = Math.min(free - toLeave(own.cost()), heapFree - toLeave(own.heapBytes));
                 // Neighbours may use what it has to leave, so its reserve counts from the size at which it was stopped.
-                long size = tenant.getLongValue();
+                long size = own.allBytes;
                 long ceiling = room > 0 ? size + room : Math.min(size, ceilings.getOrDefault(tenant.getIntKey(), size));
                 ceilings.put(tenant.getIntKey(), ceiling);
                 large.put(
@@ -65,6 +67,18 @@ record MemorySurvey(Room ofSmall, Int2ObjectMap<Room> ofLarge) {
     static Use measure(Shards shards, Memory memory) {
         long outsideTables = Math.max(0, shards.bytes() - memory.usedBytes());
         return new Use(memory.usedBytes() + outsideTables, memory.heapBytes() + outsideTables);
+    }
+
+    static Int2ObjectMap<Use> measureTenants(Shards shards) {
+        var byTenant = new Int2ObjectOpenHashMap<Use>();
+        for (Shard shard : shards.all()) {
+            for (TenantReplica tenant : shard.tenants()) {
+                long heapBytes = tenant.slice().records().heapBytes()
+                        + tenant.ownership().bytes();
+                byTenant.merge(tenant.ref().id(), new Use(tenant.bytes(), heapBytes), Use::plus);
+            }
+        }
+        return byTenant;
     }
 
     static MemorySurvey read(ByteReader in) {
@@ -97,16 +111,5 @@ record MemorySurvey(Room ofSmall, Int2ObjectMap<Room> ofLarge) {
 
     private static Room withReserve(long room, long reserve) {
         return new Room(room, Math.min(room, Long.MAX_VALUE - reserve) + reserve);
-    }
-
-    private static long heapBytesOf(int tenantId, Shards shards) {
-        long bytes = 0;
-        for (Shard shard : shards.all()) {
-            TenantReplica tenant = shard.tenant(tenantId);
-            bytes += tenant == null
-                    ? 0
-                    : tenant.slice().records().heapBytes() + tenant.ownership().bytes();
-        }
-        return bytes;
     }
 }

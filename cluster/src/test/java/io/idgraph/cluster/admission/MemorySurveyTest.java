@@ -1,0 +1,32 @@
+package io.idgraph.cluster.admission;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class MemorySurveyTest {
+    private static final long MIB = 1 << 20;
+
+    private final Int2LongMap ceilings = new Int2LongOpenHashMap();
+
+    @Test
+    void aFullTenantKeepsItsReserveWhateverItsNeighbourTakesAndGetsNoMore() {
+        assertThat(roomOfFirst(319, 0).forLinks()).isPositive();
+        assertThat(roomOfFirst(320, 0)).isEqualTo(new Room(0, 16 * MIB));
+
+        assertThat(roomOfFirst(320, 60)).isEqualTo(new Room(-60 * MIB, 16 * MIB));
+        assertThat(roomOfFirst(336, 60).forRetractions()).isZero();
+    }
+
+    /** On a node whose tables may take 400 MiB. */
+    private Room roomOfFirst(long ownMib, long neighbourMib) {
+        var byTenant = new Int2ObjectOpenHashMap<>(
+                Map.of(1, new MemorySurvey.Use(ownMib * MIB, 0), 2, new MemorySurvey.Use(neighbourMib * MIB, 0)));
+        return MemorySurvey.take(byTenant, byTenant.get(1).plus(byTenant.get(2)), 400 * MIB, 500 * MIB, ceilings)
+                .roomOf(1);
+    }
+}
