@@ -12,6 +12,7 @@ import io.idgraph.server.http.Response;
 import io.idgraph.server.intake.EventParser;
 import io.idgraph.server.intake.MixedSubmission;
 import io.idgraph.server.intake.RefusalReason;
+import io.idgraph.server.intake.RequestTooLargeException;
 import io.idgraph.server.intake.Submission;
 import java.util.ArrayList;
 import java.util.List;
@@ -133,7 +134,10 @@ final class MixedEventCalls {
 
         private CompletableFuture<?> findAndSend(TenantWrite write, MixedSubmission.Unparsed<Tenants.Tenant> events) {
             return tenants.find(call, events.name())
-                    .thenCompose(tenant -> intake.parse(call, events.json().length, () -> parse(events, tenant))
+                    .thenCompose(tenant -> intake.parse(
+                                    call,
+                                    events.json().length,
+                                    () -> parse(events, tenant.spelling(), firstEditionUntil(tenant)))
                             .thenCompose(submission -> {
                                 write.part = new MixedSubmission.Parsed<>(tenant, submission);
                                 return isAnswered || !write.hasEvents()
@@ -146,9 +150,9 @@ final class MixedEventCalls {
                     });
         }
 
-        private Submission parse(MixedSubmission.Unparsed<Tenants.Tenant> events, Tenants.Tenant tenant) {
-            var parser = new EventParser(
-                    events.json(), events.json().length, tenant.spelling(), firstEditionUntil(tenant), now);
+        private Submission parse(
+                MixedSubmission.Unparsed<Tenants.Tenant> events, Spelling spelling, long firstEditionUntil) {
+            var parser = new EventParser(events.json(), events.json().length, spelling, firstEditionUntil, now);
             return isSegment() ? parser.segmentEvents() : parser.nativeEvents(EventIntake.hasWriteKey(call));
         }
 
@@ -158,8 +162,7 @@ final class MixedEventCalls {
             Throwable thrown = outcomes != null && state == Future.State.FAILED ? outcomes.exceptionNow() : null;
             return switch (write.part) {
                 case MixedSubmission.Strays<Tenants.Tenant>(Submission refused) -> intake.refused(refused);
-                case MixedSubmission.Unparsed<Tenants.Tenant> events ->
-                    unsaved(Submission.unjudged(events.eventCount()), thrown);
+                case MixedSubmission.Unparsed<Tenants.Tenant> events -> unsaved(judgedWithoutPolicy(events), thrown);
                 case MixedSubmission.Parsed<Tenants.Tenant>(Tenants.Tenant tenant, Submission sent) -> {
                     if (!write.hasEvents()) {
                         yield intake.saved(call, tenant.entry(), sent, null, source, now);
@@ -169,6 +172,14 @@ final class MixedEventCalls {
                             : unsaved(sent, thrown);
                 }
             };
+        }
+
+        private Submission judgedWithoutPolicy(MixedSubmission.Unparsed<Tenants.Tenant> events) {
+            try {
+                return parse(events, new Spelling(null, false), 0).withRefusalsOfEveryPolicy();
+            } catch (RequestTooLargeException perhapsOnlyThisWay) {
+                return Submission.unjudged(events.eventCount());
+            }
         }
 
         /** Nothing was thrown if time ran out. */

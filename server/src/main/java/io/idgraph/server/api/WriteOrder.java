@@ -1,6 +1,8 @@
 package io.idgraph.server.api;
 
+import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.Futures;
+import io.idgraph.rpc.ServiceException;
 import io.idgraph.rpc.TimeLimit;
 import io.idgraph.server.http.HttpError;
 import io.idgraph.server.http.Request;
@@ -69,6 +71,6 @@ final class WriteOrder {
     }
 
     private static <T> CompletableFuture<T> notSent(String why) {
-        return CompletableFuture.failedFuture(HttpError.unavailable(why + "; send this one again"));
+        return ServiceException.failed(Failure.UNAVAILABLE, why + "; send this one again");
     }
 }

@@ -42,7 +42,18 @@ public record Submission(
         return new Submission(EventBatch.of(List.of()), eventCount, false, remarks, List.of());
     }
 
-    /** For events whose tenant's policy is not known. Under that policy any of them might be valid. */
+    /**
+     * For events that were read with no region and with hashes apart, for want of their tenant's policy. A region can only
+     * make more values valid, and hashes that are their addresses only make fewer identifiers.
+     */
+    public Submission withRefusalsOfEveryPolicy() {
+        List<Remark> certain = remarks.stream()
+                .filter(remark -> remark.ignored().isEmpty() && remark.refusal() != RefusalReason.TOO_MANY_IDENTIFIERS)
+                .toList();
+        return new Submission(EventBatch.of(List.of()), eventCount, false, certain, List.of());
+    }
+
+    /** For events of which any might be valid. */
     public static Submission unjudged(int eventCount) {
         return new Submission(EventBatch.of(List.of()), eventCount, false, List.of(), List.of());
     }

@@ -162,10 +162,10 @@ class StrainedClusterTest {
         JsonNode answer = client.post(
                         "/v1/events",
                         "[{tenant:'t', op:'unlink', id:'u', identifiers:['email:ada@example.com', 'email_sha256:" + hash
-                                + "']}]")
+                                + "']}, {tenant:'t', op:'unlink', id:'v', identifiers:['login:a']}]")
                 .ok();
 
-        assertThat(answer.findValuesAsText("status")).containsExactly("retry");
+        assertThat(answer.findValuesAsText("status")).containsExactly("retry", "refused");
     }
 
     @Test

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.idgraph.graph.result.Outcomes;
 import io.idgraph.graph.result.Status;
+import io.idgraph.platform.InternalErrors;
 import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.ServiceException;
 import io.idgraph.server.TestCluster;
@@ -58,6 +59,7 @@ class WriteOrderTest {
 
     @Test
     void nothingThatIsPipelinedBehindAWriteInDoubtIsSent() throws Exception {
+        long internalErrors = InternalErrors.count();
         connection.send(EVENTS + mixed(7_000) + request("PUT", "/v1/tenants/t", "key", "{}") + EVENTS);
         fail(writes.take(), Failure.UNAVAILABLE);
 
@@ -66,6 +68,7 @@ class WriteOrderTest {
         assertThat(connection.read().status()).isEqualTo(503);
         assertThat(connection.read().head()).contains(" 503 ", "connection: close");
         assertThat(writes).isEmpty();
+        assertThat(InternalErrors.count()).isEqualTo(internalErrors);
     }
 
     @Test
