@@ -203,6 +203,18 @@ class AcceptedLossTest {
     }
 
     @Test
+    void aPolicyIsSavedAfterALossThoughNoClocksAgree() {
+        tenantWithHistory(1);
+        restore(backUp());
+        cluster.world.machine("n1").jumpWallClock(3_600_000);
+        cluster.world.machine("n2").jumpWallClock(-3_600_000);
+        cluster.world.runFor(10_000);
+
+        assertThat(cluster.failureOf("n0", service -> service.putTenant("t", PolicyChange.NONE)))
+                .isNull();
+    }
+
+    @Test
     void aLostTenantThatIsMadeAgainOnANewShardLeapsToo() {
         cluster.world.runFor(2000);
         List<Drive.Image> backups = backUp();

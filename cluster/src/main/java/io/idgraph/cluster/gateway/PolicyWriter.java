@@ -88,7 +88,16 @@ record PolicyWriter(Loop loop, Directory directory, HomeRouter router, RequestId
     /** The home's shard knows only of its own losses. */
     private void writeLeapOfNewTenant(ByteWriter out) {
         if (directory.lossSeconds() > 0) {
-            Leap.ofNewTenant(directory.lossSeconds(), directory.nowMillis()).writeTo(out);
+            Leap.ofNewTenant(directory.lossSeconds(), nowMillis()).writeTo(out);
+        }
+    }
+
+    /** A leap is safe by any clock that runs, so a PUT need not wait for the clocks to agree. */
+    private long nowMillis() {
+        try {
+            return directory.nowMillis();
+        } catch (ServiceException inDoubt) {
+            return loop.wallMillis();
         }
     }
 

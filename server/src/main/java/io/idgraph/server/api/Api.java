@@ -170,7 +170,7 @@ public final class Api implements Application {
             case READ -> withheldIfRevoked(call, readShares.read(call, () -> handler.serve(call)));
             case PROBE, EVENTS -> handler.serve(call);
             case OTHER -> {
-                call.countFromSending(health.nowMillis());
+                call.countFromSending(health);
                 yield handler.serve(call);
             }
         };

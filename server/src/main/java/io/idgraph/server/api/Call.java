@@ -1,6 +1,7 @@
 package io.idgraph.server.api;
 
 import io.idgraph.cluster.api.IdentityService;
+import io.idgraph.control.api.NodeHealth;
 import io.idgraph.rpc.TimeLimit;
 import io.idgraph.server.http.Application;
 import io.idgraph.server.http.HttpError;
@@ -84,8 +85,10 @@ record Call(
     }
 
     /** Counts the call's time from {@code sent_at}, so that an attempt which its client has given up does nothing. */
-    void countFromSending(long nowMillis) {
-        request.ageTo(Math.min(nowMillis - number("sent_at", 0, nowMillis), 2 * TIMEOUT_MILLIS_MAX));
+    void countFromSending(NodeHealth health) {
+        if (text("sent_at") != null) {
+            request.ageTo(Math.clamp(health.nowMillis() - number("sent_at", 0, 0), 0, 2 * TIMEOUT_MILLIS_MAX));
+        }
     }
 
     CompletableFuture<?> tellLoop(Runnable task) {

@@ -7,6 +7,7 @@ import io.idgraph.control.api.KeyEntry;
 import io.idgraph.control.api.KeyHash;
 import io.idgraph.control.api.KeyScope;
 import io.idgraph.control.api.NodeHealth;
+import io.idgraph.rpc.ServiceException;
 import io.idgraph.server.http.HttpError;
 import io.idgraph.server.http.Response;
 import io.netty.handler.codec.http.HttpMethod;
@@ -79,8 +80,19 @@ record KeyCalls(Administration administration, Authenticator authenticator, Node
             json.writeStringField("tenant", caller.tenant());
             json.writeStringField("scope", Caller.textOf(caller.scope()));
             json.writeBooleanField("cluster_admin", caller.isClusterAdmin());
-            json.writeNumberField("now", health.nowMillis());
+            writeTimeIfAgreed(json);
         }));
+    }
+
+    /** An operator must be able to revoke keys and accept losses while the clocks disagree. */
+    private void writeTimeIfAgreed(JsonGenerator json) throws IOException {
+        long now;
+        try {
+            now = health.nowMillis();
+        } catch (ServiceException inDoubt) {
+            return;
+        }
+        json.writeNumberField("now", now);
     }
 
     private static String ownerIn(Call call) {

@@ -1,9 +1,13 @@
 package io.idgraph.server.api;
 
 import io.idgraph.control.api.NodeHealth;
+import io.idgraph.rpc.Failure;
+import io.idgraph.rpc.ServiceException;
 
-/** A node with nothing wrong. */
+/** A node with nothing wrong, unless a test puts its clock in doubt. */
 final class Healthy implements NodeHealth {
+    volatile boolean isClockInDoubt;
+
     @Override
     public String whyNotReady() {
         return null;
@@ -16,6 +20,9 @@ final class Healthy implements NodeHealth {
 
     @Override
     public long nowMillis() {
+        if (isClockInDoubt) {
+            throw new ServiceException(Failure.UNAVAILABLE, "no clocks agree");
+        }
         return System.currentTimeMillis();
     }
 }

@@ -34,6 +34,7 @@ final class StandInNode implements AutoCloseable {
     final Map<String, Object> returns = new ConcurrentHashMap<>(Map.of(
             "cachedTenant", TENANT, "tenant", completedFuture(TENANT), "fixedSpelling", "", "firstEditionUntil", 0L));
 
+    final Healthy health = new Healthy();
     final SystemLoop loop = new SystemLoop();
     final HttpListener listener;
     private final InetSocketAddress address;
@@ -48,8 +49,8 @@ final class StandInNode implements AutoCloseable {
 
     StandInNode(HttpLimits limits) throws IOException {
         listener = new HttpListener(loop, limits);
-        var backend = new Api.Backend(
-                standIn(IdentityService.class), standIn(Administration.class), new Healthy(), "key", false);
+        var backend =
+                new Api.Backend(standIn(IdentityService.class), standIn(Administration.class), health, "key", false);
         address = listener.bind(
                 new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), null, new Api(backend, new Metrics()));
     }

@@ -76,6 +76,16 @@ class StrainedClusterTest {
     }
 
     @Test
+    void anOperatorNeedsNoClock() {
+        node.health.isClockInDoubt = true;
+        returns.put("decommission", CompletableFuture.completedFuture(null));
+
+        assertThat(client.get("/v1/key").ok().has("now")).isFalse();
+        client.post("/v1/nodes/n/decommission", "").ok();
+        client.post("/v1/nodes/n/decommission?sent_at=1", "").fails(503, "unavailable");
+    }
+
+    @Test
     void aLookupThatIsLateEndsWithItsTimeout() {
         returns.put("resolve", new CompletableFuture<Resolution>());
         returns.put("read", new CompletableFuture<ProfileAnswer>());
