@@ -77,7 +77,7 @@ public final class Node {
         var meter = new ReadMeter(loop);
         var questions = new SliceQuestions(
                 shards, calls, groups, meter, settings.shards().localQuestionBytes());
-        capacity = new Capacity(context, shards, calls, groups, replicas, self.memoryBytes());
+        capacity = new Capacity(context, shards, calls, groups, replicas, self);
         var helpers =
                 new Helpers(loop, calls, control.directory(), settings.shards().busyEpochBytes());
         var homes = new LeaderContext(
@@ -98,6 +98,7 @@ public final class Node {
         new AgreementChecks(homes, shards).start(calls);
         var setAside = new SetAsideTenants(homes, shards);
         setAside.start();
+        control.reportMemory(capacity::memory);
         control.reportProblems(setAside::problems);
         gateway = new Gateway(loop, platform.beat(), calls, groups, control.directory(), questions, shards);
 

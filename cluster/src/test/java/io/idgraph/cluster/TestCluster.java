@@ -162,8 +162,8 @@ public final class TestCluster {
         return call(node, service -> service.log(tenant, after, limit));
     }
 
-    /** Moves the home alone, as the planner would, and waits until every node's directory shows it. */
-    void moveHome(TenantEntry tenant, int to, List<Integer> slices) {
+    /** Asks for a move, as the planner would. */
+    void wish(TenantEntry tenant, int to, List<Integer> slices) {
         var wish = new Change.PlacementWanted(tenant.id(), to, slices);
         String leader =
                 nodes.get("n1").replicas().group(ShardEntry.CONTROL_GROUP).leader();
@@ -172,6 +172,11 @@ public final class TestCluster {
                 .list(List.<Change>of(wish), Change::writeTo)
                 .toBytes();
         world.await(nodes.get(leader).replicas().group(ShardEntry.CONTROL_GROUP).propose(entry), CALL_MILLIS);
+    }
+
+    /** Moves the home alone, and waits until every node's directory shows it. */
+    void moveHome(TenantEntry tenant, int to, List<Integer> slices) {
+        wish(tenant, to, slices);
         assertThat(world.runUntil(
                         () -> nodes.keySet().stream()
                                 .allMatch(node -> administration(node)

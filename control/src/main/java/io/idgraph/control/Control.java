@@ -6,6 +6,7 @@ import io.idgraph.control.api.Directory;
 import io.idgraph.control.api.KeyHash;
 import io.idgraph.control.api.NodeHealth;
 import io.idgraph.control.api.NodeInfo;
+import io.idgraph.control.api.NodeMemory;
 import io.idgraph.control.api.ShardLoad;
 import io.idgraph.control.catalog.ShardEntry;
 import io.idgraph.control.catalog.Update;
@@ -65,6 +66,7 @@ public final class Control {
     private final PeerNews news;
     private final LocalDirectory directory;
     private final Problems problems = new Problems();
+    private final LoadMeter meter;
     private final Heartbeats heartbeats;
     private final ClusterClock clock;
     private final PeerWatch peers;
@@ -87,7 +89,7 @@ public final class Control {
         // After the saved addresses, so that an operator can correct those.
         new TreeMap<>(seeds).forEach(platform.network()::learn);
         link = new ControlLink(loop, calls, copy, this.seeds);
-        var meter = new LoadMeter(loop);
+        meter = new LoadMeter(loop);
         clock = new ClusterClock(loop, self.zone());
         news = new PeerNews(loop, copy, link);
         directory = new LocalDirectory(loop, clock, meter, copy, link, news);
@@ -123,6 +125,11 @@ public final class Control {
     /** The source is asked on the loop at every heartbeat, so it must be cheap. */
     public void reportProblems(Supplier<List<Problem>> source) {
         problems.addSource(source);
+    }
+
+    /** The source is asked on the loop every few seconds. Without one, the node is taken to hold nothing. */
+    public void reportMemory(Supplier<NodeMemory> source) {
+        meter.measureMemoryBy(source);
     }
 
     /** This node's own. */

@@ -3,6 +3,9 @@ package io.idgraph.cluster.admission;
 import io.idgraph.cluster.shard.Shard;
 import io.idgraph.cluster.shard.ShardContext;
 import io.idgraph.cluster.shard.Shards;
+import io.idgraph.control.api.Footprint;
+import io.idgraph.control.api.NodeInfo;
+import io.idgraph.control.api.NodeMemory;
 import io.idgraph.graph.event.EventWeight;
 import io.idgraph.platform.Loop;
 import io.idgraph.replication.Group;
@@ -13,12 +16,14 @@ import io.idgraph.rpc.Futures;
 import io.idgraph.rpc.GroupCalls;
 import io.idgraph.rpc.Method;
 import io.idgraph.rpc.ServiceException;
+import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +40,7 @@ public final class Capacity {
     private static final long REPORT_LASTS_MILLIS = 2_000;
     private static final int DISKS_TO_STOP = 2;
 
+    private final String self;
     private final Loop loop;
     private final ShardContext context;
     private final Shards shards;
@@ -53,18 +59,20 @@ public final class Capacity {
     private MemorySurvey.@Nullable Use surveyed;
     private long usedAtSurvey;
     private double heapShare;
+    private boolean wasShort;
 
     private record Report(MemorySurvey survey, boolean shortOfDisk, long until) {}
 
     /** A fifth of the memory is left for the heap, buffers and writes under way. */
     public Capacity(
-            ShardContext context, Shards shards, Calls calls, GroupCalls groups, Replicas replicas, long memoryBytes) {
+            ShardContext context, Shards shards, Calls calls, GroupCalls groups, Replicas replicas, NodeInfo node) {
+        self = node.id();
         this.loop = context.loop();
         this.context = context;
         this.shards = shards;
         this.groups = groups;
         this.replicas = replicas;
-        tableBytesMax = memoryBytes / 5 * 4;
+        tableBytesMax = node.memoryBytes() / 5 * 4;
         lowBytes = Math.min(3 * EventWeight.REQUEST_MAX, tableBytesMax / 3);
         calls.serve(Method.REPORT_SHORTAGE, (from, in) -> {
             int shard = shards.leader(in.smallVarint()).id();
@@ -75,8 +83,9 @@ public final class Capacity {
         calls.serve(Method.ASK_ROOM, (_, in) -> {
             int shard = shards.leader(in.smallVarint()).id();
             int tenant = in.smallVarint();
-            Room room =
-                    isLow(shard, tenant) ? new Room(room(shard, tenant, true), room(shard, tenant, false)) : Room.AMPLE;
+            List<String> ignored = in.list(ByteReader::string);
+            long forLinks = room(shard, tenant, true, ignored);
+            Room room = forLinks < lowBytes ? new Room(forLinks, room(shard, tenant, false, ignored)) : Room.AMPLE;
             return CompletableFuture.completedFuture(room.writeTo(new ByteWriter()));
         });
         loop.every(CHECK_MILLIS, this::check);
@@ -84,16 +93,14 @@ public final class Capacity {
 
     /** For a shard that this node leads. There is none unless the result is positive. */
     public long room(int shard, int tenant, boolean forLinks) {
-        long grown = Math.max(0, context.memory().usedBytes() - usedAtSurvey);
-        long room = survey.roomOf(tenant).of(forLinks) - grown;
-        Map<String, Report> ofReplicas = reports.get(shard);
-        if (ofReplicas != null) {
-            for (Report report : ofReplicas.values()) {
-                room = Math.min(room, report.survey.roomOf(tenant).of(forLinks));
-            }
-        }
-        boolean diskStops = !diskTakesWrites() || !majorityTakesWrites(shard) || (forLinks && isShortOfDisk(shard));
-        return diskStops ? 0 : room;
+        return room(shard, tenant, forLinks, List.of());
+    }
+
+    public NodeMemory memory() {
+        MemorySurvey.Use used = MemorySurvey.measure(shards, context.memory());
+        return new NodeMemory(
+                new Footprint(used.allBytes(), used.heapBytes()),
+                context.settings().heapBytesMax());
     }
 
     public long tableBytesMax() {
@@ -130,6 +137,24 @@ public final class Capacity {
         return new ServiceException(Failure.OVERLOADED, "a shard of this tenant is out of memory or disk; add nodes");
     }
 
+    private long room(int shard, int tenant, boolean forLinks, List<String> ignoredNodes) {
+        long grown = Math.max(0, context.memory().usedBytes() - usedAtSurvey);
+        long room = ignoredNodes.contains(self)
+                ? Long.MAX_VALUE
+                : survey.roomOf(tenant).of(forLinks) - grown;
+        Map<String, Report> ofReplicas = reports.get(shard);
+        if (ofReplicas != null) {
+            for (var report : ofReplicas.entrySet()) {
+                if (!ignoredNodes.contains(report.getKey())) {
+                    room = Math.min(
+                            room, report.getValue().survey.roomOf(tenant).of(forLinks));
+                }
+            }
+        }
+        boolean diskStops = !diskTakesWrites() || !majorityTakesWrites(shard) || (forLinks && isShortOfDisk(shard));
+        return diskStops ? 0 : room;
+    }
+
     private boolean majorityTakesWrites(int shard) {
         Group group = replicas.group(shard);
         return group == null || group.hasRoom();
@@ -141,9 +166,13 @@ public final class Capacity {
 
     /** Asks a shard's leader. The answer is {@link Room#AMPLE} unless the room is low. */
     CompletableFuture<Room> ask(int shard, int tenant) {
-        var request = new ByteWriter().varint(shard).varint(tenant);
-        return groups.toLeader(shard, Method.ASK_ROOM, request, loop.millis() + CHECK_MILLIS)
-                .thenApply(Room::read);
+        return ask(shard, tenant, List.of(), loop.millis() + CHECK_MILLIS);
+    }
+
+    /** The same, but the memory of these nodes does not count. */
+    public CompletableFuture<Room> ask(int shard, int tenant, List<String> ignoredNodes, long deadline) {
+        var request = new ByteWriter().varint(shard).varint(tenant).strings(ignoredNodes);
+        return groups.toLeader(shard, Method.ASK_ROOM, request, deadline).thenApply(Room::read);
     }
 
     private void check() {
@@ -161,7 +190,10 @@ public final class Capacity {
         heapShare = (double) used.heapBytes() / heapBytesMax;
 
         boolean shortOfDisk = replicas.isShortOfSpace();
-        if (survey.leastForLinks() < lowBytes || shortOfDisk) {
+        boolean isShort = survey.leastForLinks() < lowBytes || shortOfDisk;
+        // One report more ends a shortage at once.
+        if (isShort || wasShort) {
+            wasShort = isShort;
             for (int shard : shards.all().stream().map(Shard::id).toList()) {
                 ByteWriter report =
                         survey.writeTo(new ByteWriter().varint(shard)).bool(shortOfDisk);

@@ -73,8 +73,7 @@ record MemorySurvey(Room ofSmall, Int2ObjectMap<Room> ofLarge) {
         var byTenant = new Int2ObjectOpenHashMap<Use>();
         for (Shard shard : shards.all()) {
             for (TenantReplica tenant : shard.tenants()) {
-                long heapBytes = tenant.slice().records().heapBytes()
-                        + tenant.ownership().bytes();
+                long heapBytes = tenant.heapBytes();
                 byTenant.merge(tenant.ref().id(), new Use(tenant.bytes(), heapBytes), Use::plus);
             }
         }

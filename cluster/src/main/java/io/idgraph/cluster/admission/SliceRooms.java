@@ -32,10 +32,6 @@ public final class SliceRooms {
         List.copyOf(low.keySet()).forEach(this::ask);
     }
 
-    public boolean isFull(int shard) {
-        return low.getOrDefault(shard, Room.AMPLE).forLinks() <= 0;
-    }
-
     /** The least room on any of the tenant's shards. */
     public long least(HomeReplica home, boolean forLinks) {
         long least = Long.MAX_VALUE;

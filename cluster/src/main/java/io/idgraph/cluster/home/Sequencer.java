@@ -58,6 +58,7 @@ public final class Sequencer {
     private final Epochs epochs;
     private final Handover handover;
     private final Rivals rivals;
+    private final MoveConsent consent;
     private final Repairer repairer;
     private final GiantThreshold giantThreshold;
     private final ExclusiveTasks exclusiveTasks = new ExclusiveTasks();
@@ -89,6 +90,10 @@ public final class Sequencer {
         giantThreshold = new GiantThreshold(context, tenant.ref(), this::commitExclusively);
         handover = new Handover(context, shard, tenant);
         rivals = new Rivals(context, shard, tenant.ref());
+        consent = new MoveConsent(context, tenant.ref().id(), () -> {
+            relocationDue = true;
+            advance();
+        });
     }
 
     /** Reads only the batch's header, so a refusal costs next to nothing. */
@@ -203,8 +208,7 @@ public final class Sequencer {
             }
             TenantEntry wish = wish();
             rivals.look(wish);
-            relocationDue =
-                    wish != null && (mayHandOver(wish) || nextMove(home, wish) != null || needsLookupTable(home, wish));
+            relocationDue = wish != null && hasNextRelocation(home, wish);
         }
         advance();
     }
@@ -355,22 +359,32 @@ public final class Sequencer {
             return CompletableFuture.completedFuture(null);
         }
         TenantEntry wish = wish();
-        RangeMove move = wish == null ? null : nextMove(home, wish);
+        if (wish == null || !hasNextRelocation(home, wish)) {
+            relocationDue = false;
+            return CompletableFuture.completedFuture(null);
+        }
+        RangeMove move = nextMove(home, wish);
         if (move != null) {
             return epochs.move(home, move).thenRun(this::restIfWritesWait);
         }
-        if (wish != null && needsLookupTable(home, wish)) {
+        if (needsLookupTable(home, wish)) {
             return epochs.fillLookupTable(home).thenRun(this::restIfWritesWait);
         }
         relocationDue = false;
-        return wish != null && mayHandOver(wish)
-                ? handover.stop(home, wish.wantedHome())
-                : CompletableFuture.completedFuture(null);
+        return handover.stop(home, wish.wantedHome());
+    }
+
+    /** The data goes first, and nothing overtakes it while it has to wait. */
+    private boolean hasNextRelocation(HomeReplica home, TenantEntry wish) {
+        RangeMove move = nextMove(home, wish);
+        return move != null ? consent.allows(move) : needsLookupTable(home, wish) || mayHandOver(wish);
     }
 
     /** A rival would take the arriving home for one that it has had already. */
     private boolean mayHandOver(TenantEntry wish) {
-        return wish.wantedHome() != shard.id() && !rivals.mayExist(wish);
+        return wish.wantedHome() != shard.id()
+                && !rivals.mayExist(wish)
+                && consent.allowsHandover(shard.id(), wish.wantedHome());
     }
 
     /** A tenant that only passes through two shards on its way to another needs none. */
@@ -397,9 +411,8 @@ public final class Sequencer {
         return context.directory().cachedTenant(tenant.ref().id());
     }
 
-    private @Nullable RangeMove nextMove(HomeReplica home, TenantEntry wish) {
-        RangeMove move = home.view().placement().nextMove(wish.wantedShards());
-        return move == null || sender.rooms().isFull(move.to()) ? null : move;
+    private static @Nullable RangeMove nextMove(HomeReplica home, TenantEntry wish) {
+        return home.view().placement().nextMove(wish.wantedShards());
     }
 
     private void step(Supplier<CompletableFuture<?>> work) {

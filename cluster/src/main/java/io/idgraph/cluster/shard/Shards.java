@@ -1,6 +1,7 @@
 package io.idgraph.cluster.shard;
 
 import io.idgraph.cluster.state.HomeReplica;
+import io.idgraph.control.api.Footprint;
 import io.idgraph.control.api.ShardLoad;
 import io.idgraph.control.api.ShardLoad.TenantLoad;
 import io.idgraph.replication.Replicas;
@@ -102,13 +103,15 @@ public final class Shards {
     private static TenantLoad load(TenantReplica tenant) {
         int id = tenant.ref().id();
         HomeReplica home = tenant.ownership().active();
+        var size = new Footprint(tenant.bytes(), tenant.heapBytes());
         return home != null
                 ? new TenantLoad(
                         id,
-                        tenant.bytes(),
+                        size,
+                        tenant.ownership().bytes(),
                         home.moves(),
                         home.rules().position(),
                         home.view().placement().shards())
-                : new TenantLoad(id, tenant.bytes(), -1, 0, List.of());
+                : new TenantLoad(id, size, 0, -1, 0, List.of());
     }
 }

@@ -126,6 +126,10 @@ public final class TenantReplica implements WorkScheduler.Worker {
         return bytes;
     }
 
+    public long heapBytes() {
+        return slice.records().heapBytes() + ownership.bytes();
+    }
+
     /** Completes, between epochs, with whether the condition came true in time. */
     public CompletableFuture<Boolean> until(BooleanSupplier condition, long timeoutMillis) {
         return waiters.until(() -> !runner.isMidChange() && condition.getAsBoolean(), timeoutMillis);

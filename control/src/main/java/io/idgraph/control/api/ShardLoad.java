@@ -4,12 +4,29 @@ import java.util.List;
 
 /** What one shard replica holds and how busy it is, for placement. */
 public record ShardLoad(int shard, long bytes, List<TenantLoad> tenants) {
+    public Footprint size() {
+        return new Footprint(
+                bytes,
+                tenants.stream().mapToLong(part -> part.size().heapBytes()).sum());
+    }
+
     /**
      * One tenant's part.
      *
+     * @param homeBytes the part of its size that goes with its home
      * @param homeMoves how often the tenant's home has moved, or -1 if this shard is not its home
      * @param events the tenant's position, if this is its home
      * @param slices the shards that hold the tenant's data now, if this is its home
      */
-    public record TenantLoad(int tenant, long bytes, int homeMoves, long events, List<Integer> slices) {}
+    public record TenantLoad(
+            int tenant, Footprint size, long homeBytes, int homeMoves, long events, List<Integer> slices) {
+        /** With nothing on the heap. */
+        public TenantLoad(int tenant, long bytes, int homeMoves, long events, List<Integer> slices) {
+            this(tenant, new Footprint(bytes, 0), 0, homeMoves, events, slices);
+        }
+
+        public long bytes() {
+            return size.bytes();
+        }
+    }
 }

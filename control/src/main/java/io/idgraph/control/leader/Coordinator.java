@@ -10,6 +10,7 @@ import io.idgraph.control.message.Report;
 import io.idgraph.control.message.Roster;
 import io.idgraph.control.placement.HomeChooser;
 import io.idgraph.control.placement.LeaderTransfer;
+import io.idgraph.control.placement.MoveWatch;
 import io.idgraph.control.placement.Observations;
 import io.idgraph.control.placement.Plan;
 import io.idgraph.control.placement.Planner;
@@ -23,6 +24,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -45,6 +47,7 @@ public final class Coordinator {
     private final Group group;
     private final Catalog catalog;
     private final Reports reports;
+    private final MoveWatch moves = new MoveWatch();
     private final PlanningGate repairs = new PlanningGate();
     private final PlanningGate balances = new PlanningGate();
     private final Map<Integer, LeaderTransfer> handovers = new HashMap<>();
@@ -154,12 +157,14 @@ public final class Coordinator {
             accountedFor = false;
             hurry();
         }
+        if (homes != null && homes.isEmpty() && !report.leads().isEmpty()) {
+            homes = null;
+        }
         List<LeaderTransfer> orders = new ArrayList<>();
         for (Report.Lead lead : report.leads()) {
-            LeaderTransfer handover = handovers.remove(lead.group());
-            if (handover != null) {
-                orders.add(handover);
-            }
+            Stream.of(handovers.remove(lead.group()), moves.takeHandover(lead.group()))
+                    .filter(Objects::nonNull)
+                    .forEach(orders::add);
         }
         return orders;
     }
@@ -182,12 +187,18 @@ public final class Coordinator {
         return reports.observeShards(loop.millis()).view(catalog, group.leader(), reports.problems(loop.millis()));
     }
 
-    /** A shard for a new tenant. Some shard must be open. */
+    boolean lacksLoadsOf(Report report) {
+        return reports.lacksLoadsOf(report);
+    }
+
+    /** Whether any shard is known to have a leader. */
+    boolean canChooseHome() {
+        return !homes().isEmpty();
+    }
+
+    /** A shard for a new tenant, if {@link #canChooseHome}. */
     int chooseHome() {
-        if (homes == null || homes.shardCount() != catalog.openShards().size()) {
-            homes = new HomeChooser(catalog, reports.observe(loop.millis()), settings);
-        }
-        return homes.next();
+        return homes().next();
     }
 
     /** Brings the next round forward. A large cluster's rounds cost more, so it waits longer. */
@@ -197,6 +208,13 @@ public final class Coordinator {
             scheduleRound(Math.min(
                     settings.heartbeatMillis(), HURRY_MILLIS + catalog.nodes().size()));
         }
+    }
+
+    private HomeChooser homes() {
+        if (homes == null || homes.shardCount() != catalog.openShards().size()) {
+            homes = new HomeChooser(catalog, reports.observe(loop.millis()), settings);
+        }
+        return homes;
     }
 
     private void noteCaughtUp() {
@@ -234,10 +252,11 @@ public final class Coordinator {
             return List.of(new Change.ShardCreated(ShardEntry.founding(group.voters())));
         }
         long now = loop.millis();
-        Observations outline = reports.observeShards(now);
+        Observations heard = reports.observeShards(now);
+        Observations outline = heard.with(moves.look(catalog, heard, now));
         if (!repairs.standsFor(catalog.version(), outline, now)) {
             homes = null;
-            List<Change> urgent = Planner.repair(catalog, reports.observe(now), settings);
+            List<Change> urgent = Planner.repair(catalog, reports.observe(now).with(outline.delays()), settings);
             if (!urgent.isEmpty()) {
                 return urgent;
             }
@@ -249,13 +268,13 @@ public final class Coordinator {
     private List<Change> balance(Observations outline, long now) {
         nextBalance = now + settings.balanceMillis();
         handovers.clear();
-        problems = Planner.problems(catalog, outline, settings);
         boolean measuresEffort = loop.cpuNanos() > 0;
         if (measuresEffort && balances.standsFor(catalog.version(), outline, now) && balances.standsForLoads(outline)) {
             return List.of();
         }
         homes = null;
-        Plan plan = Planner.repairOrBalance(catalog, reports.observe(now), settings);
+        Plan plan = Planner.repairOrBalance(catalog, reports.observe(now).with(outline.delays()), settings);
+        problems = plan.problems();
         reports.balanced(now);
         plan.handovers().forEach(handover -> handovers.put(handover.shard(), handover));
         if (plan.isAtRest()) {

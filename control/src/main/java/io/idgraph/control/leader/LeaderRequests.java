@@ -67,7 +67,8 @@ public final class LeaderRequests {
                     List<LeaderTransfer> handovers = coordinator.hear(report, knownVersion);
                     ByteWriter out = Update.write(catalog, knownVersion)
                             .list(handovers, LeaderTransfer::writeTo)
-                            .bool(coordinator.isEveryNodeAccountedFor());
+                            .bool(coordinator.isEveryNodeAccountedFor())
+                            .bool(coordinator.lacksLoadsOf(report));
                     return coordinator.roster().writeUnlessKnown(knownRoster, out);
                 });
     }
@@ -86,6 +87,19 @@ public final class LeaderRequests {
     private CompletableFuture<Void> ensureTenants(List<String> names, int partitions) {
         Sizing.requireRoomFor(partitions, catalog.activeNodeCount());
         require(!catalog.openShards().isEmpty(), Failure.UNAVAILABLE, "the cluster has no shard yet");
+        return awaitHomes(names, loop.millis() + SHARDS_WAIT_MILLIS).thenCompose(_ -> commitTenants(names, partitions));
+    }
+
+    /** A new leader does not know at once which shards are alive. */
+    private CompletableFuture<Void> awaitHomes(List<String> names, long deadline) {
+        if (names.stream().allMatch(name -> catalog.tenant(name) != null) || coordinator.canChooseHome()) {
+            return CompletableFuture.completedFuture(null);
+        }
+        require(loop.millis() < deadline, Failure.UNAVAILABLE, "no shard has a leader");
+        return Futures.sleep(loop, POLL_MILLIS).thenCompose(_ -> awaitHomes(names, deadline));
+    }
+
+    private CompletableFuture<Void> commitTenants(List<String> names, int partitions) {
         List<Change> changes =
                 names.stream().map(name -> asked(name, partitions)).toList();
         return coordinator.commit(changes).thenCompose(_ -> {

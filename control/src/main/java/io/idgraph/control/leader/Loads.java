@@ -1,5 +1,7 @@
 package io.idgraph.control.leader;
 
+import io.idgraph.control.api.Footprint;
+import io.idgraph.control.api.NodeMemory;
 import io.idgraph.control.api.ShardLoad;
 import io.idgraph.control.api.ShardLoad.TenantLoad;
 import io.idgraph.control.catalog.Catalog;
@@ -18,6 +20,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Turns the shards' load reports into each tenant's size, rate and whereabouts. */
 final class Loads {
@@ -35,6 +38,8 @@ final class Loads {
     private final Catalog catalog;
     private final Map<Integer, Set<Integer>> homesByShard = new HashMap<>();
     private final Map<Integer, ShardLoad> shards = new TreeMap<>();
+    private final Map<Integer, Footprint> sizes = new HashMap<>();
+    private final Map<String, NodeMemory> memories = new HashMap<>();
     private final Map<Integer, HomeSample> homes = new HashMap<>();
     private final Map<String, LookupSample> lookups = new HashMap<>();
 
@@ -47,11 +52,13 @@ final class Loads {
 
     void take(String node, NodeLoad load, long now) {
         load.shards().forEach(shard -> take(node, shard, now));
+        memories.put(node, load.memory());
         lookups.put(node, new LookupSample(load.lookupsPerSecond(), now));
     }
 
     private void take(String node, ShardLoad load, long now) {
         shards.put(load.shard(), load);
+        sizes.put(load.shard(), load.size());
         List<TenantLoad> claims =
                 load.tenants().stream().filter(part -> part.homeMoves() >= 0).toList();
         homesByShard.put(load.shard(), claims.stream().map(TenantLoad::tenant).collect(Collectors.toSet()));
@@ -99,10 +106,21 @@ final class Loads {
                         || known.homeMoves() < home.load().homeMoves());
     }
 
-    Map<Integer, Long> shardBytes() {
-        Map<Integer, Long> bytes = new HashMap<>();
-        shards.forEach((id, load) -> bytes.put(id, load.bytes()));
-        return bytes;
+    Map<Integer, Footprint> shardSizes() {
+        return new HashMap<>(sizes);
+    }
+
+    Map<String, NodeMemory> memories() {
+        return new HashMap<>(memories);
+    }
+
+    boolean knows(String node, Stream<Integer> ledShards) {
+        return memories.containsKey(node) && ledShards.allMatch(sizes::containsKey);
+    }
+
+    /** For the shards that a node led when it sent its loads: it lists all that hold anything. */
+    void noteMeasured(int shard) {
+        sizes.putIfAbsent(shard, Footprint.NONE);
     }
 
     Map<Integer, Usage> tenants(long now) {
@@ -110,14 +128,16 @@ final class Loads {
         Map<Integer, Integer> asked = new HashMap<>();
         lookups.values()
                 .forEach(sample -> sample.perSecond().forEach((id, rate) -> asked.merge(id, rate, Integer::sum)));
-        Map<Integer, Long> bytes = new HashMap<>();
+        Map<Integer, Footprint> totals = new HashMap<>();
         shards.values()
-                .forEach(shard -> shard.tenants().forEach(part -> bytes.merge(part.tenant(), part.bytes(), Long::sum)));
+                .forEach(shard ->
+                        shard.tenants().forEach(part -> totals.merge(part.tenant(), part.size(), Footprint::plus)));
         Map<Integer, Usage> usage = new HashMap<>();
         homes.forEach((id, home) -> usage.put(
                 id,
                 new Usage(
-                        bytes.getOrDefault(id, 0L),
+                        totals.getOrDefault(id, Footprint.NONE),
+                        home.load().homeBytes(),
                         home.rate(),
                         asked.getOrDefault(id, 0),
                         home.load().slices())));

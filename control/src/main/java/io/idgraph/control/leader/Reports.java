@@ -23,6 +23,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** The newest heartbeat of each node, and so the failure detector. It is never logged: a new leader starts afresh. */
@@ -38,6 +39,9 @@ final class Reports {
     /** Oldest first, so that of two nodes that claim a shard the later has the last word. */
     private final SequencedMap<String, Heard> heard = new LinkedHashMap<>();
 
+    /** By group, as its latest leader has them. */
+    private final Map<Integer, List<String>> members = new HashMap<>();
+
     private long listeningSince;
     private long lastAwake;
 
@@ -52,10 +56,16 @@ final class Reports {
     /** @param isInStep whether the node's copy of the catalog is from this history, so that it has nothing untold */
     void take(Report report, boolean isInStep, long now) {
         heard.putLast(report.info().id(), new Heard(report.withLoad(null), isInStep, now));
+        leadsOf(report).forEach(lead -> members.put(lead.group(), lead.members()));
         if (report.load() != null) {
             loads.take(report.info().id(), report.load(), now);
+            ledShards(report).forEach(loads::noteMeasured);
             efforts.take(report.info().id(), report.load().busyPercent() / 100.0, now);
         }
+    }
+
+    boolean lacksLoadsOf(Report report) {
+        return !loads.knows(report.info().id(), ledShards(report));
     }
 
     /** To be called regularly. If this node was itself paused, the others' silence proves nothing. */
@@ -107,15 +117,25 @@ final class Reports {
     }
 
     Observations observe(long now) {
-        Observations nodes = observeNodes(now);
-        return new Observations(
-                nodes.health(), nodes.leaders(), loads.shardBytes(), loads.tenants(now), efforts.all(now));
+        return observe(loads.tenants(now), now);
     }
 
     /** Costs nothing for each tenant. */
     Observations observeShards(long now) {
+        return observe(Map.of(), now);
+    }
+
+    private Observations observe(Map<Integer, Observations.Usage> tenants, long now) {
         Observations nodes = observeNodes(now);
-        return new Observations(nodes.health(), nodes.leaders(), loads.shardBytes(), Map.of(), efforts.all(now));
+        return new Observations(
+                nodes.health(),
+                nodes.leaders(),
+                loads.shardSizes(),
+                tenants,
+                efforts.all(now),
+                loads.memories(),
+                members.values().stream().flatMap(List::stream).collect(Collectors.toSet()),
+                nodes.delays());
     }
 
     Observations observeNodes(long now) {
@@ -208,6 +228,10 @@ final class Reports {
                     tenant.id(), known.entry().home(), recalled.tenant().homeMoves()));
         }
         return catalog.group(tenant.home()) == null ? Stream.of() : Stream.of(recalled);
+    }
+
+    private Stream<Integer> ledShards(Report report) {
+        return leadsOf(report).map(Report.Lead::group).filter(group -> group != ShardEntry.CONTROL_GROUP);
     }
 
     /** Without those of groups that have since been reopened elsewhere. */

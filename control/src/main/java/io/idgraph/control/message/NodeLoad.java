@@ -1,5 +1,7 @@
 package io.idgraph.control.message;
 
+import io.idgraph.control.api.Footprint;
+import io.idgraph.control.api.NodeMemory;
 import io.idgraph.control.api.ShardLoad;
 import io.idgraph.control.api.ShardLoad.TenantLoad;
 import io.idgraph.control.catalog.Lists;
@@ -16,13 +18,14 @@ import java.util.TreeMap;
  * @param busyPercent how much of a core its loop used
  * @param lookupsPerSecond what came in through it, for its busiest tenants
  */
-public record NodeLoad(List<ShardLoad> shards, int busyPercent, Map<Integer, Integer> lookupsPerSecond) {
+public record NodeLoad(
+        List<ShardLoad> shards, NodeMemory memory, int busyPercent, Map<Integer, Integer> lookupsPerSecond) {
     static NodeLoad read(ByteReader in) {
         List<ShardLoad> shards =
                 in.list(load -> new ShardLoad(load.smallVarint(), load.varint(), load.list(NodeLoad::readTenant)));
         Map<Integer, Integer> lookups = new TreeMap<>();
         in.list(item -> lookups.put(item.smallVarint(), item.smallVarint()));
-        return new NodeLoad(shards, in.smallVarint(), lookups);
+        return new NodeLoad(shards, NodeMemory.read(in), in.smallVarint(), lookups);
     }
 
     void writeTo(ByteWriter out) {
@@ -33,15 +36,25 @@ public record NodeLoad(List<ShardLoad> shards, int busyPercent, Map<Integer, Int
         out.list(
                 lookupsPerSecond.entrySet(),
                 (tenant, item) -> item.varint(tenant.getKey()).varint(tenant.getValue()));
-        out.varint(busyPercent);
+        out.add(memory::writeTo).varint(busyPercent);
     }
 
     private static TenantLoad readTenant(ByteReader in) {
-        return new TenantLoad(in.smallVarint(), in.varint(), (int) in.zigzag(), in.varint(), Lists.readShards(in));
+        return new TenantLoad(
+                in.smallVarint(),
+                Footprint.read(in),
+                in.varint(),
+                (int) in.zigzag(),
+                in.varint(),
+                Lists.readShards(in));
     }
 
     private static void writeTenant(TenantLoad load, ByteWriter out) {
-        out.varint(load.tenant()).varint(load.bytes()).zigzag(load.homeMoves()).varint(load.events());
+        out.varint(load.tenant())
+                .add(load.size()::writeTo)
+                .varint(load.homeBytes())
+                .zigzag(load.homeMoves())
+                .varint(load.events());
         Lists.writeShards(load.slices(), out);
     }
 }

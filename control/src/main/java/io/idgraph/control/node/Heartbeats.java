@@ -145,6 +145,10 @@ public final class Heartbeats {
             replicas.foundGroups(copy.catalog());
             replicas.obey(copy.catalog(), reply.list(LeaderTransfer::read));
             accountedFor = reply.bool();
+            if (reply.bool()) { // The leader lacks this node's loads, and plans nothing without them.
+                nextLoads = loop.millis();
+                nextBeat = nextLoads;
+            }
             roster = roster.updatedBy(reply);
         });
     }

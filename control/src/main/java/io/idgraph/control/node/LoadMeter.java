@@ -1,5 +1,6 @@
 package io.idgraph.control.node;
 
+import io.idgraph.control.api.NodeMemory;
 import io.idgraph.control.api.ShardLoad;
 import io.idgraph.control.message.NodeLoad;
 import io.idgraph.platform.Loop;
@@ -7,8 +8,9 @@ import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 
-/** Measures the load that no replica knows of: this node's lookups, and how busy its loop is. */
+/** Measures the load that no replica knows of: this node's memory and lookups, and how busy its loop is. */
 public final class LoadMeter {
     private static final int TENANTS_REPORTED_MAX = 256;
     private static final double SMOOTHING = 0.15;
@@ -17,6 +19,7 @@ public final class LoadMeter {
     private final Loop loop;
     private final Int2IntOpenHashMap lookups = new Int2IntOpenHashMap();
     private final Map<Integer, Double> rates = new TreeMap<>();
+    private Supplier<NodeMemory> memory = () -> NodeMemory.EMPTY;
     private long sinceNanos;
     private long cpuNanos;
 
@@ -24,6 +27,10 @@ public final class LoadMeter {
         this.loop = loop;
         sinceNanos = loop.nanoTime();
         cpuNanos = loop.cpuNanos();
+    }
+
+    public void measureMemoryBy(Supplier<NodeMemory> source) {
+        memory = source;
     }
 
     void countLookup(int tenant) {
@@ -47,6 +54,6 @@ public final class LoadMeter {
                 .limit(TENANTS_REPORTED_MAX)
                 .forEach(
                         tenant -> busiest.put(tenant.getKey(), tenant.getValue().intValue()));
-        return new NodeLoad(shards, (int) ((cpuNanos - cpuBefore) / 1e7 / seconds), busiest);
+        return new NodeLoad(shards, memory.get(), (int) ((cpuNanos - cpuBefore) / 1e7 / seconds), busiest);
     }
 }

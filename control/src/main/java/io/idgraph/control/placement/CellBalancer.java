@@ -67,7 +67,7 @@ final class CellBalancer {
         List<PlannedTenant> movable = cell.tenants.stream()
                 .sorted(Comparator.comparingDouble(tenant -> -bin.strainOf(tenant.weight())))
                 .skip(1)
-                .filter(tenant -> !tenant.moving && bin.offerFor(tenant.weight()) > 0)
+                .filter(tenant -> tenant.mayMove() && bin.offerFor(tenant.weight()) > 0)
                 .limit(CANDIDATES_MAX)
                 .toList();
         for (PlannedTenant tenant : movable) {

@@ -1,14 +1,12 @@
 package io.idgraph.control.placement;
 
 import io.idgraph.control.catalog.Change;
-import io.idgraph.control.catalog.ShardEntry;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import java.util.stream.Collectors;
 
 /**
  * Keeps cells of a good size, by one merge or a round of splits at a time. Both only relabel nodes and shards. A merge
@@ -37,13 +35,14 @@ final class CellShaper {
         for (Cell cell : cells.size() > 1 ? cells : List.<Cell>of()) {
             List<Cell> others =
                     cells.stream().filter(other -> !other.equals(cell)).toList();
-            Optional<Cell> partner = isSmall || isTooSmall(cell)
-                    ? others.stream()
-                            .min(Comparator.comparingInt(this::largestNeed)
-                                    .thenComparingInt(other -> other.members().size()))
-                    : partnerForZones(cell, others);
-            if (partner.isPresent()) {
-                merge(cell, partner.get());
+            if (isSmall || isTooSmall(cell)) {
+                merge(
+                        cell,
+                        Collections.min(
+                                others,
+                                Comparator.comparingInt(this::largestNeed)
+                                        .thenComparingInt(
+                                                other -> other.members().size())));
                 return;
             }
         }
@@ -54,6 +53,9 @@ final class CellShaper {
                 layout.changes.addAll(new CellSplit(cell, parts).changes(nextId));
                 nextId += parts.size() - 1;
             }
+        }
+        if (layout.changes.isEmpty()) {
+            layout.changes.addAll(ZoneSwap.among(cells));
         }
     }
 
@@ -67,24 +69,6 @@ final class CellShaper {
                 NODES_MIN, cell.tenants.stream().mapToInt(demand::least).max().orElse(0));
     }
 
-    /** One that has a zone which this cell lacks, with a node to spare. */
-    private static Optional<Cell> partnerForZones(Cell cell, List<Cell> others) {
-        List<Host> members = cell.members();
-        if (Host.zoneCount(members) == ShardEntry.REPLICAS) {
-            return Optional.empty();
-        }
-        return others.stream()
-                .filter(other -> other.members().size() + members.size() <= 2 * NODES_MAX)
-                .filter(other -> other.members().stream()
-                        .filter(host ->
-                                host.isApartFrom(members) && !host.zone().isEmpty())
-                        .collect(Collectors.groupingBy(Host::zone, Collectors.counting()))
-                        .values()
-                        .stream()
-                        .anyMatch(count -> count > 1))
-                .findFirst();
-    }
-
     private void merge(Cell one, Cell other) {
         Cell ending = one.id > other.id ? one : other;
         layout.changes.add(new Change.CellAssigned(
@@ -96,7 +80,9 @@ final class CellShaper {
     /** One for each large tenant, and even ones for the other nodes. Only nodes that report are counted. */
     private List<CellSplit.Part> partsOf(Cell cell) {
         int left = (int) cell.members().stream().filter(Host::isReporting).count();
-        if (left <= NODES_MAX || cell.tenants.stream().anyMatch(PlannedTenant::isUnmeasured)) {
+        if (left <= NODES_MAX
+                || cell.tenants.stream()
+                        .anyMatch(tenant -> tenant.slices.size() > tenant.partitions && !tenant.isMeasured())) {
             return List.of();
         }
         Map<PlannedShard, Integer> large = new LinkedHashMap<>();

@@ -27,13 +27,16 @@ final class CellSplit {
         this.parts = parts;
     }
 
-    /** The first part keeps the cell's ID, and the nodes that are not reporting. */
+    /** The first part keeps the cell's ID. */
     List<Change> changes(int nextId) {
         List<Host> left = new ArrayList<>(
                 cell.members().stream().filter(Host::isReporting).toList());
         int hostCount = left.size();
         List<List<Host>> hosts = parts.stream().map(part -> take(part, left)).toList();
         List<List<Integer>> shards = dealShards(hosts, hostCount);
+        cell.hosts.stream()
+                .filter(host -> host.entry.isActive() && !host.isReporting())
+                .forEach(absent -> dealAbsent(absent, hosts));
         return IntStream.range(1, parts.size())
                 .<Change>mapToObj(i -> new Change.CellAssigned(
                         nextId + i - 1, hosts.get(i).stream().map(Host::id).toList(), shards.get(i)))
@@ -60,6 +63,18 @@ final class CellSplit {
             next.shards.forEach(shard -> shard.hosts.forEach(mate -> ties.merge(mate, 1, Integer::sum)));
         }
         return taken;
+    }
+
+    /** It may return, so it goes where its zone is scarcest. */
+    private static void dealAbsent(Host absent, List<List<Host>> parts) {
+        Collections.min(
+                        parts,
+                        Comparator.comparingDouble((List<Host> part) -> (double) part.stream()
+                                                .filter(host -> host.zone().equals(absent.zone()))
+                                                .count()
+                                        / part.size())
+                                .thenComparingInt(List::size))
+                .add(absent);
     }
 
     /** By largest remainder. */

@@ -7,7 +7,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 
-/** Deals out homes for new tenants, remembering its own choices so that a burst of them spreads. */
+/** Deals out shards that have leaders as homes for new tenants, remembering its own choices so that a burst of them spreads. */
 public final class HomeChooser {
     private final int shardCount;
     private final Weight newcomer;
@@ -23,7 +23,9 @@ public final class HomeChooser {
         int count = Math.max(1, layout.tenants.size());
         newcomer = new Weight(total.bytes() / count, total.work() / count, 1);
         for (Cell cell : layout.cells.values()) {
-            List<PlannedShard> shards = cell.openShards();
+            List<PlannedShard> shards = cell.openShards().stream()
+                    .filter(shard -> shard.leader != null)
+                    .toList();
             if (!shards.isEmpty()) {
                 var bin = new Bin(new Weight(shards.size(), shards.size(), shards.size()));
                 shards.forEach(shard -> bin.add(shard.contents.load()));
@@ -31,16 +33,15 @@ public final class HomeChooser {
             }
         }
         Bin.share(cells.stream().map(Choice::bin).toList(), layout.floor());
-        List<Choice> led = cells.stream()
-                .filter(cell -> cell.shards().stream().anyMatch(shard -> shard.leader != null))
-                .toList();
-        if (!led.isEmpty()) {
-            cells.retainAll(led);
-        }
     }
 
     public int shardCount() {
         return shardCount;
+    }
+
+    /** Whether no shard is known to have a leader, so that there is nothing to choose from. */
+    public boolean isEmpty() {
+        return cells.isEmpty();
     }
 
     public int next() {
@@ -48,7 +49,7 @@ public final class HomeChooser {
                 cells, Comparator.comparingDouble(choice -> choice.bin().costOf(newcomer)));
         PlannedShard home = Collections.min(
                 cell.shards(),
-                Comparator.comparing((PlannedShard shard) -> shard.leader == null)
+                Comparator.comparing((PlannedShard shard) -> shard.hasHostAbove(Fill.FULL))
                         .thenComparingDouble(shard -> shard.contents.costOf(newcomer)));
         cell.bin().add(newcomer);
         home.contents.add(newcomer);

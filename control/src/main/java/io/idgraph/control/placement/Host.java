@@ -1,5 +1,6 @@
 package io.idgraph.control.placement;
 
+import io.idgraph.control.api.NodeMemory;
 import io.idgraph.control.catalog.NodeEntry;
 import io.idgraph.control.catalog.ShardEntry;
 import io.idgraph.control.placement.Observations.Effort;
@@ -8,10 +9,12 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A node, while a plan is being made. */
 final class Host {
-    private static final double AMPLE_SHARE = 0.85;
+    /** Two replicas of one shard differ in size by about this share of a node. */
+    private static final double SLACK = 0.02;
 
     final NodeEntry entry;
     final Health health;
@@ -29,7 +32,25 @@ final class Host {
 
     int sending;
 
-    Host(NodeEntry entry, Health health, Effort effort, Cell cell) {
+    /** What the leaders of the shards that are here now say that they take. */
+    Weight held = Weight.NONE;
+
+    /** Memory that no wish accounts for: data that has yet to leave, and whatever else the node says that it holds. */
+    Weight lingering = Weight.NONE;
+
+    /** False while it holds, or is being sent, an unknown amount. */
+    boolean measured;
+
+    /** Whether a copy to it has lately failed to end. */
+    boolean shunned;
+
+    private final @Nullable NodeMemory memory;
+    private final double heapRoom;
+
+    Host(NodeEntry entry, Health health, Effort effort, @Nullable NodeMemory memory, Cell cell) {
+        this.memory = memory;
+        measured = memory != null;
+        heapRoom = memory == null ? Double.POSITIVE_INFINITY : Math.max(1, memory.heapBytesMax() / Fill.LIMIT.share);
         this.effort = effort;
         this.cell = cell;
         this.entry = entry;
@@ -83,6 +104,11 @@ final class Host {
         return entry.isActive() && health != Health.GONE;
     }
 
+    /** Whether its replicas are to be rebuilt without it. */
+    boolean isLost() {
+        return health == Health.GONE || (health == Health.DOWN && !entry.isActive());
+    }
+
     boolean isReporting() {
         return health == Health.UP || health == Health.RECOVERING;
     }
@@ -92,16 +118,44 @@ final class Host {
         return entry.isActive() && health == Health.UP;
     }
 
-    boolean isOverfull() {
-        return !hasRoomFor(Weight.NONE);
+    /** To be called once {@link #held} is complete. A replica here may be far larger than its leader's. */
+    void noteUnexplainedMemory() {
+        Weight unexplained =
+                memory == null ? Weight.NONE : Weight.of(memory.used()).beyond(held);
+        if (shareOf(unexplained) > SLACK) {
+            lingering = lingering.plus(unexplained);
+        }
     }
 
-    /** For moves that are a matter of choice, which must leave room to grow. */
-    boolean hasAmpleRoomFor(Weight weight) {
-        return replicas.load().bytes() + weight.bytes() <= AMPLE_SHARE * Sizing.roomBytes(entry.info());
+    /** The share of its room that it will fill once every wish has come true. */
+    double fullness() {
+        return shareOf(replicas.load());
     }
 
-    boolean hasRoomFor(Weight weight) {
-        return replicas.load().bytes() + weight.bytes() <= Sizing.roomBytes(entry.info());
+    /** The most that it may fill on the way there, if it is given this too. */
+    double peakWith(Weight weight) {
+        return shareOf(replicas.load().plus(lingering).plus(weight));
+    }
+
+    /** Whether it is about that full, or is going to be. */
+    boolean reaches(double share) {
+        return Math.max(fullness(), shareOf(held)) + SLACK >= share;
+    }
+
+    boolean isAbove(Fill fill) {
+        return fullness() > fill.share;
+    }
+
+    boolean hasRoomFor(Weight weight, Fill fill) {
+        return measured && peakWith(weight) <= fill.share;
+    }
+
+    /** A change that adds nothing is welcome however full the node is. */
+    boolean canGrowBy(Weight change, Fill fill) {
+        return !change.takesMemory() || hasRoomFor(change, fill);
+    }
+
+    double shareOf(Weight weight) {
+        return Math.max(weight.bytes() / capacity.bytes(), weight.heap() / heapRoom);
     }
 }

@@ -1,7 +1,7 @@
 package io.idgraph.control.placement;
 
 import io.idgraph.control.api.ControlSettings;
-import io.idgraph.control.api.TenantEntry;
+import io.idgraph.control.api.Footprint;
 import io.idgraph.control.catalog.Catalog;
 import io.idgraph.control.catalog.Change;
 import io.idgraph.control.catalog.NodeEntry;
@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +32,8 @@ final class Layout {
     final List<PlannedShard> openShards;
     final List<PlannedTenant> tenants = new ArrayList<>();
     final NavigableMap<Integer, Cell> cells = new TreeMap<>();
+    final MoveWatch.Delays delays;
+    final Set<String> groupMembers;
     final List<Change> changes = new ArrayList<>();
 
     private final Map<String, Host> hostsById = new HashMap<>();
@@ -38,6 +41,8 @@ final class Layout {
 
     Layout(Catalog catalog, Observations seen, ControlSettings settings) {
         this.settings = settings;
+        delays = seen.delays();
+        groupMembers = seen.members();
         sizing = Sizing.of(catalog.nodes().stream()
                 .filter(node -> node.isActive() && seen.healthOf(node.id()) != Health.GONE)
                 .map(NodeEntry::info)
@@ -45,7 +50,8 @@ final class Layout {
         catalog.nodes().forEach(node -> add(node, catalog, seen));
         catalog.groups().forEach(group -> add(group, catalog, seen));
         catalog.tenants().forEach(tenant -> add(tenant, seen));
-        groups.forEach(group -> weigh(group, seen.bytesOf(group.id())));
+        groups.forEach(this::weigh);
+        hosts.forEach(Host::noteUnexplainedMemory);
         availableHosts = hosts.stream().filter(Host::isAvailable).toList();
         openShards = groups.stream().filter(PlannedShard::takesTenants).toList();
         for (Cell cell : cells.values()) {
@@ -68,17 +74,26 @@ final class Layout {
         return shard.id() == ShardEntry.CONTROL_GROUP ? availableHosts : shard.cell.availableHosts();
     }
 
-    /** Whether the shard's leader has the capacity to send one more copy. */
-    boolean canSend(PlannedShard shard) {
-        return shard.leader != null && !shard.moving && shard.leader.sending < settings.movesPerNode();
+    boolean couldSpanMoreZones(PlannedShard shard) {
+        int zones = Host.zoneCount(shard.hosts);
+        return zones < ShardEntry.REPLICAS && zones < Host.zoneCount(availableFor(shard));
     }
 
-    boolean canReceive(Host host, PlannedShard shard) {
-        return host.receiving < settings.movesPerNode() && host.hasRoomFor(shard.weight) && !shard.hosts.contains(host);
+    /** Whether the shard's leader has the capacity to send one more copy. */
+    boolean canSend(PlannedShard shard) {
+        return shard.leader != null
+                && shard.isMeasured()
+                && !shard.moving
+                && shard.leader.sending < settings.movesPerNode();
+    }
+
+    boolean canReceive(Host host) {
+        return host.receiving < settings.movesPerNode();
     }
 
     void moveReplica(PlannedShard shard, Host from, Host to) {
         from.replicas.remove(shard.weight);
+        from.lingering = from.lingering.plus(shard.weight);
         from.shards.remove(shard);
         shard.hosts.remove(from);
         place(shard, to);
@@ -96,7 +111,10 @@ final class Layout {
     private void startCopy(PlannedShard shard, Host to) {
         shard.moving = true;
         to.receiving++;
-        if (shard.leader != null) {
+        to.lingering = to.lingering.plus(shard.copyWeight().beyond(shard.weight));
+        to.measured &= shard.isMeasured();
+        // One that gets nowhere must not hold up its leader's others.
+        if (shard.leader != null && !delays.hopeless().contains(shard.id())) {
             shard.leader.sending++;
         }
     }
@@ -106,7 +124,9 @@ final class Layout {
                 node,
                 seen.healthOf(node.id()),
                 seen.efforts().getOrDefault(node.id(), Effort.UNKNOWN),
+                seen.memories().get(node.id()),
                 cells.computeIfAbsent(catalog.cells().ofNode(node.id()), Cell::new));
+        host.shunned = delays.shunned().contains(node.id());
         host.cell.hosts.add(host);
         hosts.add(host);
         hostsById.put(host.id(), host);
@@ -120,11 +140,15 @@ final class Layout {
             }
         }
         @Nullable Leadership lead = seen.leaders().get(entry.id());
+        Footprint size = entry.id() == ShardEntry.CONTROL_GROUP
+                ? Footprint.NONE
+                : seen.shardSizes().get(entry.id());
         var shard = new PlannedShard(
                 entry,
                 cells.computeIfAbsent(catalog.cells().ofShard(entry.id()), Cell::new),
                 lead == null ? null : hostsById.get(lead.node()),
-                lead != null && lead.settled());
+                lead != null && lead.settled(),
+                size == null ? null : Weight.of(size));
         groups.add(shard);
         if (entry.id() != ShardEntry.CONTROL_GROUP) {
             shard.cell.shards.add(shard);
@@ -133,32 +157,36 @@ final class Layout {
     }
 
     private void add(TenantRecord record, Observations seen) {
-        TenantEntry entry = record.entry();
-        List<PlannedShard> slices =
-                entry.wantedShards().stream().map(this::group).toList();
-        var tenant = new PlannedTenant(record, seen.tenants().get(entry.id()), group(entry.wantedHome()), slices);
+        var tenant = new PlannedTenant(record, seen.tenants().get(record.entry().id()), groupsById);
         tenants.add(tenant);
         tenant.addToShards();
         tenant.cell().tenants.add(tenant);
         tenant.home.leaderWork += tenant.rate;
-        slices.forEach(shard -> shard.leaderWork += tenant.lookupWork / slices.size());
+        tenant.slices.forEach(shard -> shard.leaderWork += tenant.lookupWork / tenant.slices.size());
+        if (tenant.moving) {
+            tenant.presentHome.shrinking = true;
+            tenant.presentSlices.forEach(shard -> shard.shrinking = true);
+        }
     }
 
-    private void weigh(PlannedShard shard, long reportedBytes) {
-        Weight contents = shard.contents.load();
-        shard.weight = new Weight(
-                Math.max((double) reportedBytes, contents.bytes()),
-                contents.work(),
-                shard.id() == ShardEntry.CONTROL_GROUP ? 0 : 1);
+    private void weigh(PlannedShard shard) {
+        Weight reported = Objects.requireNonNullElse(shard.reported, Weight.NONE);
+        Weight contents = shard.contents
+                .load()
+                .withoutCount()
+                .plus(new Weight(0, 0, shard.id() == ShardEntry.CONTROL_GROUP ? 0 : 1));
+        shard.weight = shard.shrinking ? contents : contents.atLeast(reported);
+        for (String node : shard.entry.replicas()) {
+            Host host = host(node);
+            host.held = host.held.plus(reported);
+            host.lingering = host.lingering.plus(
+                    shard.copyWeight().beyond(shard.entry.staysOn(node) ? shard.weight : Weight.NONE));
+        }
         for (String node : shard.entry.wanted()) {
             place(shard, host(node));
             if (!shard.entry.replicas().contains(node)) {
                 startCopy(shard, host(node));
             }
         }
-    }
-
-    private PlannedShard group(int id) {
-        return Objects.requireNonNull(groupsById.get(id));
     }
 }

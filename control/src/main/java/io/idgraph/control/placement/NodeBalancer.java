@@ -21,14 +21,16 @@ final class NodeBalancer {
     }
 
     private void lighten(Host host) {
-
+        // A nearly full node sheds data at any price. Its targets have room, so nothing comes back.
+        boolean mustShed = host.isAbove(Fill.AMPLE);
+        boolean keepsZones = !host.isAbove(Fill.TIGHT) || canShedWithinZones(host);
         Move best = null;
         for (PlannedShard shard : host.shards) {
+            boolean relieves = mustShed && shard.weight.takesMemory();
             if (shard.takesTenants() && shard.isSound() && layout.canSend(shard)) {
-                // A nearly full node sheds data at any price. Its targets have room, so nothing comes back.
-                double gainMin =
-                        !host.hasAmpleRoomFor(Weight.NONE) && shard.weight.bytes() > 0 ? Double.NEGATIVE_INFINITY : 0;
-                Move move = bestMove(shard, host, best == null ? gainMin : Math.max(gainMin, best.gain()));
+                double gainMin = relieves ? Double.NEGATIVE_INFINITY : 0;
+                Move move = bestMove(
+                        shard, host, best == null ? gainMin : Math.max(gainMin, best.gain()), keepsZones || !relieves);
                 best = move == null ? best : move;
             }
         }
@@ -37,26 +39,39 @@ final class NodeBalancer {
         }
     }
 
-    private @Nullable Move bestMove(PlannedShard shard, Host from, double gainMin) {
+    /** Counts nodes that are busy or briefly away, since a zone is worth waiting for. */
+    private static boolean canShedWithinZones(Host from) {
+        return from.shards.stream()
+                .filter(shard -> shard.takesTenants() && shard.weight.takesMemory())
+                .anyMatch(shard -> shard.cell.members().stream()
+                        .anyMatch(to -> !shard.hosts.contains(to)
+                                && !to.shunned
+                                && keepsZones(shard, from, to)
+                                && to.shareOf(to.replicas.load().plus(shard.weight)) <= Fill.AMPLE.share));
+    }
+
+    private @Nullable Move bestMove(PlannedShard shard, Host from, double gainMin, boolean keepsZones) {
         double offer = from.replicas.offerFor(shard.weight);
-        List<Host> staying =
-                shard.hosts.stream().filter(host -> !host.equals(from)).toList();
         // A node that is neither hot nor full gives up only what it would if no shard had any work.
-        boolean mayShed = from.effort.mayShedWork() || !from.hasAmpleRoomFor(Weight.NONE);
+        boolean mayShed = from.effort.mayShedWork() || from.isAbove(Fill.AMPLE);
         var idle = new Weight(shard.weight.bytes(), 0, shard.weight.count());
-        boolean addsZone = from.isApartFrom(staying);
+        Fill fill = from.isAbove(Fill.FULL) && shard.weight.takesMemory() ? Fill.FULL : Fill.AMPLE;
         Move best = null;
-        for (Host to : layout.availableFor(shard)) {
+        for (Host to : new ReplicaTargets(layout, shard).within(fill)) {
             double gain = offer - to.replicas.costOf(shard.weight);
             if (gain > (best == null ? gainMin : best.gain())
                     && (mayShed || to.replicas.costOf(idle) < from.replicas.offerFor(idle))
-                    && layout.canReceive(to, shard)
-                    && (to.hasAmpleRoomFor(shard.weight) || from.isOverfull())
-                    && (!addsZone || to.isApartFrom(staying))) {
+                    && layout.canReceive(to)
+                    && (!keepsZones || keepsZones(shard, from, to))) {
                 best = new Move(shard, to, gain);
             }
         }
         return best;
+    }
+
+    private static boolean keepsZones(PlannedShard shard, Host from, Host to) {
+        List<Host> staying = shard.hostsWithout(from);
+        return !from.isApartFrom(staying) || to.isApartFrom(staying);
     }
 
     private record Move(PlannedShard shard, Host to, double gain) {}

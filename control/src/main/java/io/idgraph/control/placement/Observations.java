@@ -2,6 +2,8 @@ package io.idgraph.control.placement;
 
 import io.idgraph.control.api.ClusterView;
 import io.idgraph.control.api.ClusterView.State;
+import io.idgraph.control.api.Footprint;
+import io.idgraph.control.api.NodeMemory;
 import io.idgraph.control.catalog.Catalog;
 import io.idgraph.control.catalog.NodeEntry;
 import io.idgraph.control.catalog.ShardEntry;
@@ -9,22 +11,36 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** What the heartbeats show at one moment, by node, shard and tenant ID. The maps are for look-up, in no order. */
+/**
+ * What the heartbeats show at one moment, by node, shard and tenant ID. The maps are for look-up, in no order, and lack what
+ * has not been heard.
+ *
+ * @param members the nodes that any group's latest leader has named, which in a move may be more than the catalog lists
+ */
 public record Observations(
         Map<String, Health> health,
         Map<Integer, Leadership> leaders,
-        Map<Integer, Long> shardBytes,
+        Map<Integer, Footprint> shardSizes,
         Map<Integer, Usage> tenants,
-        Map<String, Effort> efforts) {
+        Map<String, Effort> efforts,
+        Map<String, NodeMemory> memories,
+        Set<String> members,
+        MoveWatch.Delays delays) {
     public static final Observations NONE = ofNodes(Map.of(), Map.of());
 
     /** Who leads a shard, and whether its replicas are all in place. */
     public record Leadership(String node, boolean settled) {}
 
-    /** A tenant's total size, its rates, and the shards that hold its data now. */
-    public record Usage(long bytes, double eventsPerSecond, double lookupsPerSecond, List<Integer> slices) {}
+    /**
+     * A tenant's total size, its rates, and the shards that hold its data now.
+     *
+     * @param homeBytes the part of its size that goes with its home, all on the heap
+     */
+    public record Usage(
+            Footprint size, long homeBytes, double eventsPerSecond, double lookupsPerSecond, List<Integer> slices) {}
 
     /**
      * How hard a node works.
@@ -44,7 +60,12 @@ public record Observations(
 
     /** Without any loads. */
     public static Observations ofNodes(Map<String, Health> health, Map<Integer, Leadership> leaders) {
-        return new Observations(health, leaders, Map.of(), Map.of(), Map.of());
+        return new Observations(
+                health, leaders, Map.of(), Map.of(), Map.of(), Map.of(), Set.of(), MoveWatch.Delays.NONE);
+    }
+
+    public Observations with(MoveWatch.Delays known) {
+        return new Observations(health, leaders, shardSizes, tenants, efforts, memories, members, known);
     }
 
     public ClusterView view(Catalog catalog, @Nullable String controlLeader, List<ClusterView.NodeProblem> problems) {
@@ -77,8 +98,18 @@ public record Observations(
         return health.getOrDefault(node, Health.UNHEARD);
     }
 
+    /** Whether every node has said how full it is, or has had the time to. */
+    boolean coverAll(Catalog catalog) {
+        return catalog.nodes().stream().filter(node -> !node.isRetired()).allMatch(node -> switch (healthOf(
+                node.id())) {
+            case UP, RECOVERING -> memories.containsKey(node.id());
+            case UNHEARD -> false;
+            case LATE, DOWN, GONE -> true;
+        });
+    }
+
     long bytesOf(int shard) {
-        return shardBytes.getOrDefault(shard, 0L);
+        return shardSizes.getOrDefault(shard, Footprint.NONE).bytes();
     }
 
     private State stateOf(NodeEntry node) {

@@ -25,8 +25,14 @@ final class PlannedShard {
 
     final Bin contents = new Bin(new Weight(1, 1, 1));
 
-    /** What each replica weighs on its node. */
+    /** What each replica will weigh on its node. */
     Weight weight = Weight.NONE;
+
+    /** What its leader says that it takes, if that has been heard. */
+    final @Nullable Weight reported;
+
+    /** Whether it still has data of a tenant that is moving. */
+    boolean shrinking;
 
     /** The work of ordering events and answering lookups, which falls on the leader. */
     double leaderWork;
@@ -35,9 +41,9 @@ final class PlannedShard {
 
     private final boolean settled;
 
-    PlannedShard(ShardEntry entry, Cell cell, @Nullable Host leader, boolean settled) {
+    PlannedShard(ShardEntry entry, Cell cell, @Nullable Host leader, boolean settled, @Nullable Weight reported) {
         this.cell = cell;
-
+        this.reported = reported;
         this.entry = entry;
         this.leader = leader;
         this.settled = settled;
@@ -54,15 +60,38 @@ final class PlannedShard {
 
     /** Whether it can afford a move that is not a repair. */
     boolean isSound() {
-        return leader != null && settled && !moving && hosts.stream().allMatch(host -> host.health == Health.UP);
+        return leader != null
+                && isMeasured()
+                && settled
+                && !moving
+                && hosts.stream().allMatch(host -> host.health == Health.UP);
+    }
+
+    boolean isMeasured() {
+        return reported != null;
+    }
+
+    /** Not merely between two leaders. */
+    boolean isDead() {
+        return leader == null
+                && hosts.stream().filter(host -> host.health.isSilent()).count() > 1;
+    }
+
+    /** What a new replica may weigh before the tenants that are leaving have left. */
+    Weight copyWeight() {
+        return reported == null ? weight : weight.atLeast(reported);
+    }
+
+    List<Host> hostsWithout(Host leaving) {
+        return hosts.stream().filter(host -> !host.equals(leaving)).toList();
     }
 
     boolean isAtHome(Host host) {
         return id() == ShardEntry.CONTROL_GROUP || host.cell.equals(cell);
     }
 
-    boolean hasAmpleRoomFor(Weight part) {
-        return part.bytes() == 0 || hosts.stream().allMatch(host -> host.hasAmpleRoomFor(part));
+    boolean hasHostAbove(Fill fill) {
+        return hosts.stream().anyMatch(host -> host.isAbove(fill));
     }
 
     List<Host> hostsWith(Host leaving, Host arriving) {

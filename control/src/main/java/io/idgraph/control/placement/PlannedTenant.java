@@ -1,10 +1,15 @@
 package io.idgraph.control.placement;
 
+import io.idgraph.control.api.Footprint;
+import io.idgraph.control.api.TenantEntry;
 import io.idgraph.control.catalog.Change;
 import io.idgraph.control.catalog.ShardEntry;
 import io.idgraph.control.catalog.TenantRecord;
 import io.idgraph.control.placement.Observations.Usage;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -16,10 +21,20 @@ final class PlannedTenant {
     /** A lookup costs as much as some 15 events do on one replica. */
     private static final double LOOKUP_WORK = 15;
 
+    /** Its lookup entries make a spread tenant this much larger than a whole one. */
+    private static final double SPREAD_GROWTH = 1.5;
+
+    final int id;
+    final String name;
     final int partitions;
     final double bytes;
     final double rate;
     final double lookupWork;
+
+    /** Where its home is now, and its data. There are no such shards if its home has not reported it. */
+    final PlannedShard presentHome;
+
+    final List<PlannedShard> presentSlices;
 
     /** Whether the last wish has yet to come true, as far as is known. */
     boolean moving;
@@ -27,22 +42,32 @@ final class PlannedTenant {
     PlannedShard home;
     List<PlannedShard> slices;
 
-    private final int id;
-    private final boolean measured;
+    private final Weight homeSize;
+    private final Weight slicesSize;
 
-    PlannedTenant(TenantRecord record, @Nullable Usage usage, PlannedShard home, List<PlannedShard> slices) {
-        id = record.entry().id();
-        measured = usage != null;
+    PlannedTenant(TenantRecord record, @Nullable Usage usage, Map<Integer, PlannedShard> shards) {
+        TenantEntry entry = record.entry();
+        id = entry.id();
+        name = entry.name();
         partitions = record.partitions();
-        bytes = usage == null ? 0 : usage.bytes();
+        bytes = usage == null ? 0 : usage.size().bytes();
+        homeSize = usage == null ? Weight.NONE : Weight.of(new Footprint(usage.homeBytes(), usage.homeBytes()));
+        slicesSize = usage == null ? Weight.NONE : Weight.of(usage.size()).beyond(homeSize);
         rate = usage == null ? 0 : usage.eventsPerSecond();
         lookupWork = usage == null ? 0 : LOOKUP_WORK * usage.lookupsPerSecond();
+        home = Objects.requireNonNull(shards.get(entry.wantedHome()));
+        slices = entry.wantedShards().stream()
+                .map(shard -> Objects.requireNonNull(shards.get(shard)))
+                .toList();
+        presentHome = shards.getOrDefault(entry.home(), home);
+        presentSlices = usage == null
+                ? List.of()
+                : usage.slices().stream()
+                        .map(shards::get)
+                        .filter(Objects::nonNull)
+                        .toList();
         moving = usage != null
-                && (record.entry().home() != home.id()
-                        || !Set.copyOf(usage.slices())
-                                .equals(Set.copyOf(record.entry().wantedShards())));
-        this.home = home;
-        this.slices = slices;
+                && (entry.home() != home.id() || !Set.copyOf(usage.slices()).equals(Set.copyOf(entry.wantedShards())));
     }
 
     /** Whether its only slice is on its home. */
@@ -52,17 +77,43 @@ final class PlannedTenant {
 
     Weight sliceWeight(int sliceCount) {
         double work = (sliceCount == 1 ? rate : SLICE_WORK * rate) + lookupWork / ShardEntry.REPLICAS;
-        return new Weight(bytes / sliceCount, work / sliceCount, 1);
+        Weight size = sliceCount == 1 ? slicesSize.plus(homeSize) : slicesSize.times(growthWhenSpread());
+        return new Weight(size.bytes() / sliceCount, size.heap() / sliceCount, work / sliceCount, 1);
     }
 
     /** One copy of all its parts. */
     Weight weight() {
-        return new Weight(bytes, sliceWeight(slices.size()).work() * slices.size() + (isWhole() ? 0 : rate), 0);
+        Weight all = sliceWeight(slices.size()).times(slices.size()).withoutCount();
+        return isWhole() ? all : all.plus(ordering().weight());
     }
 
-    /** Whether it may be far larger than is known, as when the control leader is new. */
-    boolean isUnmeasured() {
-        return !measured && slices.size() > partitions;
+    /** If not, it may be far larger than is known, as when the control leader is new. */
+    boolean isMeasured() {
+        return presentHome.isMeasured()
+                && (presentSlices.isEmpty() ? isWhole() : presentSlices.stream().allMatch(PlannedShard::isMeasured));
+    }
+
+    boolean mayMove() {
+        return !moving && isMeasured();
+    }
+
+    /** What each node would gain, or lose, if it were placed so. The slices may be only some of {@code sliceCount}. */
+    Map<Host, Weight> changesFor(@Nullable PlannedShard nextHome, List<PlannedShard> nextSlices, int sliceCount) {
+        Map<Host, Weight> changes = new LinkedHashMap<>();
+        slices.forEach(shard -> addTo(changes, shard, sliceWeight(slices.size()).times(-1)));
+        if (!isWhole()) {
+            addTo(changes, home, ordering().weight().times(-1));
+        }
+        nextSlices.forEach(shard -> addTo(changes, shard, sliceWeight(sliceCount)));
+        if (sliceCount > 1 && nextHome != null) {
+            addTo(changes, nextHome, ordering().weight());
+        }
+        return changes;
+    }
+
+    boolean fits(PlannedShard nextHome, List<PlannedShard> nextSlices, Fill fill) {
+        return changesFor(nextHome, nextSlices, nextSlices.size()).entrySet().stream()
+                .allMatch(change -> change.getKey().canGrowBy(change.getValue(), fill));
     }
 
     Cell cell() {
@@ -77,6 +128,8 @@ final class PlannedTenant {
     }
 
     Change wish(PlannedShard nextHome, List<PlannedShard> nextSlices) {
+        changesFor(nextHome, nextSlices, nextSlices.size())
+                .forEach((host, change) -> host.lingering = host.lingering.plus(Weight.NONE.beyond(change)));
         slices.forEach(shard -> shard.remove(slice()));
         if (!isWhole()) {
             home.remove(ordering());
@@ -98,9 +151,27 @@ final class PlannedTenant {
     }
 
     Part ordering() {
-        return new Part(this, new Weight(0, rate, 0), true, false);
+        return new Part(this, homeSize.plus(new Weight(0, rate, 0)), true, false);
+    }
+
+    private double growthWhenSpread() {
+        return presentSlices.size() == 1 ? SPREAD_GROWTH : 1;
+    }
+
+    private static void addTo(Map<Host, Weight> changes, PlannedShard shard, Weight weight) {
+        shard.hosts.forEach(host -> changes.merge(host, weight, Weight::plus));
     }
 
     /** What can be moved on its own: a whole tenant, or a spread one's home, or one of its slices. */
-    record Part(PlannedTenant tenant, Weight weight, boolean isHome, boolean isSlice) {}
+    record Part(PlannedTenant tenant, Weight weight, boolean isHome, boolean isSlice) {
+        PlannedShard homeAfter(PlannedShard to) {
+            return isHome ? to : tenant.home;
+        }
+
+        List<PlannedShard> slicesAfter(PlannedShard from, PlannedShard to) {
+            return tenant.slices.stream()
+                    .map(slice -> isSlice && slice.equals(from) ? to : slice)
+                    .toList();
+        }
+    }
 }

@@ -3,19 +3,18 @@ package io.idgraph.control.placement;
 import io.idgraph.control.api.ControlSettings;
 import io.idgraph.control.catalog.Catalog;
 import io.idgraph.control.catalog.Change;
-import io.idgraph.platform.Problem;
 import java.util.List;
 
 /**
  * Decides where cells, shards, replicas, leaders and tenants should be. Both steps are pure functions, and each gives only
- * what may be started now; run again and again, they converge.
+ * what may be started now; run again and again, they converge. Neither gives anything before every node has been heard or missed.
  */
 public final class Planner {
     private Planner() {}
 
     /** What should not wait: cells of the wrong size, missing shards, lost or misplaced replicas, drains, and {@code partitions}. */
     public static List<Change> repair(Catalog catalog, Observations seen, ControlSettings settings) {
-        return repair(catalog, new Layout(catalog, seen, settings));
+        return seen.coverAll(catalog) ? repair(catalog, new Layout(catalog, seen, settings)) : List.of();
     }
 
     private static List<Change> repair(Catalog catalog, Layout layout) {
@@ -23,23 +22,19 @@ public final class Planner {
         if (layout.changes.isEmpty()) {
             new ReplicaRepair(layout).run();
             new ShardSupply(layout, catalog.nextShardId()).run();
-            layout.cells.values().forEach(cell -> new TenantPlacement(layout, cell).meetPartitions());
+            layout.cells.values().forEach(cell -> new TenantPlacement(layout, cell).repair());
         }
         return layout.changes;
     }
 
-    /** The repairs that wait for an operator. */
-    public static List<Problem> problems(Catalog catalog, Observations seen, ControlSettings settings) {
-        boolean anyLeaving = catalog.nodes().stream()
-                .anyMatch(node -> !node.isRetired() && (!node.isActive() || seen.healthOf(node.id()) == Health.GONE));
-        return anyLeaving ? new ReplicaRepair(new Layout(catalog, seen, settings)).shortages() : List.of();
-    }
-
     /** If nothing needs repair, what follows from sizes and loads. */
     public static Plan repairOrBalance(Catalog catalog, Observations seen, ControlSettings settings) {
+        if (!seen.coverAll(catalog)) {
+            return new Plan(List.of(), List.of(), false, List.of());
+        }
         var layout = new Layout(catalog, seen, settings);
         if (!repair(catalog, layout).isEmpty()) {
-            return new Plan(layout.changes, List.of(), false);
+            return new Plan(layout.changes, List.of(), false, Obstacles.in(layout));
         }
         if (layout.sizing.hasSpareNodes()) {
             new CellBalancer(layout).run();
@@ -49,6 +44,7 @@ public final class Planner {
         return new Plan(
                 layout.changes,
                 new LeaderBalancer(layout).run(),
-                layout.tenants.stream().anyMatch(tenant -> tenant.moving));
+                layout.tenants.stream().anyMatch(tenant -> tenant.moving),
+                Obstacles.in(layout));
     }
 }

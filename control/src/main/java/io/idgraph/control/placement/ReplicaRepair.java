@@ -3,12 +3,10 @@ package io.idgraph.control.placement;
 import io.idgraph.control.catalog.Change;
 import io.idgraph.control.catalog.NodeEntry.Standing;
 import io.idgraph.control.catalog.ShardEntry;
-import io.idgraph.platform.Problem;
-import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 
 /** Moves the replicas that cannot stay: on a node that is gone or draining, in a zone with another, or in another cell. */
 final class ReplicaRepair {
@@ -18,11 +16,16 @@ final class ReplicaRepair {
         this.layout = layout;
     }
 
-    /** In order of urgency, since all share the same limit on copies. */
+    /** In order of urgency, since all share the same limit on copies. The largest are the hardest to find room for. */
     void run() {
-        List<PlannedShard> open =
-                layout.groups.stream().filter(group -> group.entry.open()).toList();
-        open.forEach(this::callOffIfStuck);
+        List<PlannedShard> open = layout.groups.stream()
+                .filter(group -> group.entry.open())
+                .sorted(Comparator.comparing((PlannedShard group) -> group.takesTenants())
+                        .thenComparingDouble(group -> -group.weight.bytes()))
+                .toList();
+        open.stream()
+                .filter(shard -> shard.entry.isMoving() && isStuck(shard))
+                .forEach(shard -> layout.changes.add(new Change.ReplicasWanted(shard.id(), shard.entry.replicas())));
         open.forEach(this::rebuild);
         open.forEach(this::drain);
         open.forEach(this::separateZones);
@@ -30,110 +33,84 @@ final class ReplicaRepair {
         retireEmptyNodes(open);
     }
 
-    List<Problem> shortages() {
-        List<Problem> problems = new ArrayList<>();
-        for (Host host : layout.hosts.stream().filter(host -> !host.isMember()).toList()) {
-            List<Integer> stuck = host.shards.stream()
-                    .filter(shard -> shard.takesTenants()
-                            && withRoomFor(shard, layout.availableHosts).isEmpty())
-                    .map(PlannedShard::id)
-                    .toList();
-            if (!stuck.isEmpty()) {
-                problems.add(new Problem(
-                        "no_room",
-                        "%s is %s, and no other node has room for its replicas of the shards %s. Add a node"
-                                .formatted(host.id(), host.entry.isActive() ? "gone" : "draining", stuck)));
-            }
-        }
-        return problems;
-    }
-
-    /** A move cannot end if its target has gone silent, nor if it would drop a live replica and keep a silent one. */
-    private void callOffIfStuck(PlannedShard shard) {
+    /**
+     * A move cannot end if its target has gone silent, nor if it would drop a live replica and keep a silent one. One that
+     * gets nowhere goes on only while nothing else could save the replica.
+     */
+    private boolean isStuck(PlannedShard shard) {
         ShardEntry entry = shard.entry;
-        if (!entry.isMoving()) {
-            return;
-        }
-        List<Host> silent =
-                shard.hosts.stream().filter(host -> host.health.isSilent()).toList();
-        boolean targetLost = silent.stream().anyMatch(host -> !entry.replicas().contains(host.id()));
-        boolean dropsLive = entry.replicas().stream()
-                .anyMatch(node ->
-                        !entry.staysOn(node) && !layout.host(node).health.isSilent());
-        if (targetLost || (dropsLive && !silent.isEmpty())) {
-            layout.changes.add(new Change.ReplicasWanted(shard.id(), entry.replicas()));
-        }
+        var targets = new ReplicaTargets(layout, shard);
+        List<Host> arriving =
+                shard.hosts.stream().filter(host -> !entry.staysOn(host.id())).toList();
+        List<Host> leaving = entry.replicas().stream()
+                .filter(node -> !entry.staysOn(node))
+                .map(layout::host)
+                .toList();
+        boolean dropsLive = leaving.stream().anyMatch(host -> !host.health.isSilent());
+        boolean hasChoice = layout.delays.hopeless().contains(shard.id())
+                && (leaving.stream().allMatch(Host::isMember)
+                        || arriving.stream().anyMatch(targets::hasOtherThanShunned));
+        return hasChoice
+                || arriving.stream().anyMatch(host -> host.health.isSilent() || targets.wouldOverfill(host))
+                || (dropsLive && shard.hosts.stream().anyMatch(host -> host.health.isSilent()));
     }
 
     private void rebuild(PlannedShard shard) {
-        shard.hosts.stream()
-                .filter(host -> host.health == Health.GONE || (host.health == Health.DOWN && !host.entry.isActive()))
-                .findFirst()
-                .ifPresent(lost -> replaceAnywhere(shard, lost));
+        shard.hosts.stream().filter(Host::isLost).findFirst().ifPresent(lost -> replaceAnywhere(shard, lost));
     }
 
     private void drain(PlannedShard shard) {
         shard.hosts.stream()
-                .filter(host -> !host.entry.isActive() && othersAnswer(shard, host))
+                .filter(host -> !host.entry.isActive()
+                        && shard.hostsWithout(host).stream().allMatch(Host::isReporting))
                 .findFirst()
                 .ifPresent(leaving -> replaceAnywhere(shard, leaving));
     }
 
     private void separateZones(PlannedShard shard) {
-        int zones = Host.zoneCount(shard.hosts);
-        if (zones < ShardEntry.REPLICAS && shard.isSound() && zones < Host.zoneCount(layout.availableFor(shard))) {
-            List.copyOf(shard.hosts).forEach(host -> replace(shard, host, layout.availableFor(shard), zones + 1));
+        if (shard.isSound() && layout.couldSpanMoreZones(shard)) {
+            int zones = Host.zoneCount(shard.hosts);
+            List.copyOf(shard.hosts).forEach(host -> replaceInCell(shard, host, Fill.AMPLE, zones + 1));
         }
     }
 
     private void returnToCell(PlannedShard shard) {
         for (Host host : List.copyOf(shard.hosts)) {
             if (!shard.isAtHome(host) && shard.isSound()) {
-                replace(shard, host, layout.availableFor(shard), Host.zoneCount(shard.hosts));
+                replaceInCell(shard, host, Fill.FULL, Host.zoneCount(shard.hosts));
             }
         }
     }
 
-    /** Three replicas matter more than their cell. */
     private void replaceAnywhere(PlannedShard shard, Host leaving) {
-        List<Host> near = layout.availableFor(shard);
-        replace(shard, leaving, withRoomFor(shard, near).isEmpty() ? layout.availableHosts : near, 1);
-    }
-
-    private void replace(PlannedShard shard, Host leaving, List<Host> hosts, int zonesMin) {
-        Host target = layout.canSend(shard) ? targetFor(shard, leaving, hosts, zonesMin) : null;
-        if (target != null) {
-            layout.moveReplica(shard, leaving, target);
+        if (layout.canSend(shard)) {
+            replace(shard, leaving, new ReplicaTargets(layout, shard).inPlaceOf(leaving));
         }
     }
 
-    /** Waits for a busy node in a better zone rather than copy the shard twice. */
-    private @Nullable Host targetFor(PlannedShard shard, Host leaving, List<Host> hosts, int zonesMin) {
-        List<Host> staying =
-                shard.hosts.stream().filter(host -> !host.equals(leaving)).toList();
-        List<Host> candidates = Host.apartFrom(staying, withRoomFor(shard, hosts));
-        return Host.cheapest(candidates.stream().filter(host -> layout.canReceive(host, shard)), shard.weight)
-                .filter(host -> Host.zoneCount(shard.hostsWith(leaving, host)) >= zonesMin)
-                .orElse(null);
+    private void replaceInCell(PlannedShard shard, Host leaving, Fill fill, int zonesMin) {
+        if (layout.canSend(shard)) {
+            List<Host> targets = new ReplicaTargets(layout, shard)
+                    .within(fill).stream()
+                            .filter(host -> Host.zoneCount(shard.hostsWith(leaving, host)) >= zonesMin)
+                            .toList();
+            replace(shard, leaving, Host.apartFrom(shard.hostsWithout(leaving), targets));
+        }
+    }
+
+    /** Waits for one of the targets to be free, rather than take a worse one and copy the shard twice. */
+    private void replace(PlannedShard shard, Host leaving, List<Host> targets) {
+        Host.cheapest(targets.stream().filter(layout::canReceive), shard.weight)
+                .ifPresent(target -> layout.moveReplica(shard, leaving, target));
     }
 
     private void retireEmptyNodes(List<PlannedShard> open) {
-        Set<String> inUse = new HashSet<>();
+        Set<String> inUse = new HashSet<>(layout.groupMembers);
         open.forEach(shard -> inUse.addAll(shard.entry.nodes()));
         for (Host host : layout.hosts) {
             if (host.entry.standing() == Standing.DRAINING && !inUse.contains(host.id())) {
                 layout.changes.add(new Change.NodeRetired(host.id()));
             }
         }
-    }
-
-    private static List<Host> withRoomFor(PlannedShard shard, List<Host> hosts) {
-        return hosts.stream()
-                .filter(host -> host.hasRoomFor(shard.weight) && !shard.hosts.contains(host))
-                .toList();
-    }
-
-    private static boolean othersAnswer(PlannedShard shard, Host leaving) {
-        return shard.hosts.stream().allMatch(host -> host.equals(leaving) || host.isReporting());
     }
 }

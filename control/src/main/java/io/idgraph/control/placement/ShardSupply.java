@@ -30,13 +30,29 @@ final class ShardSupply {
                     .mapToInt(tenant -> Math.max(tenant.partitions, tenant.slices.size()))
                     .max()
                     .orElse(0);
-            long missing = Math.max(Math.max(Sizing.SHARDS_MIN, cell.members().size()), asked)
-                    - cell.shards.stream().filter(this::counts).count();
+            List<PlannedShard> supply =
+                    cell.shards.stream().filter(this::counts).toList();
+            long missing = Math.max(
+                    Math.max(Math.max(Sizing.SHARDS_MIN, cell.members().size()), asked) - supply.size(),
+                    missingForPartitions(cell, supply));
             List<Host> hosts = cell.availableHosts();
             for (; missing > 0 && room > 0 && hosts.size() >= ShardEntry.REPLICAS; missing--, room--) {
                 create(hosts);
             }
         }
+    }
+
+    /** A tenant is not spread onto a shard that is dead. */
+    private static long missingForPartitions(Cell cell, List<PlannedShard> supply) {
+        return cell.tenants.stream()
+                .filter(tenant -> tenant.slices.size() < tenant.partitions)
+                .mapToLong(tenant -> tenant.partitions
+                        - tenant.slices.size()
+                        - supply.stream()
+                                .filter(shard -> !shard.isDead() && !tenant.slices.contains(shard))
+                                .count())
+                .max()
+                .orElse(0);
     }
 
     /**
@@ -63,7 +79,10 @@ final class ShardSupply {
         while (founders.size() < ShardEntry.REPLICAS) {
             List<Host> others =
                     hosts.stream().filter(host -> !founders.contains(host)).toList();
-            Host founder = Host.cheapest(Host.apartFrom(founders, others).stream(), EMPTY_SHARD)
+            List<Host> roomy =
+                    others.stream().filter(host -> !host.isAbove(Fill.AMPLE)).toList();
+            Host founder = Host.cheapest(
+                            Host.apartFrom(founders, roomy.isEmpty() ? others : roomy).stream(), EMPTY_SHARD)
                     .orElseThrow();
             founder.replicas.add(EMPTY_SHARD);
             founders.add(founder);

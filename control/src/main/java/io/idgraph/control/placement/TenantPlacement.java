@@ -5,7 +5,8 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
-import java.util.function.BiPredicate;
+import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -40,18 +41,27 @@ final class TenantPlacement {
         soundShards = cell.soundShards();
     }
 
-    void meetPartitions() {
-        for (PlannedTenant tenant : cell.tenants) {
-            if (tenant.slices.size() < tenant.partitions && tenant.partitions <= openShards.size()) {
-                widen(tenant, tenant.partitions, openShards, (_, _) -> true);
+    /** Calls off the wishes for shards that have died before they got anything, and meets {@code partitions}. */
+    void repair() {
+        for (PlannedTenant tenant : List.copyOf(cell.tenants)) {
+            if (headsForDeadShard(tenant)) {
+                layout.changes.add(tenant.wish(tenant.presentHome, tenant.presentSlices));
+            } else if (tenant.slices.size() < tenant.partitions && tenant.isMeasured()) {
+                widen(tenant, tenant.partitions, shardsForPartitions(tenant), Fill.FULL);
             }
         }
     }
 
-    void balance() {
+    /** Whether only a lack of room can be what keeps it from its {@code partitions}. */
+    boolean lacksRoomForPartitions(PlannedTenant tenant) {
+        return tenant.slices.size() < tenant.partitions
+                && tenant.isMeasured()
+                && tenant.slices.size() + shardsForPartitions(tenant).size() >= tenant.partitions;
+    }
 
+    void balance() {
         for (PlannedTenant tenant : cell.tenants) {
-            if (!tenant.moving) {
+            if (tenant.mayMove()) {
                 spread(tenant, Math.max(slicesForSize(tenant), slicesForLoad(tenant)));
             }
         }
@@ -59,7 +69,7 @@ final class TenantPlacement {
         long allowance = Math.ceilDiv(openShards.size(), SHARDS_PER_MOVING_TENANT)
                 - cell.tenants.stream().filter(tenant -> tenant.moving).count();
         for (PlannedTenant tenant : cell.tenants) {
-            if (allowance > 0 && !tenant.moving && gather(tenant)) {
+            if (allowance > 0 && tenant.mayMove() && gather(tenant)) {
                 allowance--;
             }
         }
@@ -82,7 +92,7 @@ final class TenantPlacement {
     }
 
     private boolean adopt(PlannedTenant tenant, int count) {
-        List<PlannedShard> slices = new SlicePicker(tenant, count).pick(count, soundShards, Host::hasAmpleRoomFor);
+        List<PlannedShard> slices = new SlicePicker(tenant, List.of(), count).pick(count, soundShards, Fill.AMPLE);
         if (slices.size() < count) {
             return false;
         }
@@ -92,16 +102,32 @@ final class TenantPlacement {
                         soundShards,
                         Comparator.comparingDouble(
                                 shard -> shard.costOf(tenant.ordering().weight())));
-        layout.changes.add(tenant.wish(home, slices));
-        return true;
+        return tenant.fits(home, slices, Fill.AMPLE) && layout.changes.add(tenant.wish(home, slices));
+    }
+
+    private static boolean headsForDeadShard(PlannedTenant tenant) {
+        return tenant.moving
+                && tenant.presentHome.leader != null
+                && !tenant.presentSlices.isEmpty()
+                && (tenant.home.isDead()
+                        || tenant.slices.stream()
+                                .anyMatch(shard -> shard.isDead() && !tenant.presentSlices.contains(shard)));
+    }
+
+    /** They need not be sound, but a node that a shard is leaving has kept no room for more. */
+    private List<PlannedShard> shardsForPartitions(PlannedTenant tenant) {
+        return openShards.stream()
+                .filter(shard -> shard.leader != null && !tenant.slices.contains(shard))
+                .filter(shard -> !shard.moving || !tenant.weight().takesMemory())
+                .toList();
     }
 
     private boolean gather(PlannedTenant tenant) {
         if (tenant.slices.stream().allMatch(shard -> shard.cell.equals(cell))) {
             return false;
         }
-        Iterator<PlannedShard> places = new SlicePicker(tenant, tenant.slices.size())
-                .pick(SLICES_GATHERED_MAX, soundShards, Host::hasAmpleRoomFor)
+        Iterator<PlannedShard> places = new SlicePicker(tenant, tenant.slices, tenant.slices.size())
+                .pick(SLICES_GATHERED_MAX, soundShards, Fill.AMPLE)
                 .iterator();
         List<PlannedShard> slices = tenant.slices.stream()
                 .map(shard -> shard.cell.equals(cell) || !places.hasNext() ? shard : places.next())
@@ -127,28 +153,34 @@ final class TenantPlacement {
         return wanted * ShardEntry.REPLICAS <= cell.availableHosts().size() ? wanted : 1;
     }
 
-    /** A home that has shed its slice has enough to do without one. */
-    private void spread(PlannedTenant tenant, int count) {
-        if (count > tenant.slices.size()) {
-            widen(
-                    tenant,
-                    count,
-                    soundShards.stream()
-                            .filter(shard -> !shard.equals(tenant.home))
-                            .toList(),
-                    Host::hasRoomFor);
+    /** If that many do not fit, fewer may, or else more and thinner ones. */
+    private void spread(PlannedTenant tenant, int wanted) {
+        if (wanted <= tenant.slices.size()) {
+            return;
+        }
+        // A home that has shed its slice has enough to do without one.
+        List<PlannedShard> candidates = soundShards.stream()
+                .filter(shard -> !shard.equals(tenant.home) && !tenant.slices.contains(shard))
+                .toList();
+        int most = tenant.slices.size() + candidates.size();
+        for (int count = Math.min(wanted, most); count > tenant.slices.size(); count--) {
+            if (widen(tenant, count, candidates, Fill.TIGHT)) {
+                return;
+            }
+        }
+        for (int count = wanted + 1; count <= Math.min(2 * wanted, most); count++) {
+            if (widen(tenant, count, candidates, Fill.TIGHT)) {
+                return;
+            }
         }
     }
 
-    private void widen(
-            PlannedTenant tenant, int count, List<PlannedShard> candidates, BiPredicate<Host, Weight> hasRoom) {
+    private boolean widen(PlannedTenant tenant, int count, List<PlannedShard> candidates, Fill fill) {
         List<PlannedShard> added =
-                new SlicePicker(tenant, count).pick(count - tenant.slices.size(), candidates, hasRoom);
-        if (!added.isEmpty()) {
-            layout.changes.add(tenant.wish(
-                    tenant.home,
-                    Stream.concat(tenant.slices.stream(), added.stream()).toList()));
-        }
+                new SlicePicker(tenant, tenant.slices, count).pick(count - tenant.slices.size(), candidates, fill);
+        List<PlannedShard> slices =
+                Stream.concat(tenant.slices.stream(), added.stream()).toList();
+        return slices.size() == count && layout.changes.add(tenant.wish(tenant.home, slices));
     }
 
     private boolean isCrowded(PlannedShard shard, Weight total) {
@@ -158,7 +190,7 @@ final class TenantPlacement {
                 TIMES_AVERAGE_WHEN_OUTSTANDING * total.work() / openShards.size());
         return load.bytes() > FULL_SHARE * layout.sizing.shardBytes()
                 || shard.hosts.stream()
-                        .anyMatch(host -> !host.hasAmpleRoomFor(Weight.NONE)
+                        .anyMatch(host -> host.isAbove(Fill.AMPLE)
                                 || host.effort.hot()
                                 || (host.effort.mayShedWork() && load.work() > hotWork));
     }
@@ -168,7 +200,7 @@ final class TenantPlacement {
         List<PlannedTenant.Part> movable = shard.parts.stream()
                 .sorted(Comparator.comparingDouble(part -> -shard.contents.strainOf(part.weight())))
                 .skip(1)
-                .filter(part -> !part.tenant().moving
+                .filter(part -> part.tenant().mayMove()
                         && part.tenant().cell().equals(cell)
                         && part.weight().bytes() + part.weight().work() > 0)
                 .toList();
@@ -176,30 +208,43 @@ final class TenantPlacement {
         for (int rank = 0; rank < movable.size(); rank += 1 + rank / 4) {
             PlannedTenant.Part part = movable.get(rank);
             double offer = shard.offerFor(part.weight());
-            PlannedShard target = soundShards.stream()
-                    .filter(other -> other.costOf(part.weight()) < offer)
-                    .filter(other -> canTake(other, part))
-                    .min(Comparator.comparingDouble(other -> other.costOf(part.weight())))
-                    .orElse(null);
-            if (target != null) {
-                move(part, shard, target);
+            Optional<PlannedShard> target = cheapest(
+                            part, shard, other -> other.costOf(part.weight()) < offer && isWithinSize(other, part))
+                    .or(() -> cheapest(
+                            part,
+                            shard,
+                            other -> makesRoom(
+                                    part,
+                                    shard,
+                                    other,
+                                    other.costOf(part.weight()) < offer ? Fill.AMPLE : Fill.TIGHT)));
+            if (target.isPresent()) {
+                layout.changes.add(
+                        part.tenant().wish(part.homeAfter(target.get()), part.slicesAfter(shard, target.get())));
                 return true;
             }
         }
         return false;
     }
 
-    private boolean canTake(PlannedShard shard, PlannedTenant.Part part) {
-        return shard.contents.load().bytes() + part.weight().bytes() <= FULL_SHARE * layout.sizing.shardBytes()
-                && shard.hasAmpleRoomFor(part.weight())
-                && !(part.isSlice() && part.tenant().slices.contains(shard));
+    private Optional<PlannedShard> cheapest(
+            PlannedTenant.Part part, PlannedShard from, Predicate<PlannedShard> isWorthwhile) {
+        return soundShards.stream()
+                .filter(isWorthwhile)
+                .filter(to -> !to.equals(from)
+                        && !(part.isSlice() && part.tenant().slices.contains(to)))
+                .sorted(Comparator.comparingDouble(to -> to.costOf(part.weight())))
+                .filter(to -> part.tenant().fits(part.homeAfter(to), part.slicesAfter(from, to), Fill.AMPLE))
+                .findFirst();
     }
 
-    private void move(PlannedTenant.Part part, PlannedShard from, PlannedShard to) {
-        PlannedTenant tenant = part.tenant();
-        List<PlannedShard> slices = tenant.slices.stream()
-                .map(slice -> part.isSlice() && slice.equals(from) ? to : slice)
-                .toList();
-        layout.changes.add(tenant.wish(part.isHome() ? to : tenant.home, slices));
+    private boolean isWithinSize(PlannedShard shard, PlannedTenant.Part part) {
+        return shard.contents.load().bytes() + part.weight().bytes() <= FULL_SHARE * layout.sizing.shardBytes();
+    }
+
+    /** Room on a node that is running out matters more than a shard's size, and at last more than balance. */
+    private static boolean makesRoom(PlannedTenant.Part part, PlannedShard from, PlannedShard to, Fill fill) {
+        return part.weight().takesMemory()
+                && from.hosts.stream().anyMatch(host -> host.isAbove(fill) && !to.hosts.contains(host));
     }
 }

@@ -2,6 +2,7 @@ package io.idgraph.control.leader;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.idgraph.control.api.NodeMemory;
 import io.idgraph.control.api.ShardLoad;
 import io.idgraph.control.catalog.Catalog;
 import io.idgraph.control.message.NodeLoad;
@@ -23,6 +24,6 @@ class LoadsTest {
 
     private static NodeLoad atPosition(long position) {
         var home = new ShardLoad.TenantLoad(1, 0, 0, position, List.of(1));
-        return new NodeLoad(List.of(new ShardLoad(1, 0, List.of(home))), 0, Map.of());
+        return new NodeLoad(List.of(new ShardLoad(1, 0, List.of(home))), NodeMemory.EMPTY, 0, Map.of());
     }
 }

@@ -9,6 +9,7 @@ import io.idgraph.replication.Member;
 import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -55,6 +56,53 @@ class CellsTest {
         cluster.addNodes(20, 1, "c").settle();
 
         assertInCells();
+        assertZonesApart();
+    }
+
+    @Test
+    void aZoneThatReturnsNodeByNodeIsSharedOutAgain() {
+        cluster.addNodes(27, 1, "a", "b", "c").settle();
+        List<String> zone =
+                IntStream.range(0, 9).mapToObj(i -> "n" + (3 * i + 2)).toList();
+        zone.forEach(node -> cluster.health.put(node, Health.GONE));
+        cluster.settle();
+
+        for (String node : zone) {
+            cluster.health.put(node, Health.UP);
+            cluster.settle();
+        }
+
+        assertThat(cluster.cells().values())
+                .hasSize(2)
+                .allSatisfy(
+                        nodes -> assertThat(nodes).filteredOn(zone::contains).hasSizeGreaterThan(2));
+    }
+
+    @Test
+    void cellsTradeNodesWhenOneIsLeftWithLittleOfAZone() {
+        cluster.addNodes(36, 1, "a", "b", "c").settle();
+        addFieldTenants(100, 3e9, 0);
+        Predicate<String> inC = node -> cluster.catalog.node(node).info().zone().equals("c");
+        cluster.cells().get(1).stream().filter(inC).skip(1).forEach(node -> cluster.health.put(node, Health.GONE));
+
+        cluster.settle();
+
+        assertThat(cluster.cells().values())
+                .allSatisfy(nodes -> assertThat(nodes).filteredOn(inC).hasSizeGreaterThan(1));
+        assertInCells();
+        assertZonesApart();
+    }
+
+    @Test
+    void aSplitThatLeavesOnePartWithoutASmallZoneIsNotUndone() {
+        cluster.addNodes(3, 1, "a", "b", "c").settle();
+        cluster.addTenants(1);
+        cluster.catalog.apply(new Change.TenantAsked("t0", 0, 0, 28));
+        cluster.settle();
+
+        cluster.addNodes(1, 1, "c").addNodes(7, 1, "b").addNodes(16, 1, "a").settle();
+
+        assertThat(cluster.cells()).hasSize(2);
         assertZonesApart();
     }
 

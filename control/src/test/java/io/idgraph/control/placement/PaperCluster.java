@@ -1,7 +1,9 @@
 package io.idgraph.control.placement;
 
 import io.idgraph.control.api.ControlSettings;
+import io.idgraph.control.api.Footprint;
 import io.idgraph.control.api.NodeInfo;
+import io.idgraph.control.api.NodeMemory;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.control.catalog.Catalog;
 import io.idgraph.control.catalog.Change;
@@ -9,6 +11,7 @@ import io.idgraph.control.catalog.ShardEntry;
 import io.idgraph.control.catalog.TenantRecord;
 import io.idgraph.control.placement.Observations.Leadership;
 import io.idgraph.control.placement.Observations.Usage;
+import io.idgraph.platform.Problem;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -29,12 +32,19 @@ final class PaperCluster {
     final Map<String, Health> health = new TreeMap<>();
     final Map<Integer, String> leaders = new TreeMap<>();
     final Map<String, Double> tenantBytes = new HashMap<>();
+    final Map<String, Double> tenantHeapShares = new HashMap<>();
     final Map<String, Double> tenantRates = new HashMap<>();
     final Map<String, Double> tenantLookups = new HashMap<>();
     final Map<String, Observations.Effort> efforts = new HashMap<>();
 
     /** How far each reported rate may stray from the true one, as a share of it. */
     double noise;
+
+    /** How much larger a tenant is once it is spread. */
+    double spreadGrowth = 1;
+
+    long heapBytesMax = Long.MAX_VALUE;
+    Set<String> members = Set.of();
 
     int replicaMoves;
     int tenantMoves;
@@ -128,6 +138,10 @@ final class PaperCluster {
         return Planner.repair(catalog, observe(), settings);
     }
 
+    List<Problem> problems() {
+        return Planner.repairOrBalance(catalog, observe(), settings).problems();
+    }
+
     /** Sums something over each node's replicas. */
     Map<String, Double> byNode(ToDoubleFunction<ShardEntry> amount) {
         Map<String, Double> totals = zeroForEachNodeUp();
@@ -167,20 +181,35 @@ final class PaperCluster {
                 leading.put(shard.id(), new Leadership(leader, true));
             }
         }
-        Map<Integer, Long> shardBytes = new HashMap<>();
+        Map<Integer, Footprint> sizes = new HashMap<>();
+        catalog.openShards().forEach(shard -> sizes.put(shard.id(), Footprint.NONE));
         Map<Integer, Usage> usage = new HashMap<>();
         for (TenantRecord record : catalog.tenants()) {
             TenantEntry tenant = record.entry();
-            long bytes = tenantBytes.getOrDefault(tenant.name(), 0.0).longValue();
+            int slices = tenant.wantedShards().size();
+            double bytes = tenantBytes.getOrDefault(tenant.name(), 0.0) * (slices > 1 ? spreadGrowth : 1);
+            double heap = bytes * tenantHeapShares.getOrDefault(tenant.name(), 0.0);
             double rate = tenantRates.getOrDefault(tenant.name(), 0.0) * (1 + noise * random.nextDouble(-1, 1));
-            tenant.wantedShards()
-                    .forEach(shard -> shardBytes.merge(
-                            shard, bytes / tenant.wantedShards().size(), Long::sum));
+            var slice = new Footprint((long) bytes / slices, (long) heap / slices);
+            tenant.wantedShards().forEach(shard -> sizes.merge(shard, slice, Footprint::plus));
             usage.put(
                     tenant.id(),
-                    new Usage(bytes, rate, tenantLookups.getOrDefault(tenant.name(), 0.0), tenant.wantedShards()));
+                    new Usage(
+                            new Footprint((long) bytes, (long) heap),
+                            0,
+                            rate,
+                            tenantLookups.getOrDefault(tenant.name(), 0.0),
+                            tenant.wantedShards()));
         }
-        return new Observations(health, leading, shardBytes, usage, efforts);
+        Map<String, Footprint> used = new HashMap<>();
+        catalog.openShards()
+                .forEach(shard ->
+                        shard.replicas().forEach(node -> used.merge(node, sizes.get(shard.id()), Footprint::plus)));
+        Map<String, NodeMemory> memories = new HashMap<>();
+        health.keySet()
+                .forEach(node ->
+                        memories.put(node, new NodeMemory(used.getOrDefault(node, Footprint.NONE), heapBytesMax)));
+        return new Observations(health, leading, sizes, usage, efforts, memories, members, MoveWatch.Delays.NONE);
     }
 
     private Map<String, Double> zeroForEachNodeUp() {
@@ -189,7 +218,7 @@ final class PaperCluster {
         return totals;
     }
 
-    private void carryOut(List<Change> changes) {
+    void carryOut(List<Change> changes) {
         for (Change change : changes) {
             catalog.apply(change);
             switch (change) {

@@ -7,6 +7,7 @@ import io.idgraph.control.api.TenantEntry;
 import io.idgraph.control.catalog.Change;
 import io.idgraph.control.catalog.ShardEntry;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 class PlannerTest {
@@ -63,6 +64,18 @@ class PlannerTest {
     }
 
     @Test
+    void aNodeThatAGroupStillCountsOnDoesNotRetire() {
+        cluster.addNodes(3, 1).settle();
+        cluster.addNodes(1, 1).catalog.apply(new Change.NodeDraining("n3"));
+        cluster.members = Set.of("n3");
+        assertThat(cluster.repair()).isEmpty();
+        assertThat(cluster.problems().toString()).contains("n3 is draining");
+
+        cluster.members = Set.of();
+        assertThat(cluster.repair()).containsExactly(new Change.NodeRetired("n3"));
+    }
+
+    @Test
     void aShardWhoseFoundersLostTheirDisksIsReplacedAndGetsNoTenant() {
         cluster.addNodes(3, 1).repair().forEach(cluster.catalog::apply);
         assertThat(cluster.repair()).isEmpty();
@@ -110,14 +123,11 @@ class PlannerTest {
                 .forEach(tenant -> cluster.tenantBytes.put(tenant.entry().name(), 0.8 * GIB));
         cluster.health.put("n0", Health.GONE);
         assertThat(cluster.repair()).isEmpty();
-        assertThat(Planner.problems(cluster.catalog, cluster.observe(), cluster.settings)
-                        .toString())
-                .contains("n0 is gone", "Add a node");
+        assertThat(cluster.problems().toString()).contains("n0 is gone", "Add a node");
 
         cluster.addNodes(1, 1).settle();
         assertThat(cluster.bytesByNode()).doesNotContainKey("n0");
-        assertThat(Planner.problems(cluster.catalog, cluster.observe(), cluster.settings))
-                .isEmpty();
+        assertThat(cluster.problems()).isEmpty();
     }
 
     @Test
@@ -132,6 +142,31 @@ class PlannerTest {
                 .hasSize(7)
                 .doesNotHaveDuplicates()
                 .startsWith(home);
+    }
+
+    @Test
+    void partitionsGetNewShardsInPlaceOfDeadOnes() {
+        cluster.addNodes(6, 1).settle();
+        List<Integer> dead = killTwoOf(1);
+        cluster.addTenants(1);
+        cluster.catalog.apply(new Change.TenantAsked("t0", 0, 0, 6));
+
+        cluster.settle();
+
+        assertThat(cluster.tenant("t0").wantedShards()).hasSize(6).doesNotContainAnyElementsOf(dead);
+    }
+
+    @Test
+    void aTenantsMoveIsCalledOffIfItsTargetDiesFirst() {
+        cluster.addNodes(6, 1).settle();
+        killTwoOf(1);
+        cluster.addTenants(1);
+        Observations beforeWish = cluster.observe();
+        TenantEntry tenant = cluster.tenant("t0");
+        cluster.catalog.apply(new Change.PlacementWanted(tenant.id(), 1, List.of(1)));
+
+        assertThat(Planner.repair(cluster.catalog, beforeWish, cluster.settings))
+                .containsExactly(new Change.PlacementWanted(tenant.id(), tenant.home(), List.of(tenant.home())));
     }
 
     @Test
@@ -167,5 +202,15 @@ class PlannerTest {
                 .filteredOn(tenant -> tenant.entry().home() == hot)
                 .extracting(tenant -> tenant.entry().name())
                 .containsExactly("t0");
+    }
+
+    /** Gives the shards that then have no majority. */
+    private List<Integer> killTwoOf(int shard) {
+        List<String> nodes = cluster.catalog.group(shard).replicas().subList(0, 2);
+        nodes.forEach(node -> cluster.health.put(node, Health.DOWN));
+        return cluster.catalog.openShards().stream()
+                .filter(other -> other.replicas().containsAll(nodes))
+                .map(ShardEntry::id)
+                .toList();
     }
 }

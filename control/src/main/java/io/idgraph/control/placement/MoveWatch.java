@@ -1,0 +1,150 @@
+package io.idgraph.control.placement;
+
+import io.idgraph.control.catalog.Catalog;
+import io.idgraph.control.catalog.ShardEntry;
+import io.idgraph.control.placement.Observations.Leadership;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Notices the moves of replicas that do not end, though every node reports: a disk may be full, or a link cut. The shard's
+ * other nodes first take turns to lead it, since one of them may reach all the rest. After that the move is hopeless.
+ */
+public final class MoveWatch {
+    private static final long PATIENCE_MILLIS = 30_000;
+    private static final long BYTES_PER_MILLI_MIN = 4 << 10;
+    private static final long UNWELL_MILLIS_MAX = 20_000;
+    private static final long TURN_MILLIS = 5_000;
+    private static final int TURNS = 4;
+    private static final long SHUNNED_MILLIS = 60_000;
+
+    /** Each failure doubles a shard's time, so that a copy which is merely slow ends at last. */
+    private static final int DOUBLINGS_MAX = 8;
+
+    private final Map<Integer, Move> moves = new TreeMap<>();
+    private final Map<String, Long> shunnedUntil = new HashMap<>();
+
+    /**
+     * What the planner is told.
+     *
+     * @param overdue the shards whose moves take too long
+     * @param hopeless those of them for which nothing is left to try
+     * @param shunned the nodes that such moves have lately been heading for
+     */
+    public record Delays(Set<Integer> overdue, Set<Integer> hopeless, Set<String> shunned) {
+        public static final Delays NONE = new Delays(Set.of(), Set.of(), Set.of());
+    }
+
+    /** To be called regularly. */
+    public Delays look(Catalog catalog, Observations seen, long now) {
+        Set<Integer> overdue = new HashSet<>();
+        Set<Integer> hopeless = new HashSet<>();
+        for (ShardEntry shard : catalog.groups()) {
+            Move move = follow(shard, now);
+            if (move != null && shard.isMoving()) {
+                move.update(seen, now);
+                if (move.hopeless) {
+                    hopeless.add(shard.id());
+                    move.targets().forEach(node -> shunnedUntil.put(node, now + (SHUNNED_MILLIS << move.failures)));
+                }
+                if (move.hopeless || move.turns > 0) {
+                    overdue.add(shard.id());
+                }
+            }
+        }
+        shunnedUntil.values().removeIf(end -> end <= now);
+        return new Delays(overdue, hopeless, new HashSet<>(shunnedUntil.keySet()));
+    }
+
+    /** The handover that the shard's leader is to make, which is given only once. */
+    public @Nullable LeaderTransfer takeHandover(int shard) {
+        Move move = moves.get(shard);
+        if (move == null || move.nextLeader == null) {
+            return null;
+        }
+        var handover = new LeaderTransfer(shard, move.nextLeader);
+        move.nextLeader = null;
+        return handover;
+    }
+
+    /** A shard's failures are remembered until one of its moves ends. */
+    private @Nullable Move follow(ShardEntry shard, long now) {
+        return moves.compute(shard.id(), (_, last) -> {
+            if (last == null || !last.shard.replicas().equals(shard.replicas())) {
+                return shard.isMoving() ? new Move(shard, 0, now) : null;
+            }
+            return last.shard.wanted().equals(shard.wanted())
+                    ? last
+                    : new Move(shard, Math.min(DOUBLINGS_MAX, last.failures + (last.hopeless ? 1 : 0)), now);
+        });
+    }
+
+    private static final class Move {
+        private final ShardEntry shard;
+        private final int failures;
+        private long lookedAt;
+        private long ledMillis;
+        private long unwellMillis;
+        private int turns;
+        private boolean hopeless;
+        private @Nullable String nextLeader;
+
+        Move(ShardEntry shard, int failures, long now) {
+            this.shard = shard;
+            this.failures = failures;
+            lookedAt = now;
+        }
+
+        List<String> targets() {
+            return shard.wanted().stream().filter(node -> !shard.staysOn(node)).toList();
+        }
+
+        void update(Observations seen, long now) {
+            long passed = now - lookedAt;
+            lookedAt = now;
+            Leadership lead = seen.leaders().get(shard.id());
+            if (lead == null) {
+                return;
+            }
+            ledMillis += passed;
+            boolean isUnwell = targets().stream().anyMatch(node -> seen.healthOf(node) == Health.RECOVERING);
+            unwellMillis = isUnwell ? unwellMillis + passed : 0;
+            long lateMillis =
+                    ledMillis - ((PATIENCE_MILLIS + seen.bytesOf(shard.id()) / BYTES_PER_MILLI_MIN) << failures);
+            hopeless |= unwellMillis > UNWELL_MILLIS_MAX << failures || lateMillis >= TURNS * TURN_MILLIS;
+            if (!hopeless && lateMillis >= turns * TURN_MILLIS) {
+                nextLeader = nextLeader(seen, lead.node());
+                turns++;
+            }
+            if (shard.id() == ShardEntry.CONTROL_GROUP) {
+                nextLeader = hopeless ? null : nextControlLeader(lead.node());
+            }
+        }
+
+        /**
+         * A new control leader begins every wait afresh, so the group is handed on only by a node that stays and to one that
+         * does not or is new, which cannot go on for ever. The leaving node comes after the shards have had their turns.
+         */
+        private @Nullable String nextControlLeader(String leader) {
+            if (!shard.staysOn(leader) || ledMillis < 2 * TURN_MILLIS) {
+                return null;
+            }
+            return (turns < TURNS ? shard.wanted() : shard.replicas())
+                    .stream().filter(node -> !shard.staysOn(node)).findFirst().orElse(null);
+        }
+
+        /** Every other turn is the target's, which can lead only once the turn before has made it a voter. */
+        private @Nullable String nextLeader(Observations seen, String leader) {
+            List<String> others = (turns % 2 == 0 ? shard.replicas() : targets())
+                    .stream()
+                            .filter(node -> !node.equals(leader) && seen.healthOf(node) == Health.UP)
+                            .toList();
+            return others.isEmpty() ? null : others.get(turns / 2 % others.size());
+        }
+    }
+}

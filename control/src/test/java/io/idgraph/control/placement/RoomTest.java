@@ -1,0 +1,146 @@
+package io.idgraph.control.placement;
+
+import static io.idgraph.control.placement.PaperCluster.GIB;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.idgraph.control.catalog.Change;
+import io.idgraph.control.catalog.ShardEntry;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Full nodes, and what is done about them. */
+class RoomTest {
+    private static final double NODE_BYTES = 4.0 * GIB;
+
+    private final PaperCluster cluster = new PaperCluster();
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aReplicaWaitsForRoomOnTheHeap(boolean killed) {
+        cluster.heapBytesMax = GIB / 2;
+        cluster.addNodes(4, 1).settle();
+        fill(4, 0.035);
+        cluster.tenantBytes.keySet().forEach(name -> cluster.tenantHeapShares.put(name, 1.0));
+        remove("n3", killed);
+
+        cluster.settle();
+        assertThat(shardsOn("n3")).hasSize(3);
+        assertThat(cluster.problems().toString()).contains("no_room", "n3 is");
+
+        cluster.addNodes(1, 1).settle();
+        assertThat(shardsOn("n3")).isEmpty();
+    }
+
+    @Test
+    void aMoveThatWouldOverfillItsTargetIsCalledOff() {
+        cluster.addNodes(4, 1).settle();
+        fill(4, 0.22);
+        ShardEntry shard = shardsOn("n3").getFirst();
+        cluster.catalog.apply(new Change.NodeDraining("n3"));
+        cluster.catalog.apply(new Change.ReplicasWanted(shard.id(), List.of("n0", "n1", "n2")));
+
+        assertThat(cluster.repair()).containsExactly(new Change.ReplicasWanted(shard.id(), shard.replicas()));
+    }
+
+    @Test
+    void aTenantThatFillsThreeNodesIsSpreadAsSoonAsThatMakesRoom() {
+        cluster.spreadGrowth = 1.5;
+        cluster.addNodes(3, 1).settle();
+        fill(1, 0.64);
+
+        cluster.addNodes(1, 1).settle();
+        assertThat(fullest()).isLessThanOrEqualTo(0.64);
+        assertThat(cluster.problems().toString()).contains("nearly full", "Add a node");
+
+        cluster.addNodes(1, 1).settle();
+        assertThat(fullest()).isLessThan(0.6);
+        assertThat(cluster.problems()).isEmpty();
+    }
+
+    @Test
+    void partitionsWaitForRoom() {
+        cluster.spreadGrowth = 1.5;
+        cluster.addNodes(3, 1).settle();
+        fill(1, 0.6);
+        cluster.catalog.apply(new Change.TenantAsked("t0", 0, 0, 4));
+
+        cluster.settle();
+        assertThat(fullest()).isLessThanOrEqualTo(0.6);
+        assertThat(cluster.problems().toString()).contains("t0 over 4 partitions");
+
+        cluster.addNodes(1, 1).settle();
+        assertThat(cluster.tenant("t0").wantedShards()).hasSize(4);
+    }
+
+    @Test
+    void tenantsThatAreTooSmallToSpreadAndLargerThanAShardPart() {
+        cluster.addNodes(3, 1).settle();
+        for (int i = 0; i < 3; i++) {
+            cluster.catalog.apply(new Change.TenantAsked("t" + i, i, 1, 1));
+            cluster.tenantBytes.put("t" + i, 0.24 * NODE_BYTES);
+        }
+
+        cluster.addNodes(3, 1).settle();
+
+        assertThat(fullest()).isLessThan(0.6);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"c", ""})
+    void theOnlyNodeOfAZoneTakesWhatItHasRoomFor(String zone) {
+        cluster.addNodes(6, 1, "a", "b").addNodes(1, 1, zone).settle();
+        cluster.addTenants(21);
+        for (int step = 1; step <= 20; step++) {
+            for (int i = 0; i < 21; i++) {
+                cluster.tenantBytes.put("t" + i, step * 0.0025 * NODE_BYTES);
+            }
+            cluster.settle();
+            assertThat(fullest()).isLessThan(0.64);
+        }
+        assertThat(cluster.problems().toString()).contains("two replicas in one zone");
+
+        cluster.addNodes(2, 1, "c").settle();
+        assertThat(cluster.problems()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, false", "1, true", "4, false", "4, true"})
+    void whatANodeHasAcceptedFitsOnItsSuccessor(int shards, boolean killed) {
+        cluster.addNodes(3, 1).settle();
+        fill(shards, 0.78 / shards);
+        cluster.addNodes(1, 1);
+        remove("n2", killed);
+
+        cluster.settle();
+
+        assertThat(shardsOn("n2")).isEmpty();
+    }
+
+    private void fill(int tenants, double shareOfNode) {
+        cluster.addTenants(tenants);
+        IntStream.range(0, tenants).forEach(i -> cluster.tenantBytes.put("t" + i, shareOfNode * NODE_BYTES));
+    }
+
+    private void remove(String node, boolean killed) {
+        if (killed) {
+            cluster.health.put(node, Health.GONE);
+        } else {
+            cluster.catalog.apply(new Change.NodeDraining(node));
+        }
+    }
+
+    private List<ShardEntry> shardsOn(String node) {
+        return cluster.catalog.openShards().stream()
+                .filter(shard -> shard.replicas().contains(node))
+                .toList();
+    }
+
+    private double fullest() {
+        return Collections.max(cluster.bytesByNode().values()) / NODE_BYTES;
+    }
+}

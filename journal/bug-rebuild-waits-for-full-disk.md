@@ -1,0 +1,9 @@
+# A rebuild onto a full disk was never called off
+
+- **Found by** a model testing the control plane.
+- **How it showed.** A dead node's shards stayed at two replicas beside an empty node, and no problem was listed.
+- **Cause.** A move was called off only if its target fell silent, and meanwhile it held one of its leader's two turns to send.
+- **Fix.** `MoveWatch` times every move. One that is overdue is listed, and then called off if another node has room. Its target is
+  passed over for a while. Each failure doubles the time, so a slow copy still ends.
+- **Cost.** A copy slower than 4 MiB/s may be begun again.
+- **Test.** `MovesUnderFaultsTest.aRebuildTurnsToAnotherNodeIfItsCopiesGetNowhere`.
