@@ -15,6 +15,7 @@ import io.idgraph.replication.replica.ReplicaHost;
 import io.idgraph.rpc.Futures;
 import io.idgraph.server.api.Api;
 import io.idgraph.server.api.Metrics;
+import io.idgraph.server.api.Rehearsal;
 import io.idgraph.server.http.HttpLimits;
 import io.idgraph.server.http.HttpListener;
 import io.netty.handler.ssl.SslContext;
@@ -105,6 +106,10 @@ public final class NodeProcess implements AutoCloseable {
         return options.advertisedUrl();
     }
 
+    long requestsEver() {
+        return listener.requestsEver();
+    }
+
     int requestsInFlight() {
         return listener.requestsInFlight();
     }
@@ -180,6 +185,7 @@ public final class NodeProcess implements AutoCloseable {
         loop.execute(() -> loop.every(HEAP_WATCH_MILLIS, heapWatch));
         var backend = new Api.Backend(
                 node.service(), node.administration(), node.health(), credentials.adminKey(), options.openMetrics());
+        Rehearsal.run(listener, backend);
         listener.bind(options.http(), tls, new Api(backend, metrics));
     }
 

@@ -55,6 +55,14 @@ class NodeProcessTest {
     }
 
     @Test
+    void hasServedCallsOfItsOwnBeforeItListensAndCountsNone() throws IOException {
+        try (NodeProcess node = NodeProcess.start(options().openMetrics(true).build())) {
+            assertThat(node.requestsEver()).isEqualTo(2);
+            assertThat(new TestClient(node.url(), null).get("/metrics").body()).doesNotContain("/v1/");
+        }
+    }
+
+    @Test
     void aFailedStartLetsGoOfTheDirectory() throws IOException {
         try (var _ = new ServerSocket(
                 addresses.getLast().getPort(), 1, addresses.getLast().getAddress())) {

@@ -1,5 +1,7 @@
 package io.idgraph.server.http;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import io.idgraph.platform.system.SystemLoop;
 import io.idgraph.platform.system.Transport;
 import io.netty.bootstrap.ServerBootstrap;
@@ -11,11 +13,22 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.Proxy;
+import java.net.Socket;
+import java.net.SocketAddress;
+import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Serves an {@link Application} over HTTP/1.1. */
 public final class HttpListener implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(HttpListener.class);
+    private static final int REHEARSAL_MILLIS_MAX = 10_000;
+
     private final HttpLimits limits;
     private final MemoryBudget budget;
     private final HttpThreads threads;
@@ -31,6 +44,37 @@ public final class HttpListener implements AutoCloseable {
 
     /** Starts listening, and returns the address with its real port. */
     public InetSocketAddress bind(InetSocketAddress address, @Nullable SslContext tls, Application application)
+            throws IOException {
+        listening = listen(address, tls, application, _ -> true);
+        return (InetSocketAddress) listening.localAddress();
+    }
+
+    /** Serves these requests, each of which must end its connection, on a port that takes nobody else's. Never fails. */
+    public void rehearse(Application application, List<String> requests) {
+        for (String request : requests) {
+            try (Socket client = new Socket(Proxy.NO_PROXY)) {
+                var anyPort = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+                client.bind(anyPort);
+                client.setSoTimeout(REHEARSAL_MILLIS_MAX);
+                Channel port = listen(anyPort, null, application, client.getLocalSocketAddress()::equals);
+                try {
+                    client.connect(port.localAddress(), REHEARSAL_MILLIS_MAX);
+                    client.getOutputStream().write(request.getBytes(US_ASCII));
+                    client.getInputStream().readAllBytes();
+                } finally {
+                    port.close().awaitUninterruptibly();
+                }
+            } catch (IOException e) {
+                LOG.debug("Could not rehearse a request", e);
+            }
+        }
+    }
+
+    private Channel listen(
+            InetSocketAddress address,
+            @Nullable SslContext tls,
+            Application application,
+            Predicate<SocketAddress> isWelcome)
             throws IOException {
         ChannelFuture bound = new ServerBootstrap()
                 .group(threads.acceptor(), threads.group())
@@ -51,6 +95,9 @@ public final class HttpListener implements AutoCloseable {
                     @Override
                     protected void initChannel(Channel channel) {
                         accept(channel, tls, application);
+                        if (!isWelcome.test(channel.remoteAddress())) {
+                            channel.close();
+                        }
                     }
                 })
                 .bind(address)
@@ -61,8 +108,7 @@ public final class HttpListener implements AutoCloseable {
                             + bound.cause().getMessage(),
                     bound.cause());
         }
-        listening = bound.channel();
-        return (InetSocketAddress) bound.channel().localAddress();
+        return bound.channel();
     }
 
     /** Refuses new connections, and closes each open one after its next answer, which says so. */

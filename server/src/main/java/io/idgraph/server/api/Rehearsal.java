@@ -1,0 +1,53 @@
+package io.idgraph.server.api;
+
+import io.idgraph.control.api.NodeHealth;
+import io.idgraph.server.http.HttpListener;
+import java.util.List;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The first requests that a process serves link hundreds of classes, mostly outside their time limits. On a busy machine
+ * that takes seconds, so a node serves a lookup and a write of its own before it listens.
+ */
+public final class Rehearsal {
+    private Rehearsal() {}
+
+    /** The calls have a key and metrics of their own, name a tenant that does not exist, and wait for nothing. */
+    public static void run(HttpListener listener, Api.Backend real) {
+        String key = UUID.randomUUID().toString();
+        String tenant = UUID.randomUUID().toString();
+        var backend = new Api.Backend(real.service(), real.administration(), new Unhindered(), key, false);
+        listener.rehearse(
+                new Api(backend, new Metrics()),
+                List.of(
+                        request("GET /v1/tenants/" + tenant + "/resolve?identifier=login:a&timeout=1", key, ""),
+                        request(
+                                "POST /v1/events?timeout=1",
+                                key,
+                                "[{\"tenant\":\"" + tenant + "\",\"ts\":1,\"identifiers\":[\"login:a\"]}]")));
+    }
+
+    private static String request(String methodAndPath, String key, String body) {
+        return methodAndPath + " HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\nAuthorization: Bearer " + key
+                + "\r\nContent-Length: " + body.length() + "\r\n\r\n" + body;
+    }
+
+    /** A starting node has heard from nobody, and would turn the calls away before they had got anywhere. */
+    private static final class Unhindered implements NodeHealth {
+        @Override
+        public @Nullable String whyNotReady() {
+            return null;
+        }
+
+        @Override
+        public boolean isCutOff() {
+            return false;
+        }
+
+        @Override
+        public long nowMillis() {
+            return System.currentTimeMillis();
+        }
+    }
+}
