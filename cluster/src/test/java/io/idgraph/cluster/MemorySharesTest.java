@@ -23,10 +23,12 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Whatever a tenant sends, it is refused while its neighbour still has room, and the tables keep to their limit. */
 class MemorySharesTest {
     private static final long MEMORY_BYTES = 100 << 20;
+    private static final long SMALL_MEMORY_BYTES = 60 << 20;
 
     @ParameterizedTest
     @ValueSource(ints = {1, 4})
@@ -74,18 +76,31 @@ class MemorySharesTest {
 
     @Test
     void aReplayStopsWhenItsShardIsFull() {
-        var cluster = new TestCluster(NodeSettings.defaults(), MEMORY_BYTES);
+        var cluster = new TestCluster(NodeSettings.defaults(), SMALL_MEMORY_BYTES);
+        TenantEntry tenant = fullAndSetAside(cluster);
+
+        assertThatThrownBy(() -> cluster.recover(tenant, false)).hasMessageContaining("has no room");
+
+        assertThat(graphBytes(cluster)).isLessThan(SMALL_MEMORY_BYTES / 5 * 4);
+    }
+
+    @Test
+    @ExpectedToFail("its log is replayed into one shard, beside what is left of it")
+    void aTenantThatFitsItsNodesCanBeRecovered() {
+        var cluster = new TestCluster(NodeSettings.defaults(), SMALL_MEMORY_BYTES);
+
+        assertThat(cluster.recover(fullAndSetAside(cluster), false).done()).isTrue();
+    }
+
+    private static TenantEntry fullAndSetAside(TestCluster cluster) {
         TenantEntry tenant = cluster.put("t", 1);
-        sendUntilRefused(cluster, tenant, 40, number -> link(1, wide("cookie", number, 500)));
+        sendUntilRefused(cluster, tenant, 20, number -> link(1, wide("cookie", number, 500)));
         new FaultyPeer(cluster.world)
                 .send(
                         Method.STOP_HOME,
                         new Address(tenant.home(), tenant.id()).request().i64(tenant.seed()));
         cluster.awaitSetAside(true);
-
-        assertThatThrownBy(() -> cluster.recover(tenant, false)).hasMessageContaining("has no room");
-
-        assertThat(graphBytes(cluster)).isLessThan(MEMORY_BYTES / 5 * 4);
+        return tenant;
     }
 
     private static void fill(int partitions, int eventsPerBatch, IntFunction<Event> events) {
