@@ -18,14 +18,13 @@ public final class Rehearsal {
         String key = UUID.randomUUID().toString();
         String tenant = UUID.randomUUID().toString();
         var backend = new Api.Backend(real.service(), real.administration(), new Unhindered(), key, false);
+        String unknownKey = new Authenticator(key, real.administration()).newKey();
+        String lookup = "GET /v1/tenants/" + tenant + "/resolve?identifier=login:a&timeout=1";
+        String write = "POST /v1/events?timeout=1";
+        String events = "[{\"tenant\":\"" + tenant + "\",\"ts\":1,\"identifiers\":[\"login:a\"]}]";
         listener.rehearse(
                 new Api(backend, new Metrics()),
-                List.of(
-                        request("GET /v1/tenants/" + tenant + "/resolve?identifier=login:a&timeout=1", key, ""),
-                        request(
-                                "POST /v1/events?timeout=1",
-                                key,
-                                "[{\"tenant\":\"" + tenant + "\",\"ts\":1,\"identifiers\":[\"login:a\"]}]")));
+                List.of(request(lookup, key, ""), request(write, key, events), request(write, unknownKey, events)));
     }
 
     private static String request(String methodAndPath, String key, String body) {
