@@ -10,6 +10,7 @@ import io.idgraph.server.http.Response;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -83,8 +84,19 @@ record Tenants(IdentityService service, Administration administration) {
     <T> CompletableFuture<T> readSpelt(Call call, String name, Function<Tenant, CompletableFuture<T>> read) {
         Tenant known = known(name);
         return known != null
-                ? read.apply(known)
+                ? readAgainIfRespelt(known, read)
                 : find(call, name).thenCompose(tenant -> readAndCheck(call, tenant, read));
+    }
+
+    /** A read fails if it finds that a loss has undone the final spelling, and the node then knows the new one. */
+    private <T> CompletableFuture<T> readAgainIfRespelt(Tenant tenant, Function<Tenant, CompletableFuture<T>> read) {
+        CompletableFuture<T> first = read.apply(tenant);
+        return first.state() == Future.State.SUCCESS
+                ? first
+                : first.exceptionallyCompose(_ -> {
+                    Tenant later = known(tenant.entry.name());
+                    return later == null || later.spellingCode.equals(tenant.spellingCode) ? first : read.apply(later);
+                });
     }
 
     private <T> CompletableFuture<T> readAndCheck(

@@ -81,6 +81,20 @@ class ReadPositionsTest {
         }
     }
 
+    @Test
+    void aReadThatFindsItsSpellingUndoneByALossIsMadeAgain() {
+        node.answer(
+                "resolve",
+                _ -> "US".equals(node.returns.put("fixedSpelling", "US"))
+                        ? completedFuture(resolution(3, new ProfileView("found", 3, 1, null)))
+                        : ServiceException.failed(Failure.UNAVAILABLE, "respelt"));
+
+        assertThat(node.client("key")
+                        .get("/v1/tenants/t/resolve?identifier=login:a")
+                        .body())
+                .contains("found");
+    }
+
     private static Resolution resolution(long asOf, ProfileView profile) {
         return new Resolution(asOf, Collections.singletonList(profile));
     }
