@@ -15,4 +15,7 @@ past it by an amount that still follows the clock, modulo 18 hours. A clock that
 
 **Cost.** Positions leap after a power loss of two nodes of a shard.
 
+**Not covered.** Entries that were logged before the doubt keep their positions, since they may have been acknowledged. If the lost part had
+replaced them, after a change of leader, those few positions are used twice. A reopening has the same limit.
+
 **Test.** `DoubtTest`.
