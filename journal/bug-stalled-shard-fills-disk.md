@@ -9,6 +9,9 @@ shard wrote it, and its healthy shards stopped when the disk was full.
 so a torn copy in several frames would lose acknowledged ones. The commit index is also recorded every 16 MiB, so that a restart leaves a tail
 that fits in a frame.
 
+A read of the old copy that is still under way fails when its segment is deleted. The first version took that for damage to the entry, and
+would have dropped the tail; `GroupLogTest` covers it.
+
 **Not covered.** A stalled replica whose checkpoint is damaged too keeps its log, which may hold the last copy of acknowledged entries.
 
 **Test.** `CheckpointTest.norDoesAStalledOneWhichStillKeepsEveryEntry`.

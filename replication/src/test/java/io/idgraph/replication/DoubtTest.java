@@ -44,7 +44,8 @@ class DoubtTest {
         cluster.awaitAgreement();
 
         // A leader that did not reboot may have logged an attempt of the write, which it never acknowledged.
-        assertThat(cluster.history(0).doubts.values()).anyMatch(before -> before < cluster.history(0).size());
+        assertThat(cluster.history(0).doubts.values())
+                .anyMatch(before -> before < cluster.history(0).size());
         assertThat(cluster.group("a", 0).generation()).isZero();
     }
 

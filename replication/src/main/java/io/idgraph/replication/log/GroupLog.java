@@ -91,7 +91,7 @@ public final class GroupLog {
      * Hands over the entries after one index and up to another: at once if all are in memory, and otherwise later, when
      * the log may have changed.
      *
-     * @param onUnreadable told of the entry that is damaged, or was dropped meanwhile
+     * @param onUnreadable told of the entry that is damaged, or of {@link EntryId#NONE} if the log has let go of that copy
      */
     public void readRun(
             long previous,
@@ -119,7 +119,14 @@ public final class GroupLog {
                     return read;
                 },
                 then,
-                failure -> onUnreadable.accept(kept.get(read.size()).id(), failure));
+                failure -> onUnreadable.accept(idIfCurrent(kept.get(read.size())), failure));
+    }
+
+    private EntryId idIfCurrent(StoredEntry entry) {
+        boolean isCurrent = entry.index() > baseIndex
+                && entry.index() <= lastIndex()
+                && get(entry.index()).equals(entry);
+        return isCurrent ? entry.id() : EntryId.NONE;
     }
 
     /** Replaces any entries from this one's index on. In recovery, older segments may be gone, leaving a gap. */
