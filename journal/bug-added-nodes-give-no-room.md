@@ -8,4 +8,5 @@
   node where four would only be fuller, and lists `no_room` meanwhile. A first attempt counted the slices already picked twice; the
   test showed that.
 - **Cost.** `partitions` waits, as `no_room`, if meeting it would take a node past 70%.
-- **Test.** `RoomTest.aTenantThatFillsThreeNodesIsSpreadAsSoonAsThatMakesRoom` and `partitionsWaitForRoom`.
+- **Test.** `RoomTest.aTenantThatFillsThreeNodesIsSpreadAsSoonAsThatMakesRoom` and `partitionsWaitForRoom`;
+  `MoveConsentTest.aFullTenantMovesBetweenShardsThatShareItsNodes`.

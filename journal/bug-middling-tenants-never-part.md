@@ -7,4 +7,4 @@
   the busiest tenant's home in `FullSizePlanTest`, so it does only from 63%.
 - **Also.** Writes could still get 429 for 2 seconds after the move: a node that had room again just stopped reporting its
   shortage, and its last report stood. It sends one more.
-- **Test.** `RoomTest.tenantsThatAreTooSmallToSpreadAndLargerThanAShardPart`.
+- **Test.** `RoomTest.tenantsThatAreTooSmallToSpreadAndLargerThanAShardPart` and `ShortageEndsTest`.

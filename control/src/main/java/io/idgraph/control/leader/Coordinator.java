@@ -252,6 +252,9 @@ public final class Coordinator {
             return List.of(new Change.ShardCreated(ShardEntry.founding(group.voters())));
         }
         long now = loop.millis();
+        if (reports.awaitsFirstLoads(now)) {
+            return List.of();
+        }
         Observations heard = reports.observeShards(now);
         Observations outline = heard.with(moves.look(catalog, heard, now));
         if (!repairs.standsFor(catalog.version(), outline, now)) {

@@ -68,6 +68,13 @@ final class Reports {
         return !loads.knows(report.info().id(), ledShards(report));
     }
 
+    /** A node is given nothing before its loads have come, so a new leader's first choices would be poor ones. */
+    boolean awaitsFirstLoads(long now) {
+        return now - listeningSince < settings.balanceMillis()
+                && recent(now).stream()
+                        .anyMatch(report -> !loads.knows(report.info().id(), Stream.empty()));
+    }
+
     /** To be called regularly. If this node was itself paused, the others' silence proves nothing. */
     void stillListening(long now) {
         if (now - lastAwake > lateAfterMillis()) {

@@ -110,6 +110,9 @@ final class Layout {
 
     private void startCopy(PlannedShard shard, Host to) {
         shard.moving = true;
+        if (shard.isDead()) {
+            return; // Nothing is sent, perhaps for good, so it must not keep others from the target.
+        }
         to.receiving++;
         to.lingering = to.lingering.plus(shard.copyWeight().beyond(shard.weight));
         to.measured &= shard.isMeasured();
@@ -178,6 +181,7 @@ final class Layout {
         shard.weight = shard.shrinking ? contents : contents.atLeast(reported);
         for (String node : shard.entry.replicas()) {
             Host host = host(node);
+            shard.silentReplicas += host.health.isSilent() ? 1 : 0;
             host.held = host.held.plus(reported);
             host.lingering = host.lingering.plus(
                     shard.copyWeight().beyond(shard.entry.staysOn(node) ? shard.weight : Weight.NONE));

@@ -98,14 +98,9 @@ public record Observations(
         return health.getOrDefault(node, Health.UNHEARD);
     }
 
-    /** Whether every node has said how full it is, or has had the time to. */
+    /** Whether every node has reported, or has had the time to. */
     boolean coverAll(Catalog catalog) {
-        return catalog.nodes().stream().filter(node -> !node.isRetired()).allMatch(node -> switch (healthOf(
-                node.id())) {
-            case UP, RECOVERING -> memories.containsKey(node.id());
-            case UNHEARD -> false;
-            case LATE, DOWN, GONE -> true;
-        });
+        return catalog.nodes().stream().noneMatch(node -> !node.isRetired() && healthOf(node.id()) == Health.UNHEARD);
     }
 
     long bytesOf(int shard) {

@@ -96,7 +96,7 @@ final class Obstacles {
         if (!full.isEmpty() && layout.sizing.hasSpareNodes() && layout.changes.isEmpty()) {
             add(
                     NO_ROOM,
-                    "the memory or the heap of %s is nearly full, and no other node has room for what they hold. Add a node, or give them more"
+                    "the memory or the heap of %s is nearly full, and no other node has room for what they hold. Add a node, or raise their --memory or -Xmx"
                             .formatted(full));
         }
     }

@@ -39,6 +39,9 @@ final class PlannedShard {
 
     boolean moving;
 
+    /** How many of the nodes that have it now are down. */
+    int silentReplicas;
+
     private final boolean settled;
 
     PlannedShard(ShardEntry entry, Cell cell, @Nullable Host leader, boolean settled, @Nullable Weight reported) {
@@ -73,8 +76,7 @@ final class PlannedShard {
 
     /** Not merely between two leaders. */
     boolean isDead() {
-        return leader == null
-                && hosts.stream().filter(host -> host.health.isSilent()).count() > 1;
+        return leader == null && silentReplicas > ShardEntry.REPLICAS / 2;
     }
 
     /** What a new replica may weigh before the tenants that are leaving have left. */

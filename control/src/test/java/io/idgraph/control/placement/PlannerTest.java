@@ -157,6 +157,18 @@ class PlannerTest {
     }
 
     @Test
+    void theMovesOfDeadShardsDoNotKeepOthersFromTheirTarget() {
+        cluster.addNodes(3, 1).settle();
+        cluster.addNodes(3, 1);
+        cluster.catalog.apply(new Change.ReplicasWanted(1, List.of("n0", "n2", "n4")));
+        cluster.catalog.apply(new Change.ReplicasWanted(2, List.of("n0", "n2", "n4")));
+        cluster.carryOut(List.of(new Change.ReplicasWanted(3, List.of("n1", "n2", "n3"))));
+        List.of("n0", "n1", "n5").forEach(node -> cluster.health.put(node, Health.GONE));
+
+        assertThat(cluster.repair()).contains(new Change.ReplicasWanted(3, List.of("n2", "n3", "n4")));
+    }
+
+    @Test
     void aTenantsMoveIsCalledOffIfItsTargetDiesFirst() {
         cluster.addNodes(6, 1).settle();
         killTwoOf(1);

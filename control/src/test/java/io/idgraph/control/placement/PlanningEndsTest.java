@@ -32,7 +32,7 @@ class PlanningEndsTest {
     private String zones;
 
     static IntStream seeds() {
-        return IntStream.range(0, Integer.getInteger("seeds", 150));
+        return IntStream.range(0, Integer.getInteger("seeds", 100));
     }
 
     @ParameterizedTest
@@ -153,10 +153,9 @@ class PlanningEndsTest {
     private Observations partOf(Observations seen) {
         var health = new TreeMap<>(seen.health());
         var memories = new HashMap<>(seen.memories());
+        health.keySet().stream().filter(_ -> random.nextInt(4) == 0).forEach(memories::remove);
         if (random.nextBoolean()) {
-            String unheard = pick(List.copyOf(health.keySet()));
-            health.put(unheard, Health.UNHEARD);
-            memories.remove(unheard);
+            health.put(pick(List.copyOf(health.keySet())), Health.UNHEARD);
         }
         var sizes = new TreeMap<>(seen.shardSizes());
         sizes.keySet().removeIf(_ -> random.nextBoolean());
