@@ -7,7 +7,9 @@ import java.time.Duration;
 import java.util.HashSet;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 
 /** Repeats a call, on other nodes if need be, until it succeeds, is rejected for good, or has taken too long. */
@@ -26,6 +28,8 @@ final class Caller {
     private final Http http;
     private final Router router;
     private final RetryPolicy policy;
+    /** Bodies that came too slowly take turns, since together they may stay too slow for ever. */
+    private final Semaphore slowUploads = new Semaphore(1, true);
 
     Caller(Http http, Router router, RetryPolicy policy) {
         this.http = http;
@@ -53,12 +57,13 @@ final class Caller {
         IdgraphException last = null;
         Set<URI> blamed = new HashSet<>();
         Duration upload = Duration.ZERO;
+        boolean cameSlowly = false;
         for (long backoff = FIRST_BACKOFF_MILLIS; ; backoff = Math.min(2 * backoff, BACKOFF_MILLIS_MAX)) {
             URI node = call.way().pick(blamed);
             if (blamed.contains(node)) {
                 blamed.clear();
             }
-            Http.Answer<T> answer = attempt(node, call, upload);
+            Http.Answer<T> answer = cameSlowly ? attemptInTurn(node, call, upload) : attempt(node, call, upload);
             IdgraphException failure = answer.failure();
             if (failure == null) {
                 router.servedInPlaceOf(node, blamed);
@@ -70,8 +75,9 @@ final class Caller {
             if (failure.blamesNode()) {
                 blamed.add(node);
             }
+            cameSlowly |= failure.status() == 408;
             // Only then, so that the first node that falls silent is left as soon as ever.
-            if (failure.getCause() instanceof TimeoutException) {
+            if (cameSlowly || failure.getCause() instanceof TimeoutException) {
                 upload = Duration.ofSeconds(call.request().body().length / SLOWEST_BYTES_PER_SECOND);
             }
             // What one node said tells more than another's silence, or an attempt that the deadline cut short.
@@ -85,6 +91,21 @@ final class Caller {
             }
             policy.onRetry().accept(failure);
             Deadline.in(pause).await();
+        }
+    }
+
+    private <T> Http.Answer<T> attemptInTurn(URI node, RoutedCall<T> call, Duration upload) {
+        try {
+            if (!slowUploads.tryAcquire(call.deadline().nanosLeft(), TimeUnit.NANOSECONDS)) {
+                return Http.Answer.failed(Http.noAnswer(node, new TimeoutException()), Duration.ZERO);
+            }
+        } catch (InterruptedException e) {
+            throw IdgraphException.interrupted(e);
+        }
+        try {
+            return attempt(node, call, upload);
+        } finally {
+            slowUploads.release();
         }
     }
 

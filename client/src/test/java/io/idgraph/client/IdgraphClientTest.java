@@ -12,8 +12,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -201,6 +204,32 @@ class IdgraphClientTest {
         seed.behaviour = call -> seed.calls.size() == 1 ? Reply.error(408, "timeout") : Reply.applied(call);
 
         assertThat(seed.client().build().tenant("shop").send(ONE_LINK)).allMatch(Result::isSaved);
+    }
+
+    @Test
+    void bodiesThatCameTooSlowlyTakeTurns() {
+        CountDownLatch together = new CountDownLatch(3);
+        var uploading = new AtomicInteger();
+        var most = new AtomicInteger();
+        seed.behaviour = call -> {
+            if (together.getCount() > 0) {
+                together.countDown();
+                together.await();
+                return Reply.error(408, "timeout");
+            }
+            most.accumulateAndGet(uploading.incrementAndGet(), Math::max);
+            Thread.sleep(100);
+            uploading.decrementAndGet();
+            return Reply.applied(call);
+        };
+        IdgraphClient client = seed.client().build();
+
+        Stream.of("a", "b", "c")
+                .map(name -> client.tenant(name).writer().add(ONE_LINK.get(0)))
+                .toList()
+                .forEach(CompletableFuture::join);
+
+        assertThat(most).hasValue(1);
     }
 
     @Test

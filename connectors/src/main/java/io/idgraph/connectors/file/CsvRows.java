@@ -25,7 +25,7 @@ public final class CsvRows implements Rows {
     public CsvRows(TextFile file, CsvOptions options) throws IOException {
         this.file = file;
         this.header = new CsvHeader(HeadRow.findHeader(file.head(), options), options.columns());
-        this.shape = new RowShape(header, header.row().rowsBelow(file.head()));
+        this.shape = new RowShape(header, file.head());
         this.times = options.times();
         this.linesAbove = header.row().line() - 1;
         for (int i = 0; i < linesAbove; i++) {

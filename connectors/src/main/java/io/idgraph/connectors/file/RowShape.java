@@ -10,30 +10,35 @@ import org.jspecify.annotations.Nullable;
 
 /** Checks that a CSV row's cells are under the names that the header gives them. If not, it would link strangers. */
 final class RowShape {
-    /** Spares nearly every value a closer look. */
-    private static final Pattern NAME = Pattern.compile("[^@\\d]+(256[^@\\d]*)?");
+    private static final Pattern DATA = Pattern.compile("@|^[+(]?\\d");
+    private static final Set<String> NEVER_A_WORD = Set.of("email", "phone", Column.TIME);
 
     private final List<Column> columns;
     private final List<String> names;
     private final Set<String> anyName;
-    /** In prose a comma has a space after it. */
+    /** In prose a comma has a space after it, so such a one counts only if the header has them too. */
     private final Pattern delimiter;
 
     private final int namedWidth;
     private final int widthMax;
 
-    RowShape(CsvHeader header, List<List<String>> firstRows) {
+    RowShape(CsvHeader header, String head) {
         this.columns = header.columns();
         this.names = folded(header.row().cells());
         this.anyName = names.stream().filter(name -> !name.isEmpty()).collect(Collectors.toSet());
         char separator = header.row().delimiter();
-        this.delimiter = Pattern.compile(Pattern.quote("" + separator) + (separator == '\t' ? "" : "(?! )"));
+        boolean maySpace = separator == '\t'
+                || head.lines()
+                        .skip(header.row().line() - 1L)
+                        .limit(1)
+                        .anyMatch(line -> line.contains(separator + " "));
+        this.delimiter = Pattern.compile(Pattern.quote("" + separator) + (maySpace ? "" : "(?! )"));
         int width = columns.size();
         while (columns.get(width - 1).name().isEmpty()) {
             width--;
         }
         this.namedWidth = width;
-        this.widthMax = widthMax(firstRows);
+        this.widthMax = widthMax(header.row().rowsBelow(head));
     }
 
     int namedWidth() {
@@ -47,13 +52,19 @@ final class RowShape {
                         && folded(cells).equals(names));
     }
 
-    /** A word such as "mobile" turns up in data too, but not in most cells, or in two that are read. */
+    /** A word such as "mobile" turns up in data too, but not in most cells, nor as an email, in a row with no number. */
     boolean isOtherHeader(List<String> cells) {
-        long namesRead = IntStream.range(0, Math.min(cells.size(), namedWidth))
+        if (cells.stream().anyMatch(cell -> DATA.matcher(cell).find())) {
+            return false;
+        }
+        List<String> typesNamed = IntStream.range(0, Math.min(cells.size(), namedWidth))
                 .filter(i -> columns.get(i).type() != null && isName(cells.get(i)))
-                .count();
-        return namesRead > 1
-                || (namesRead == 1 && 2 * cells.stream().filter(this::isName).count() > cells.size());
+                .mapToObj(i -> String.valueOf(columns.get(i).type()))
+                .toList();
+        return typesNamed.size() > 1
+                || typesNamed.stream().anyMatch(NEVER_A_WORD::contains)
+                || (typesNamed.size() == 1
+                        && 2 * cells.stream().filter(this::isName).count() > cells.size());
     }
 
     @Nullable
@@ -104,8 +115,7 @@ final class RowShape {
     }
 
     private boolean isName(String cell) {
-        return anyName.contains(cell.toLowerCase(Locale.ROOT))
-                || (NAME.matcher(cell).matches() && KnownColumns.typeOf(cell) != null);
+        return anyName.contains(cell.toLowerCase(Locale.ROOT)) || KnownColumns.typeOf(cell) != null;
     }
 
     private static List<String> folded(List<String> cells) {

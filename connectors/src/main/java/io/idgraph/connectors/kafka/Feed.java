@@ -59,6 +59,7 @@ final class Feed implements ConsumerRebalanceListener {
     /** Says whether any offset moved. */
     boolean step() {
         positions.check();
+        positions.takeStarts().forEach(backlog::readTo);
         pauseThoseThatMustWait();
         send(poll());
         backlog.takeFinished(this::finished);

@@ -39,6 +39,8 @@ final class Positions {
     /** For each partition that is being read, the metadata of its offsets. */
     private final Map<TopicPartition, String> labels = new HashMap<>();
 
+    private final Map<TopicPartition, OffsetAndMetadata> starts = new HashMap<>();
+
     private Instant checkedAt = Instant.EPOCH;
 
     Positions(Consumer<?, ?> consumer, TopicIds topicIds, KafkaSettings settings, InstantSource clock) {
@@ -56,6 +58,7 @@ final class Positions {
     void revoked(Collection<TopicPartition> partitions) {
         partitions.forEach(unchecked::remove);
         partitions.forEach(labels::remove);
+        partitions.forEach(starts::remove);
     }
 
     /** These must stay paused. */
@@ -65,6 +68,13 @@ final class Positions {
 
     OffsetAndMetadata offset(TopicPartition partition, long offset, Optional<Integer> leaderEpoch) {
         return new OffsetAndMetadata(offset, leaderEpoch, labels.getOrDefault(partition, ""));
+    }
+
+    /** Where partitions begin that have no offset of their own. Uncommitted, the next owner might begin later. */
+    Map<TopicPartition, OffsetAndMetadata> takeStarts() {
+        Map<TopicPartition, OffsetAndMetadata> taken = Map.copyOf(starts);
+        starts.clear();
+        return taken;
     }
 
     /** Starts the partitions that are new here, and starts again those whose topics were made anew. */
@@ -96,7 +106,7 @@ final class Positions {
             consumer.beginningOffsets(gap.partitions(), KafkaSettings.CALL_TIMEOUT)
                     .forEach((partition, oldest) -> {
                         warnOfGap(partition, gap.offsetOutOfRangePartitions().getOrDefault(partition, 0L), oldest);
-                        consumer.seek(partition, oldest);
+                        startAt(partition, oldest);
                     });
         } catch (TimeoutException e) {
             LOG.warn("The oldest offsets of {} are not known yet: {}", failure.partitions(), e.getMessage());
@@ -105,18 +115,17 @@ final class Positions {
 
     /** The offsets are asked for first: a topic that is made anew between the two calls then shows as such. */
     private void startUnchecked() {
-        Map<TopicPartition, OffsetAndMetadata> committed;
         try {
-            committed = consumer.committed(Set.copyOf(unchecked), KafkaSettings.CALL_TIMEOUT);
+            Map<TopicPartition, OffsetAndMetadata> committed =
+                    consumer.committed(Set.copyOf(unchecked), KafkaSettings.CALL_TIMEOUT);
+            labelsOf(unchecked).forEach((partition, label) -> {
+                labels.put(partition, label);
+                start(partition, label, committed.get(partition));
+                unchecked.remove(partition);
+            });
         } catch (TimeoutException e) {
             LOG.warn("The group's offsets are not known yet: {}", e.getMessage());
-            return;
         }
-        labelsOf(unchecked).forEach((partition, label) -> {
-            unchecked.remove(partition);
-            labels.put(partition, label);
-            start(partition, label, committed.get(partition));
-        });
     }
 
     /** The consumer may have taken its own position from an offset that has since gone with its topic. */
@@ -124,6 +133,8 @@ final class Positions {
         if (committed == null) {
             if (settings.startsAtOldest()) {
                 startAtFirstOffset(partition);
+            } else {
+                startAt(partition, consumer.position(partition, KafkaSettings.CALL_TIMEOUT));
             }
         } else if (committed.metadata().startsWith(ID_PREFIX)
                 && !committed.metadata().equals(label)) {
@@ -151,7 +162,14 @@ final class Positions {
 
     /** Not at the oldest that is left: if Kafka has deleted any, the next poll then says so. */
     private void startAtFirstOffset(TopicPartition partition) {
-        consumer.seek(partition, 0);
+        startAt(partition, 0);
+    }
+
+    private void startAt(TopicPartition partition, long offset) {
+        consumer.seek(partition, offset);
+        if (labels.containsKey(partition)) {
+            starts.put(partition, offset(partition, offset, Optional.empty()));
+        }
     }
 
     private static void warnOfGap(TopicPartition partition, long next, long oldest) {

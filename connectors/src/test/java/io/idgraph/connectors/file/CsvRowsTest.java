@@ -132,6 +132,7 @@ class CsvRowsTest {
                 "user_id,email,User ID   | could be the login",
                 "login,cookie/a,b/cookie,login/c,d | line 3: this header differs from the first",
                 "login,note,email/a,,b/Email,Plan,user_id | line 3: this header differs from the first",
+                "user_id,email,name/1,a@x.org,Ann/order_id,email,total | line 3: this header differs from the first",
                 "login,ts,TS             | at most one ts",
                 "login,email/a,b/c,\"d/e | line 3: a quoted cell does not end"
             })
@@ -195,6 +196,20 @@ class CsvRowsTest {
                 .singleElement()
                 .asString()
                 .contains("lines that look like rows");
+    }
+
+    @Test
+    void strayQuotesAreFoundThoughEachCommaHasASpace() throws IOException {
+        assertThat(read("login, note, email\n1, \"Never, a@x.org\n3, the 12\", c@x.org\n"))
+                .singleElement()
+                .asString()
+                .contains("lines that look like rows");
+    }
+
+    @Test
+    void aFormsLabelsAsValuesAreNoHeader() throws IOException {
+        assertThat(read("login,email,phone,device\n1010,Email,Phone,\nada,,,mobile\n"))
+                .hasSize(2);
     }
 
     @Test

@@ -53,7 +53,14 @@ class FeedTest {
         steps(2);
 
         assertThat(waiting).hasSize(100);
-        assertThat(List.of(kafka.committed(well), kafka.committed(down))).containsExactly(1L, -1L);
+        assertThat(List.of(kafka.committed(well), kafka.committed(down))).containsExactly(1L, 0L);
+    }
+
+    @Test
+    void aPartitionThatHasHadNoRecordGetsAnOffsetToo() {
+        steps(2);
+
+        assertThat(kafka.committed(well)).isZero();
     }
 
     @Test
