@@ -7,4 +7,5 @@
   `stalled_move` meanwhile, and so is a drain that waits for a node that is down. At first the control group took the same
   turns, but each new control leader began every wait afresh, for ever. So only a node that stays hands that group on. If the
   leaving node leads it and is the one cut off, the drain waits for the link, and is listed.
-- **Test.** `MovesUnderFaultsTest.aDrainEndsThoughTheLeaderCannotReachAReplicaThatStays`.
+- **Test.** `MovesUnderFaultsTest.aDrainEndsThoughTheLeaderCannotReachAReplicaThatStays`. What is left is shown by
+  `theControlLeadersOwnDrainEndsThoughItCannotReachAMemberThatStays`, which is expected to fail.

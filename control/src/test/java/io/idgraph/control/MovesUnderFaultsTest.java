@@ -9,9 +9,11 @@ import io.idgraph.control.api.ShardLoad;
 import io.idgraph.platform.Network;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What the control leader decides when it is new, and when a move gets nowhere though every node reports. */
 class MovesUnderFaultsTest {
@@ -117,5 +119,19 @@ class MovesUnderFaultsTest {
                 asker,
                 120_000,
                 view -> view.nodes().stream().noneMatch(node -> node.id().equals(leaving)));
+    }
+
+    @Test
+    @ExpectedToFail("a control leader that is leaving keeps the group, since handing it back could go on for ever")
+    void theControlLeadersOwnDrainEndsThoughItCannotReachAMemberThatStays() {
+        var cluster = new BareCluster(1).up(5);
+        cluster.world.runFor(30_000);
+        String leaving = cluster.ask("n4", Administration::cluster).controlLeader();
+        cluster.world.network().cut(leaving, leaving.equals("n0") ? "n1" : "n0");
+        cluster.world.runFor(3_000);
+
+        cluster.ask("n4", admin -> admin.decommission(leaving));
+
+        cluster.awaitView("n4", 180_000, view -> !view.controlReplicas().contains(leaving));
     }
 }
