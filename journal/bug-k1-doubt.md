@@ -13,6 +13,9 @@ restarts come between, and its first entry carries a `Doubt`, which every replic
 they are already durable and travel with votes. A reopening goes by the cluster's agreed time. If that is behind the last reopening, it goes
 past it by an amount that still follows the clock, modulo 18 hours. A clock that was never set is replaced by chance.
 
+A drill then found that a second reopening within a second of the first also went hours ahead, and so outranked a later restore when a node
+returned with it. A reopening now waits for a clock that is under a minute behind.
+
 **Cost.** Positions leap after a power loss of two nodes of a shard.
 
 **Not covered.** Entries that were logged before the doubt keep their positions, since they may have been acknowledged. If the lost part had

@@ -108,6 +108,21 @@ class DoubtTest {
     }
 
     @Test
+    void aRestoreSoonAfterAnotherDoesNotOutrankALaterOne() {
+        List<Drive.Image> early = backUp();
+        restore(early);
+        ABC.forEach(node -> cluster.machine(node).losePower());
+        ABC.forEach(cluster::start);
+        cluster.awaitAgreement();
+        restore(backUp());
+        long generation = cluster.group("a", 0).generation();
+
+        restore(early);
+
+        assertThat(cluster.group("a", 0).generation()).isGreaterThan(generation);
+    }
+
+    @Test
     void aRestoreThatIsSlowToCopyReopensOnce() {
         cluster.drop((_, message) -> message instanceof Message.CheckpointChunk);
         startOn(backUp());

@@ -32,6 +32,7 @@ final class Drill {
     private static final long TRAFFIC_GAP_MILLIS = 200;
     private static final long CALLS_END_MILLIS = 50;
     private static final long RESTORE_MILLIS = 25_000;
+    private static final long RESTART_GAP_MILLIS = 8_000;
     private static final long NEWS_MILLIS = 4_000;
 
     private record Backup(Map<String, Drive.Image> disks, List<Set<String>> people) {}
@@ -69,6 +70,12 @@ final class Drill {
         world.network().noticeLosses(100);
         registers.forEach(register -> patience.answered("a new tenant", () -> register.create(anyNode())));
         sendTraffic();
+        if (world.chance(0.5)) {
+            world.network().setConditions(Scenario.SLIGHTLY_FLAKY);
+        }
+        if (world.chance(0.5)) {
+            restartNowAndThen();
+        }
         demandHealth();
         backUp();
         for (int i = 0; i < STEPS; i++) {
@@ -91,6 +98,17 @@ final class Drill {
     private void sendTraffic() {
         Futures.detach(world.pick(registers).addPerson(anyNode(), anyNode()));
         world.schedule(TRAFFIC_GAP_MILLIS, this::sendTraffic);
+    }
+
+    private void restartNowAndThen() {
+        world.schedule((long) (world.random().nextExponential() * RESTART_GAP_MILLIS), () -> {
+            SimulatedNode node = anyNode();
+            if (node.machine().isRunning()) {
+                node.kill();
+                node.start();
+            }
+            restartNowAndThen();
+        });
     }
 
     private void grow() {

@@ -26,7 +26,7 @@ record Scenario(
         int faultGapMillis,
         int stormMillis) {
 
-    private static final NetworkConditions SLIGHTLY_FLAKY = new NetworkConditions(200, 3_000, 0.002, 0.01, 0.01, 100);
+    static final NetworkConditions SLIGHTLY_FLAKY = new NetworkConditions(200, 3_000, 0.002, 0.01, 0.01, 100);
 
     /** Checkpoints at nearly every heartbeat, so that restarts and catching up go through them. */
     private static final ReplicationSettings RESTLESS =

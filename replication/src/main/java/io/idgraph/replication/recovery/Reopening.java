@@ -14,14 +14,20 @@ import io.idgraph.replication.node.NodeContext;
  * with the lost entries, that is just a checkpoint which it lacks. Nothing is on disk until the checkpoint is.
  */
 final class Reopening {
+    /** Going ahead of a right clock would outrank later reopenings, so one that is only this far behind is waited for. */
+    private static final int CLOCK_WAIT_SECONDS_MAX = 60;
+
+    private final NodeContext context;
     private final GroupStore store;
     private final AppliedState applier;
     private final Checkpoints checkpoints;
     private final int seconds;
+    private final long notBeforeMillis;
     private final CommitPoint position;
 
     Reopening(
             NodeContext context, GroupStore store, AppliedState applier, Checkpoints checkpoints, Survivors survivors) {
+        this.context = context;
         this.store = store;
         this.applier = applier;
         this.checkpoints = checkpoints;
@@ -30,7 +36,10 @@ final class Reopening {
                 Math.max(present.bestLog().generation(), present.hint().generation());
         // One generation is left out, so that the old history is far behind wherever in its own it ends.
         long earlier = Math.max(present.highestTerm(), generation + 1);
-        seconds = Math.toIntExact(Counters.secondsPast(earlier, context.secondsOfLoss()));
+        int now = context.secondsOfLoss();
+        long waitSeconds = earlier - now < CLOCK_WAIT_SECONDS_MAX ? Math.max(0, earlier + 1 - now) : 0;
+        notBeforeMillis = context.now() + waitSeconds * 1000;
+        seconds = Math.toIntExact(Counters.secondsPast(earlier, now + waitSeconds));
         position = new CommitPoint(EntryId.ofReopening(seconds), survivors.reopenedMembers());
         checkpoints.cancelWriting();
         checkpoints.cancelFetching();
@@ -44,7 +53,7 @@ final class Reopening {
     /** Writes the checkpoint once the log is applied, and again if that fails. */
     void carryOn() {
         StateMachine machine = applier.machine();
-        if (machine != null && applier.appliedIndex() == store.log().lastIndex() && !checkpoints.isWriting()) {
+        if (machine != null && applier.appliedIndex() == store.log().lastIndex() && !checkpoints.isWriting() && context.now() >= notBeforeMillis) {
             machine.resumeAfterLoss(seconds);
             checkpoints.writeAs(machine, position);
         }
