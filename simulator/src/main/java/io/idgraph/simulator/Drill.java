@@ -205,10 +205,12 @@ final class Drill {
         }
         if (fate != Newer.EMPTIED) {
             // A shard that had moved only one replica has two old disks beside a current one, and waits.
+            // The operator asks again, since a node that is restarting misses the order.
             world.runFor(RESTORE_MILLIS);
-            acceptLoss();
-            world.runFor(RESTORE_MILLIS);
-            acceptLoss();
+            for (int i = 0; i < 5; i++) {
+                acceptLoss();
+                world.runFor(RESTORE_MILLIS / 5);
+            }
         }
     }
 

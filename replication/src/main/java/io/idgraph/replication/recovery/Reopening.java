@@ -53,7 +53,10 @@ final class Reopening {
     /** Writes the checkpoint once the log is applied, and again if that fails. */
     void carryOn() {
         StateMachine machine = applier.machine();
-        if (machine != null && applier.appliedIndex() == store.log().lastIndex() && !checkpoints.isWriting() && context.now() >= notBeforeMillis) {
+        if (machine != null
+                && applier.appliedIndex() == store.log().lastIndex()
+                && !checkpoints.isWriting()
+                && context.now() >= notBeforeMillis) {
             machine.resumeAfterLoss(seconds);
             checkpoints.writeAs(machine, position);
         }
