@@ -32,13 +32,17 @@ final class TenantPlacement {
     private final Layout layout;
     private final Cell cell;
     private final List<PlannedShard> openShards;
-    private final List<PlannedShard> soundShards;
+
+    /** Not those on a node that is draining: its room is about to go, and they would be harder to find a place for. */
+    private final List<PlannedShard> targets;
 
     TenantPlacement(Layout layout, Cell cell) {
         this.cell = cell;
         openShards = cell.openShards();
         this.layout = layout;
-        soundShards = cell.soundShards();
+        targets = cell.soundShards().stream()
+                .filter(shard -> shard.hosts.stream().allMatch(Host::isMember))
+                .toList();
     }
 
     /** Calls off the wishes for shards that have died before they got anything, and meets {@code partitions}. */
@@ -73,7 +77,7 @@ final class TenantPlacement {
                 allowance--;
             }
         }
-        List<PlannedShard> crowded = soundShards.stream()
+        List<PlannedShard> crowded = cell.soundShards().stream()
                 .filter(shard -> isCrowded(shard, total))
                 .sorted(Comparator.comparingDouble(shard -> -shard.contents.strain()))
                 .toList();
@@ -92,14 +96,14 @@ final class TenantPlacement {
     }
 
     private boolean adopt(PlannedTenant tenant, int count) {
-        List<PlannedShard> slices = new SlicePicker(tenant, List.of(), count).pick(count, soundShards, Fill.AMPLE);
+        List<PlannedShard> slices = new SlicePicker(tenant, List.of(), count).pick(count, targets, Fill.AMPLE);
         if (slices.size() < count) {
             return false;
         }
         PlannedShard home = tenant.isWhole()
                 ? slices.getFirst()
                 : Collections.min(
-                        soundShards,
+                        targets,
                         Comparator.comparingDouble(
                                 shard -> shard.costOf(tenant.ordering().weight())));
         return tenant.fits(home, slices, Fill.AMPLE) && layout.changes.add(tenant.wish(home, slices));
@@ -127,7 +131,7 @@ final class TenantPlacement {
             return false;
         }
         Iterator<PlannedShard> places = new SlicePicker(tenant, tenant.slices, tenant.slices.size())
-                .pick(SLICES_GATHERED_MAX, soundShards, Fill.AMPLE)
+                .pick(SLICES_GATHERED_MAX, targets, Fill.AMPLE)
                 .iterator();
         List<PlannedShard> slices = tenant.slices.stream()
                 .map(shard -> shard.cell.equals(cell) || !places.hasNext() ? shard : places.next())
@@ -159,7 +163,7 @@ final class TenantPlacement {
             return;
         }
         // A home that has shed its slice has enough to do without one.
-        List<PlannedShard> candidates = soundShards.stream()
+        List<PlannedShard> candidates = targets.stream()
                 .filter(shard -> !shard.equals(tenant.home) && !tenant.slices.contains(shard))
                 .toList();
         int most = tenant.slices.size() + candidates.size();
@@ -229,7 +233,7 @@ final class TenantPlacement {
 
     private Optional<PlannedShard> cheapest(
             PlannedTenant.Part part, PlannedShard from, Predicate<PlannedShard> isWorthwhile) {
-        return soundShards.stream()
+        return targets.stream()
                 .filter(isWorthwhile)
                 .filter(to -> !to.equals(from)
                         && !(part.isSlice() && part.tenant().slices.contains(to)))

@@ -37,6 +37,24 @@ class RoomTest {
     }
 
     @Test
+    void tenantsAreNotMovedOntoANodeThatIsDraining() {
+        cluster.addNodes(5, 1).settle();
+        fill(50, 0.017);
+        cluster.catalog.tenants().stream()
+                .filter(tenant ->
+                        !cluster.catalog.group(tenant.entry().home()).replicas().contains("n4"))
+                .forEach(tenant -> cluster.tenantBytes.put(tenant.entry().name(), 0.026 * NODE_BYTES));
+        remove("n4", false);
+        List<Integer> leaving = shardsOn("n4").stream().map(ShardEntry::id).toList();
+
+        Plan plan = Planner.repairOrBalance(cluster.catalog, cluster.observe(), cluster.settings);
+
+        assertThat(plan.problems().toString()).contains("n4 is draining");
+        assertThat(plan.changes())
+                .noneMatch(change -> change instanceof Change.PlacementWanted wish && leaving.contains(wish.home()));
+    }
+
+    @Test
     void aMoveThatWouldOverfillItsTargetIsCalledOff() {
         cluster.addNodes(4, 1).settle();
         fill(4, 0.22);
