@@ -9,7 +9,7 @@ import java.util.List;
  * Where a node's copy of the directory has a group. It only says whom to ask: the logs decide who is a member.
  *
  * @param generation the highest {@linkplain Group#generation generation} that the group is known to have reached
- * @param version of the copy
+ * @param version that of the directory when a leader last reported the voters, or 0 if none has
  * @param voters a replica that is in doubt waits for a majority of these
  * @param others nodes that are asked too, and not waited for
  */

@@ -4,6 +4,7 @@ import static io.idgraph.replication.TestCluster.ABC;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.idgraph.replication.model.Message;
+import io.idgraph.replication.model.Trust;
 import io.idgraph.simulated.Drive;
 import io.idgraph.simulated.Machine;
 import java.util.HashSet;
@@ -47,6 +48,45 @@ class DoubtTest {
         assertThat(cluster.history(0).doubts.values())
                 .anyMatch(before -> before < cluster.history(0).size());
         assertThat(cluster.group("a", 0).generation()).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3})
+    void soAreSnapshotsFromBeforeTheGroupWasFounded(int count) {
+        List<Drive.Image> snapshots = backUp();
+        int id = cluster.addGroup();
+        cluster.write(id, 1, 0);
+        cluster.awaitAgreement();
+        cluster.world.runFor(500);
+        cluster.history(id).keepOnly(3 - count);
+        ABC.forEach(node -> cluster.hints.put(node, new Hint(0, 7, ABC, List.of())));
+        ABC.forEach(node -> cluster.machine(node).losePower());
+        for (int i = 0; i < count; i++) {
+            cluster.drive(ABC.get(i)).restore(snapshots.get(i), true);
+        }
+        ABC.forEach(cluster::start);
+
+        cluster.write(id, 1, 0);
+
+        assertThat(cluster.history(id).doubts).isNotEmpty();
+    }
+
+    @Test
+    void aFounderWhoseNewsOfTheOthersIsLateRaisesNoDoubt() {
+        int id = cluster.addGroup();
+        cluster.drop((to, message) -> to.equals("c")
+                && message instanceof Message.Answer answer
+                && (cluster.sender().equals("b")
+                        ? answer.state().trust() == Trust.PROVEN
+                        : answer.state().last().term() == 0));
+        cluster.write(id, 1, 0);
+        cluster.world.runFor(400);
+        cluster.drop((_, _) -> false);
+
+        cluster.awaitAgreement();
+        cluster.write(id, 1, 0);
+
+        assertThat(cluster.history(id).doubts).isEmpty();
     }
 
     @Test

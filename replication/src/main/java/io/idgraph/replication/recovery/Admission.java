@@ -14,6 +14,7 @@ import io.idgraph.replication.node.NodeContext;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -217,7 +218,6 @@ public final class Admission {
         EntryId target = copy == null && !isProven() && isWanted() ? rollCall.target(state()) : null;
         boolean isInDoubt = target != null
                 && !rollCall.isReleased()
-                && target.term() > 0
                 && rollCall.roster(state()).isInDoubt();
         if (target != null && (!isInDoubt || hasWaitedForNewerNodes())) {
             termAfterCopy = isInDoubt ? target.term() + Doubt.SKIPPED_TERMS : 0;
@@ -239,9 +239,13 @@ public final class Admission {
     /** The disks may be snapshots, so they wait as a restore does. Not for long, as the control group may be down. */
     private boolean hasWaitedForNewerNodes() {
         inDoubtSinceMillis = Math.min(inDoubtSinceMillis, context.now());
-        return context.guide().mayReopen(store.id())
-                || context.now() - inDoubtSinceMillis
-                        >= DOUBT_SILENCES_MAX * context.settings().silenceMillis();
+        long silence = context.settings().silenceMillis();
+        boolean mayGoOn = context.guide().mayReopen(store.id())
+                || context.now() - inDoubtSinceMillis >= DOUBT_SILENCES_MAX * silence;
+        // The doubt may rest on what a new group's founders said a moment before they were admitted.
+        Set<String> askedAgain =
+                presentSince(inDoubtSinceMillis + silence / 2).states().keySet();
+        return mayGoOn && askedAgain.containsAll(rollCall.roster(state()).members());
     }
 
     private void admit() {

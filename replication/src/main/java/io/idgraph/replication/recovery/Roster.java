@@ -66,8 +66,12 @@ record Roster(NavigableMap<String, ReplicaState> states, Hint hint) {
 
     /** Whether those without proof could have committed entries among themselves, and all have forgotten them. */
     boolean isInDoubt() {
-        return lists().stream()
-                .anyMatch(list -> those(list.voters(), Roster::mayHaveForgotten).count() >= list.majority());
+        boolean hasBeenLed = bestLog().term() > 0 || hint.version() > 0;
+        return hasBeenLed
+                && lists().stream()
+                        .anyMatch(list -> those(list.voters(), state -> state.trust() != Trust.PROVEN)
+                                        .count()
+                                >= list.majority());
     }
 
     List<String> membersThatAre(Predicate<Trust> test) {
@@ -95,12 +99,6 @@ record Roster(NavigableMap<String, ReplicaState> states, Hint hint) {
 
     boolean hasMajorities(Predicate<ReplicaState> test) {
         return lists().stream().allMatch(list -> those(list.voters(), test).count() >= list.majority());
-    }
-
-    /** A founder is unproven until it has first met the others, which raises no doubt. */
-    private static boolean mayHaveForgotten(ReplicaState state) {
-        return state.trust().isForgetful()
-                || (state.trust() == Trust.UNPROVEN && state.last().term() > 0);
     }
 
     private boolean hasLeader() {
