@@ -113,6 +113,14 @@ export class Model {
     return this.policy.confirm_emails && isNew && has("login") && has("email");
   }
 
+  /** Whether the pair newly gives an email to a blocked login that has a held pair with one already. */
+  private followsAHeldEmail({ ends: [login, other], state }: Edge): boolean {
+    const isBlockedLogin = kindOf(login) === "login" && this.blocked.has(keyOf(login));
+    const isNewEmail = this.policy.confirm_emails && state !== "held" && kindOf(other) === "email";
+    const hasEmail = ({ ends }: Edge) => ends.some((end) => kindOf(end) === "email");
+    return isBlockedLogin && isNewEmail && this.graph.edgesAt([login], "held").some(hasEmail);
+  }
+
   private learn(identifier: string, position: number): void {
     if (this.shown(identifier) !== identifier && keyOf(identifier) !== identifier) {
       this.addresses.set(keyOf(identifier), identifier);
@@ -171,7 +179,7 @@ export class Model {
     const reason = this.obstacle(edge, op, logins);
     const [a, b] = [this.graph.profileOf(edge.ends[0]), this.graph.profileOf(edge.ends[1])];
     const strong = named.filter((identifier) => !this.isWeak(identifier));
-    const mayBeAGift = this.isSecondEmailOfAny(edge, strong);
+    const mayBeAGift = this.isSecondEmailOfAny(edge, strong) || this.followsAHeldEmail(edge);
     const wasDoubted = edge.state === "held" && edge.isDoubted === true;
     edge.isDoubted = !edge.isConfirmed && (wasDoubted || mayBeAGift || reason === "unconfirmed");
     this.tried.push(edge);

@@ -7,6 +7,7 @@ import io.idgraph.graph.event.EventCursor;
 import io.idgraph.graph.event.Op;
 import io.idgraph.graph.identifier.HashedEmails;
 import io.idgraph.graph.identifier.Identifier;
+import io.idgraph.graph.policy.Edition;
 import io.idgraph.graph.result.Decided;
 import io.idgraph.graph.result.Outcomes;
 import io.idgraph.graph.result.Status;
@@ -201,10 +202,11 @@ public final class Rules {
     }
 
     private void unblock(Workspace workspace, long ts) {
+        long upgradedAt = home.edition() == Edition.CURRENT ? home.policy().editionSince() : 0;
         boolean anyStale = false;
         for (int i = 0; i < workspace.endCount(); i++) {
             Identifier identifier = workspace.end(i).identifier();
-            if (home.blocklist().isBlockedAfter(identifier, ts)) {
+            if (home.blocklist().isBlockedAfter(identifier, ts, upgradedAt)) {
                 anyStale = true;
             } else {
                 home.blocklist().unblock(identifier);

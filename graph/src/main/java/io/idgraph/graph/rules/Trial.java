@@ -3,14 +3,17 @@ package io.idgraph.graph.rules;
 import io.idgraph.graph.event.EventCursor;
 import io.idgraph.graph.event.Flags;
 import io.idgraph.graph.event.Op;
+import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.identifier.Kind;
 import io.idgraph.graph.policy.Edition;
 import io.idgraph.graph.policy.Limits;
 import io.idgraph.graph.profile.Marks;
+import io.idgraph.graph.profile.UnlinkedPairs;
 import io.idgraph.graph.result.HoldReason;
 import io.idgraph.graph.result.Trust;
 import io.idgraph.graph.state.Home;
 import io.idgraph.graph.state.PairRecord;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -100,7 +103,23 @@ final class Trial {
         if (event.op() == Op.RETRY) {
             return before.trust();
         }
-        return mayBeAFriends(a) || mayBeAFriends(b) ? Trust.DOUBTED : Trust.PLAIN;
+        boolean followsAnEmail = !before.isHeld() && (followsAHeldEmail(a, b) || followsAHeldEmail(b, a));
+        return followsAnEmail || mayBeAFriends(a) || mayBeAFriends(b) ? Trust.DOUBTED : Trust.PLAIN;
+    }
+
+    /** A blocked login is alone in its profile, so only its held pairs show that this email is not its first. */
+    private boolean followsAHeldEmail(End end, End login) {
+        if (end.kind != Kind.EMAIL || login.kind != Kind.LOGIN || !home.limits().confirmsEmails() || !isBlocked(login)) {
+            return false;
+        }
+        UnlinkedPairs unlinked = login.profile().holds().of(login.member);
+        if (unlinked == null) {
+            return false;
+        }
+        List<Identifier> held = unlinked.heldPartners();
+        return held == null
+                ? unlinked.partners(Kind.EMAIL) > 0
+                : held.stream().anyMatch(partner -> home.edition().kindOf(partner.packed(), 0) == Kind.EMAIL);
     }
 
     /** Whether the event offers this end as a second email. Its pair with the buyer's browser is then no better. */

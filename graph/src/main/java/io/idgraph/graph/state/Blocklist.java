@@ -107,10 +107,18 @@ public final class Blocklist {
         block(identifier);
     }
 
-    /** Whether the identifier is under a block that is newer than this time. One without a time never is. */
-    public boolean isBlockedAfter(Identifier identifier, long ts) {
+    /**
+     * Whether the identifier is under a block that is newer than this time. One without a time never is.
+     *
+     * @param upgradedAt stands in for the time of a block from an earlier edition, which kept none
+     */
+    public boolean isBlockedAfter(Identifier identifier, long ts, long upgradedAt) {
         int number = identifiers.indexOf(identifier);
-        return number != IdentifierList.ABSENT && blocked.get(number) && blockTimes.getLong(number) > Math.max(ts, 0);
+        if (number == IdentifierList.ABSENT || !blocked.get(number)) {
+            return false;
+        }
+        long since = Math.max(blockTimes.getLong(number), blockPositions.getLong(number) == 0 ? upgradedAt : 0);
+        return since > Math.max(ts, 0);
     }
 
     public void unblock(Identifier identifier) {

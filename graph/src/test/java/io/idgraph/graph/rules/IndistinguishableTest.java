@@ -50,6 +50,18 @@ class IndistinguishableTest {
     }
 
     @Test
+    @ExpectedToFail(
+            value = "looks like a customer who gives her own email in place of a placeholder",
+            withExceptions = AssertionError.class)
+    void aGiftThatIsSentWhileTheOwnEmailIsBlockedStaysApart() {
+        tenant.apply(link(NOW, LOGIN, EMAIL), event(Op.BLOCK, "b", NOW, EMAIL), link(NOW, LOGIN, STRANGER));
+
+        tenant.apply(event(Op.UNBLOCK, "u", NOW, EMAIL), event(Op.RETRY, "r", NOW, LOGIN, EMAIL));
+
+        assertThat(tenant.together(EMAIL, STRANGER)).isFalse();
+    }
+
+    @Test
     @ExpectedToFail(value = "a sender's word cannot be checked", withExceptions = AssertionError.class)
     void aLyingSenderCannotAddAnEmailToACustomer() {
         tenant.apply(link(NOW, LOGIN, EMAIL), flagged(Flags.CONFIRMED, NOW, EMAIL, STRANGER));

@@ -76,6 +76,7 @@ final class ModelComparison {
         } else {
             if (model.policy().firstRules()) {
                 change(PolicyChange.upgrade(1));
+                model.dateBlocks(1);
             }
             change = change.withEmails(policy.confirmEmails(), policy.hashedEmails());
         }

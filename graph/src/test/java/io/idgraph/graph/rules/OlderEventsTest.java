@@ -7,8 +7,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.idgraph.graph.event.Flags;
 import io.idgraph.graph.event.Op;
+import io.idgraph.graph.policy.PolicyChange;
 import io.idgraph.graph.result.Status;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Nothing that is older than a retraction or a block undoes it, and nor does anything that the system invents. */
 class OlderEventsTest {
@@ -37,6 +39,38 @@ class OlderEventsTest {
         assertThat(tenant.status(link(40, KIOSK, "cookie:c"))).isEqualTo(Status.HELD);
         assertThat(tenant.status(event(Op.UNBLOCK, "new", 30, KIOSK))).isEqualTo(Status.APPLIED);
         assertThat(tenant.status(link(41, KIOSK, "cookie:c"))).isEqualTo(Status.APPLIED);
+    }
+
+    @Test
+    void aBlockOfAnEarlierReleaseIsAsNewAsTheUpgrade() {
+        tenant.home.changePolicy(PolicyChange.NONE.underSecondEdition());
+        tenant.apply(event(Op.BLOCK, "b", 30, KIOSK));
+        tenant.home.changePolicy(PolicyChange.upgrade(40));
+        tenant = tenant.restoredCopy();
+
+        assertThat(tenant.status(event(Op.UNBLOCK, "old", 20, KIOSK))).isEqualTo(Status.STALE);
+        assertThat(tenant.status(event(Op.UNBLOCK, "new", 40, KIOSK))).isEqualTo(Status.APPLIED);
+    }
+
+    @Test
+    void anEarlierReleasesUnblockIgnoresItsOwnUpgrade() {
+        tenant.home.changePolicy(PolicyChange.NONE.underFirstEdition());
+        tenant.apply(event(Op.BLOCK, "b", 30, KIOSK));
+        tenant.home.changePolicy(PolicyChange.upgrade(40).underSecondEdition());
+
+        assertThat(tenant.status(event(Op.UNBLOCK, "old", 20, KIOSK))).isEqualTo(Status.APPLIED);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "earlier releases did not store whether a held pair had been retracted",
+            withExceptions = AssertionError.class)
+    void aPairThatAnEarlierReleaseHeldCanBeReleasedBeforeItsMark() {
+        tenant.home.changePolicy(PolicyChange.NONE.underSecondEdition());
+        tenant.apply(link(60, LOGINS));
+        tenant.home.changePolicy(PolicyChange.upgrade(40));
+
+        assertThat(tenant.status(event(Op.RELEASE, "r", 50, LOGINS))).isEqualTo(Status.APPLIED);
     }
 
     @Test

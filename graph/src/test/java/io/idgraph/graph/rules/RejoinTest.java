@@ -17,6 +17,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** What a rejoin relies on: which block a pair is due to, and that a retry is enough. */
 class RejoinTest {
     private static final String LOGIN = "login:ida";
+    private static final String EMAIL = "email:ida@example.com";
     private static final String TABLET = "device:tablet";
 
     private LocalTenant tenant = new LocalTenant();
@@ -65,11 +66,37 @@ class RejoinTest {
     }
 
     @Test
+    void aGiftFromABlockedLoginStaysApartThoughTheLoginIsRejoinedBeforeItsEmail() {
+        tenant.apply(link(1, LOGIN, EMAIL));
+        send(Op.BLOCK, LOGIN, EMAIL);
+        tenant.apply(link(2, LOGIN, "email:friend@example.com"));
+
+        rejoin(LOGIN);
+        rejoin(EMAIL);
+
+        assertThat(tenant.resolve(LOGIN).members()).map(Identifier::toString).containsExactlyInAnyOrder(LOGIN, EMAIL);
+    }
+
+    @Test
+    void aBlockedLoginsFirstEmailAndAConfirmedOneAreRejoined() {
+        tenant.apply(link(1, LOGIN, TABLET));
+        send(Op.BLOCK, LOGIN);
+        tenant.apply(link(2, LOGIN, EMAIL), flagged(Flags.CONFIRMED, 3, LOGIN, "email:work@example.com"));
+        tenant.apply(link(4, LOGIN, EMAIL));
+
+        send(Op.UNBLOCK, LOGIN);
+        send(Op.RETRY, LOGIN, EMAIL);
+        send(Op.RETRY, LOGIN, "email:work@example.com");
+
+        assertThat(tenant.resolve(LOGIN).size()).isEqualTo(3);
+    }
+
+    @Test
     void aBlockOfAnEarlierReleaseCanBeUndone() {
         tenant.home.changePolicy(PolicyChange.NONE.underSecondEdition());
         tenant.apply(link(1, LOGIN, TABLET));
         send(Op.BLOCK, LOGIN);
-        tenant.home.changePolicy(PolicyChange.upgrade(5));
+        tenant.home.changePolicy(PolicyChange.upgrade(2));
         tenant.apply(link(6, LOGIN, "cookie:meanwhile"));
 
         rejoin(LOGIN);

@@ -71,8 +71,8 @@ class ReplayTest {
     @CsvSource({
         "SECOND, true, 1491345170",
         "SECOND, false, 3712126851",
-        "CURRENT, true, 2115988621",
-        "CURRENT, false, 709719194"
+        "CURRENT, true, 1330790372",
+        "CURRENT, false, 2177904562"
     })
     void confirmationsBlocksAndHubsGiveWhatTheirEditionFirstGave(Edition edition, boolean hashed, long expected) {
         Random random = new Random(1);

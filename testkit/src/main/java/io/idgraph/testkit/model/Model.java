@@ -63,6 +63,11 @@ public final class Model {
         };
     }
 
+    /** Gives the blocks of the first rules, which kept no times, the time of the upgrade. */
+    public void dateBlocks(long upgradedAt) {
+        blocked.replaceAll((_, _) -> upgradedAt);
+    }
+
     /** The net effect of the entry applied last. */
     public List<Change<Long>> lastChanges() {
         return profiles.changesOfEvent();
@@ -167,13 +172,29 @@ public final class Model {
                     && link.ts() > retractions.getOrDefault(pair, Long.MIN_VALUE);
             if ((raiseMark(pair, link.ts()) || confirmsLate) && !linked.contains(pair)) {
                 boolean mayBeAGift = !isLogin(pair.stronger()) && namesSecondEmail(link, pair, Model::isLogin);
+                boolean isLaterEmail = !isHeld && followsAHeldEmail(pair);
                 tryPair(pair, Op.LINK, link.confirmed() || claimedAgain, mayBeAGift);
-                if (held.containsKey(pair) && namesSecondEmail(link, pair, not(new Obstacles(policy)::isWeak))) {
+                if (held.containsKey(pair)
+                        && (isLaterEmail || namesSecondEmail(link, pair, not(new Obstacles(policy)::isWeak)))) {
                     doubted.add(pair);
                 }
             }
         }
         return outcomeOf(pairs);
+    }
+
+    /** Whether the pair gives an email to a blocked login that has a held pair with one already. */
+    private boolean followsAHeldEmail(Pair pair) {
+        String login = pair.stronger();
+        return policy.confirmEmails()
+                && isLogin(login)
+                && blocked.containsKey(login)
+                && isEmail(pair.weaker())
+                && held.keySet().stream().anyMatch(other -> other.stronger().equals(login) && isEmail(other.weaker()));
+    }
+
+    private boolean isEmail(String identifier) {
+        return Identifiers.kindOf(identifier, policy.firstRules()).equals("email");
     }
 
     /** Whether the link pairs an end of this pair, as a second email, with such an identifier. */
