@@ -109,7 +109,10 @@ final class Trial {
 
     /** A blocked login is alone in its profile, so only its held pairs show that this email is not its first. */
     private boolean followsAHeldEmail(End end, End login) {
-        if (end.kind != Kind.EMAIL || login.kind != Kind.LOGIN || !home.limits().confirmsEmails() || !isBlocked(login)) {
+        if (end.kind != Kind.EMAIL
+                || login.kind != Kind.LOGIN
+                || !home.limits().confirmsEmails()
+                || !isBlocked(login)) {
             return false;
         }
         UnlinkedPairs unlinked = login.profile().holds().of(login.member);

@@ -1,0 +1,57 @@
+package io.idgraph.cluster;
+
+import static io.idgraph.cluster.TestCluster.link;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.idgraph.control.api.TenantEntry;
+import io.idgraph.platform.Network;
+import io.idgraph.simulated.Machine;
+import io.idgraph.wire.ByteWriter;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A leader with a bug or bad memory hands out a wrong entry. */
+class WrongEntryTest {
+    private final TestCluster cluster = new TestCluster(NodeSettings.defaults());
+    private final TenantEntry tenant = cluster.put("t", 1);
+
+    @Test
+    @ExpectedToFail(value = "replicas never compare what they hold", withExceptions = AssertionError.class)
+    void aFollowerThatWasSentAFlippedBitDoesNotAnswerFromIt() {
+        String leader = cluster.leaderOfHome(tenant);
+        String follower = leader.equals("n0") ? "n1" : "n0";
+        String value = "~".repeat(20);
+        cluster.world.network().setFilter(sent -> {
+            int at = new String(sent.bytes(), ISO_8859_1).indexOf(value);
+            if (at >= 0 && sent.lane() == Network.Lane.REPLICATION && sent.to().equals(follower)) {
+                sent.bytes()[at] ^= 2;
+            }
+            return true;
+        });
+
+        long position = cluster.write(leader, tenant, link(1, "login:a", "cookie:" + value))
+                .position(0);
+        cluster.world.network().setFilter(_ -> true);
+        cluster.world.runFor(10_000);
+
+        assertThat(cluster.resolve(follower, tenant, position, "login:a").profiles())
+                .isEqualTo(cluster.resolve(leader, tenant, position, "login:a").profiles());
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "only what fails inside a tenant's command is contained",
+            withExceptions = AssertionError.class)
+    void anEntryThatNamesNoTenantStopsNoNode() {
+        byte[] unknownKind = new ByteWriter().u8(2).u8(100).toBytes();
+
+        var _ = cluster.node(cluster.leaderOfHome(tenant))
+                .replicas()
+                .group(tenant.home())
+                .propose(unknownKind);
+        cluster.world.runFor(5_000);
+
+        assertThat(cluster.nodeMachines()).allMatch(Machine::isRunning);
+    }
+}

@@ -1,0 +1,40 @@
+package io.idgraph.graph.repair;
+
+import static io.idgraph.graph.rules.LocalTenant.event;
+import static io.idgraph.graph.rules.LocalTenant.link;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.idgraph.graph.event.Op;
+import io.idgraph.graph.rules.LocalTenant;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+class SweepCostTest {
+    private static final String KIOSK = "device:kiosk";
+
+    @Test
+    @ExpectedToFail(
+            value = "a long list of held pairs is found by a sweep of all the tenant's",
+            withExceptions = AssertionError.class)
+    void repairingOneSplitTakesNoLongerAmongOtherPeoplesHeldPairs() {
+        assertThat(stepsToRepairASplit(20_000)).isLessThanOrEqualTo(2 * stepsToRepairASplit(0));
+    }
+
+    private static int stepsToRepairASplit(int unrelatedHeldPairs) {
+        LocalTenant tenant = new LocalTenant();
+        tenant.apply(link(1, KIOSK, "cookie:first"), event(Op.UNBLOCK, "vouched", 0, KIOSK));
+        tenant.home.changePolicy(LocalTenant.maxProfileSize(1));
+        IntStream.range(0, 600).forEach(i -> tenant.apply(link(1, KIOSK, "cookie:waiting" + i)));
+        IntStream.range(0, unrelatedHeldPairs).forEach(i -> tenant.apply(link(1, "login:" + i, "cookie:" + i)));
+        tenant.apply(event(Op.UNLINK, "split", 2, KIOSK, "cookie:first"));
+
+        int steps = 0;
+        for (; tenant.home.needsRepair(); steps++) {
+            Repairs repairs = tenant.read(RepairSearch::nextStep);
+            tenant.apply(repairs.events());
+            tenant.home.repairsDone(repairs.progress());
+        }
+        return steps;
+    }
+}

@@ -1,0 +1,72 @@
+package io.idgraph.graph.rules;
+
+import static io.idgraph.graph.rules.LocalTenant.link;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.idgraph.graph.event.Event;
+import io.idgraph.graph.event.Op;
+import io.idgraph.graph.identifier.Flaw;
+import io.idgraph.graph.identifier.Normaliser;
+import io.idgraph.graph.policy.Policy;
+import io.idgraph.graph.policy.PolicyChange;
+import io.idgraph.testkit.model.Identifiers;
+import java.time.Duration;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Values that strangers share, and that are not stopped in time. */
+class UnnoticedHubsTest {
+    private static final long START = 1_700_000_000_000L;
+    private static final long DAY = Duration.ofDays(1).toMillis();
+
+    private final LocalTenant tenant = new LocalTenant();
+
+    @Test
+    @ExpectedToFail(value = "a hash does not show its mailbox", withExceptions = AssertionError.class)
+    void theHashOfAFillerIsLeftOutOfLinksAtAnyDomain() {
+        String filler = "email:noemail@corner-shop.com";
+
+        assertThat(linkFlaw(Identifiers.hashed(filler))).isEqualTo(linkFlaw(filler));
+    }
+
+    @Test
+    @ExpectedToFail(value = "looks like one person who gathers cookies", withExceptions = AssertionError.class)
+    void anEmailThatAFewStrangersADayGiveIsBlocked() {
+        for (int guest = 0; guest < 1500; guest++) {
+            tenant.apply(link(START + guest * DAY / 8, "email:till@example.com", "cookie:guest" + guest));
+        }
+        tenant.repair();
+
+        assertThat(tenant.together("cookie:guest0", "cookie:guest1")).isFalse();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "the first edition did not count held hashes as emails",
+            withExceptions = AssertionError.class)
+    void hashesThatWereHeldBeforeAnUpgradeCountTowardsAHub() {
+        tenant.home.changePolicy(LocalTenant.maxProfileSize(1).underFirstEdition());
+        tenant.home.changePolicy(new PolicyChange(null, null, null, false, null, null));
+        visitKiosk(0, 10);
+        tenant.home.changePolicy(PolicyChange.upgrade(START));
+        tenant.home.changePolicy(new PolicyChange(1000, null, null, true, null, null));
+
+        visitKiosk(10, 20);
+
+        assertThat(tenant.repair()).extracting(Event::op).contains(Op.BLOCK);
+    }
+
+    private void visitKiosk(int first, int end) {
+        IntStream.range(first, end)
+                .mapToObj(i -> Identifiers.hashed("email:guest" + i + "@example.com"))
+                .forEach(hash -> tenant.apply(link(START, "device:kiosk", hash)));
+    }
+
+    private static @Nullable Flaw linkFlaw(String identifier) {
+        Normaliser normaliser = Normaliser.of(Policy.DEFAULT.spelling());
+        normaliser.parse(identifier);
+        return normaliser.linkFlaw();
+    }
+}

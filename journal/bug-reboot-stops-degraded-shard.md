@@ -1,0 +1,7 @@
+# With one machine dead, a reboot of a second stops the shard
+
+- **Found by** the developers, who listed it among the limits.
+- **It showed** as a group without a leader, though two of its three nodes ran on sound disks.
+- **Cause:** a rebooted disk cannot be told from a restored snapshot, so it waits for the third node or for `vouch`.
+- **Left open:** serving here would lose acknowledged writes in `DiskRuleTest.aSnapshotOfACleanlyStoppedNodeIsNotBelieved`, where the nodes see the same. See [the disk rule](disk-rule.md).
+- **Test:** `SecondFaultTest.aMajorityServesAfterOneOfThemReboots`, expected to fail.

@@ -1,0 +1,40 @@
+package io.idgraph.replication;
+
+import static io.idgraph.replication.TestCluster.ABC;
+
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Faults that a group survives one at a time, and that stop it once they add up. */
+class SecondFaultTest {
+    @Test
+    @ExpectedToFail(value = "a rebooted disk looks like a restored snapshot", withExceptions = AssertionError.class)
+    void aMajorityServesAfterOneOfThemReboots() {
+        TestCluster cluster = TestCluster.ofThree(ReplicationSettings.defaults());
+        cluster.machine("c").kill();
+
+        cluster.machine("b").losePower();
+        cluster.world.runFor(5_000);
+        cluster.start("b");
+
+        cluster.write(1);
+    }
+
+    @Test
+    @ExpectedToFail(value = "files are read only at a start or for a peer", withExceptions = AssertionError.class)
+    void aDamagedCheckpointIsMendedBeforeTheNextCopyRots() {
+        TestCluster cluster = TestCluster.ofThree(ReplicationSettings.tiny());
+        cluster.write(0, 100, 1000);
+        cluster.world.runFor(10_000);
+        for (String node : ABC) {
+            cluster.drive(node).corrupt("checkpoint-0", cluster.drive(node).lastNonZeroByte("checkpoint-0") / 2);
+            cluster.world.runFor(Duration.ofMinutes(10).toMillis());
+        }
+
+        ABC.forEach(node -> cluster.machine(node).kill());
+        ABC.forEach(cluster::start);
+
+        cluster.awaitAgreement();
+    }
+}
