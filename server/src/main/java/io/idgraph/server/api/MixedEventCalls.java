@@ -111,13 +111,22 @@ final class MixedEventCalls {
             CompletableFuture<?> all = Futures.all(underWay);
             return call.request().within(timeoutMillis, all.copy()).handle((_, _) -> {
                 isAnswered = true;
-                if (!all.isDone()) {
-                    call.request().body().keepCountedUntil(all);
-                }
                 List<EventResults.Part> results =
                         writes.stream().map(this::resultOf).toList();
+                if (!all.isDone()) {
+                    call.request().body().keepCountedUntil(all, keepOnlyUnfinished(writes));
+                }
                 return new EventResults(results, mixed.partOfEvent(), EventIntake.hasWriteKey(call)).toResponse();
             });
+        }
+
+        /** Returns how much memory is still held. One late tenant must not keep the others' events in the account. */
+        private static long keepOnlyUnfinished(List<TenantWrite> writes) {
+            long heldBytes = 0;
+            for (TenantWrite write : writes) {
+                heldBytes += write.isFinished() ? write.letGo() : write.part.bytes();
+            }
+            return heldBytes;
         }
 
         /** One trip to the loop and back, however many tenants there are. */
@@ -126,9 +135,9 @@ final class MixedEventCalls {
             IdentityService service = tenants.service().within(call.longestLimit());
             WriteOrder.Turn turn = WriteOrder.turnOf(call);
             return call.onLoop(() -> {
-                List<CompletableFuture<Outcomes>> outcomes = new ArrayList<>(writes.size());
-                writes.forEach(write -> outcomes.add(write.start(service, turn)));
-                return Futures.allEnded(outcomes);
+                List<CompletableFuture<?>> ends = new ArrayList<>(writes.size());
+                writes.forEach(write -> ends.add(write.start(service, turn)));
+                return Futures.allEnded(ends);
             });
         }
 
@@ -194,6 +203,10 @@ final class MixedEventCalls {
     }
 
     private static final class TenantWrite {
+        private static final MixedSubmission.Part<Tenants.Tenant> NOTHING =
+                new MixedSubmission.Strays<>(Submission.unjudged(0));
+        private static final int EMPTY_BYTES = 64;
+
         MixedSubmission.Part<Tenants.Tenant> part;
 
         /** Set on the loop, and read on the request's thread when time is up, whether or not it has been set. */
@@ -208,7 +221,20 @@ final class MixedEventCalls {
                     && parsed.submission().batch().count() > 0;
         }
 
-        CompletableFuture<Outcomes> start(IdentityService service, WriteOrder.Turn turn) {
+        boolean isFinished() {
+            CompletableFuture<Outcomes> started = outcomes;
+            return started != null ? started.isDone() : !hasEvents() && !(part instanceof MixedSubmission.Unparsed);
+        }
+
+        /** Returns how much memory is still held. */
+        long letGo() {
+            part = NOTHING;
+            outcomes = null;
+            return EMPTY_BYTES;
+        }
+
+        /** What it returns does not hold the outcomes, since it is kept until the last tenant's write has ended. */
+        CompletableFuture<?> start(IdentityService service, WriteOrder.Turn turn) {
             var parsed = (MixedSubmission.Parsed<Tenants.Tenant>) part;
             Tenants.Tenant tenant = parsed.tenant();
             var started = turn.take(
@@ -218,7 +244,7 @@ final class MixedEventCalls {
                             tenant.spellingCode(),
                             parsed.submission().batch()));
             outcomes = started;
-            return started;
+            return started.handle((_, _) -> true);
         }
     }
 }

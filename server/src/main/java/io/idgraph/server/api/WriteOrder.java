@@ -8,8 +8,10 @@ import io.idgraph.server.http.HttpError;
 import io.idgraph.server.http.Request;
 import io.netty.util.Attribute;
 import io.netty.util.AttributeKey;
+import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -22,8 +24,36 @@ import org.jspecify.annotations.Nullable;
 final class WriteOrder {
     private static final AttributeKey<WriteOrder> OF_CONNECTION = AttributeKey.valueOf("write order");
 
-    /** By tenant, a write that is under way or has ended in doubt. It completes with whether its fate is known. */
-    private final Map<String, CompletableFuture<Boolean>> unsettled = new HashMap<>();
+    /** By tenant, a write that is under way or has ended in doubt. */
+    private final Map<String, Unsettled> unsettled = new HashMap<>();
+
+    /** @param mayGoOn completes with false if the earlier write has ended in doubt */
+    private record Waiter(TimeLimit limit, CompletableFuture<Boolean> mayGoOn) {}
+
+    private static final class Unsettled {
+        private final Queue<Waiter> waiters = new ArrayDeque<>(1);
+        private boolean isInDoubt;
+
+        /** Lets go of those whose time is over, so that one slow write does not keep every later request in memory. */
+        CompletableFuture<Boolean> await(TimeLimit limit) {
+            if (isInDoubt) {
+                return CompletableFuture.completedFuture(false);
+            }
+            while (!waiters.isEmpty() && waiters.element().limit().millisLeft() < 0) {
+                waiters.remove().mayGoOn().complete(true);
+            }
+            var waiter = new Waiter(limit, new CompletableFuture<>());
+            waiters.add(waiter);
+            return waiter.mayGoOn();
+        }
+
+        void end(boolean isKnown) {
+            isInDoubt = !isKnown;
+            while (!waiters.isEmpty()) {
+                waiters.remove().mayGoOn().complete(isKnown);
+            }
+        }
+    }
 
     private WriteOrder() {}
 
@@ -40,20 +70,20 @@ final class WriteOrder {
     record Turn(WriteOrder order, Request request, TimeLimit limit) {
         /** To be called on the loop. Once the request's time is over, the next may have begun, so nothing is sent. */
         <T> CompletableFuture<T> take(String tenant, Supplier<CompletableFuture<T>> write) {
-            CompletableFuture<Boolean> earlier = order.unsettled.get(tenant);
+            Unsettled earlier = order.unsettled.get(tenant);
             if (limit.millisLeft() < 0) {
                 return notSent("the request has waited too long to begin");
             }
             if (earlier == null) {
                 return send(tenant, write);
             }
-            return earlier.thenCompose(isKnown ->
-                    isKnown ? take(tenant, write) : notSent("an earlier write on this connection may still be saved"));
+            return earlier.await(limit).thenCompose(mayGoOn ->
+                    mayGoOn ? take(tenant, write) : notSent("an earlier write on this connection may still be saved"));
         }
 
         private <T> CompletableFuture<T> send(String tenant, Supplier<CompletableFuture<T>> write) {
-            var settled = new CompletableFuture<Boolean>();
-            order.unsettled.put(tenant, settled);
+            var sent = new Unsettled();
+            order.unsettled.put(tenant, sent);
             return Futures.attempt(write).whenComplete((_, thrown) -> {
                 boolean isKnown = !mayStillLand(thrown);
                 if (isKnown) {
@@ -61,7 +91,7 @@ final class WriteOrder {
                 } else {
                     request.endConnection();
                 }
-                settled.complete(isKnown);
+                sent.end(isKnown);
             });
         }
     }

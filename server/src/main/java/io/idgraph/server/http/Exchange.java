@@ -41,13 +41,17 @@ final class Exchange {
         awaitsContinue = request.head().expectsContinue();
     }
 
-    /** Throws if the account has no room, or the body is not one that the call takes. */
-    void open(Admission admitted, Connections.Seat seat) {
+    /**
+     * Throws if the account has no room, or the body is not one that the call takes.
+     *
+     * @param giveWay runs if the request has lost its room to another
+     */
+    void open(Admission admitted, Connections.Seat seat, Runnable giveWay) {
         admission = admitted;
         endUnadmitted();
         lease = budget.lease(admitted.account(), admitted.rank(), RequestBody.OVERHEAD_BYTES);
         if (admitted.account().equals(Application.KEYLESS)) {
-            lease.giveWayBy(this::hangUpIfWaiting);
+            lease.giveWayBy(() -> runIfWaiting(giveWay));
         }
         if (!admitted.account().equals(Application.PROBES)) {
             seat.setBusy(true);
@@ -56,6 +60,10 @@ final class Exchange {
             }
         }
         request.setBody(new RequestBody(request, admitted, lease));
+    }
+
+    boolean isOpen() {
+        return lease != null;
     }
 
     Admission admission() {
@@ -76,6 +84,10 @@ final class Exchange {
     /** Says whether it is the client's turn, to send the body or to read the answer. */
     void setWaitingForClient(boolean waits) {
         waitsForClient = waits;
+    }
+
+    void noteProgress(long worthNanos) {
+        Objects.requireNonNull(lease).noteProgress(worthNanos);
     }
 
     /** Counts input that waits behind this request. Returns false if there is no room for it. */
@@ -114,11 +126,11 @@ final class Exchange {
         }
     }
 
-    /** The close waits for a task of its own, since the caller may be in the midst of the budget's work. */
-    private boolean hangUpIfWaiting() {
+    /** It waits for a task of its own, since the caller may be in the midst of the budget's work. */
+    private boolean runIfWaiting(Runnable giveWay) {
         boolean waits = waitsForClient;
         if (waits) {
-            channel.eventLoop().execute(channel::close);
+            channel.eventLoop().execute(giveWay);
         }
         return waits;
     }

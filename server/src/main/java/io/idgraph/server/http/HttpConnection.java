@@ -41,6 +41,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Respo
     private final HttpThreads threads;
     private final MemoryBudget budget;
     private final Connections.Seat seat;
+    private final HttpLimits limits;
     private final Deadline deadline;
     private final ResponseWriter writer;
     private final ConnectionInput input;
@@ -66,6 +67,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Respo
         this.threads = threads;
         this.budget = budget;
         this.seat = seat;
+        this.limits = limits;
         deadline = new Deadline(limits);
         worker = threads.workerOf(channel.eventLoop());
         writer = new ResponseWriter(channel, application, this);
@@ -294,9 +296,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Respo
         }
         try {
             if (input.isCutShort()) {
-                throw HttpError.overloaded("the node had no room for the request; nothing was saved");
+                throw noRoom();
             }
-            open.open(admission, seat);
+            open.open(admission, seat, () -> giveWay(open));
         } catch (HttpError refusal) {
             answer(refusal.toResponse());
             return;
@@ -310,6 +312,22 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Respo
         open.setWaitingForClient(true);
         deadline.awaitBody(worker.millis());
         advance();
+    }
+
+    /** An upload is refused. Past that, only hanging up frees the memory. */
+    private void giveWay(Exchange displaced) {
+        if (!channel.eventLoop().inEventLoop() || !displaced.equals(exchange) || !channel.isActive()) {
+            return;
+        }
+        if (state == State.RECEIVING) {
+            answer(noRoom().toResponse());
+        } else if (displaced.isOpen()) {
+            channel.close();
+        }
+    }
+
+    private static HttpError noRoom() {
+        return HttpError.overloaded("the node had no room for the request; nothing was saved");
     }
 
     private boolean readBody(ByteBuf bytes) {
@@ -327,6 +345,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Respo
         }
         Exchange open = current();
         RequestBody body = open.request.body();
+        open.noteProgress(limits.transferNanos(count));
         try {
             body.append(bytes, count);
         } catch (HttpError refusal) {

@@ -49,6 +49,10 @@ public record HttpLimits(
         return connections - connections / 8 - 1;
     }
 
+    long transferNanos(int bytes) {
+        return bytes * 1_000_000_000L / slowestBytesPerSecond;
+    }
+
     long transferMillis(long bytes) {
         return bytes * 1000 / slowestBytesPerSecond;
     }

@@ -13,12 +13,16 @@ import org.jspecify.annotations.Nullable;
  * than it leaves free, so one takes at most half, a second half of the rest, and a quiet tenant always finds room. Where
  * its weaker keys have taken that, its stronger ones get a quarter of what is left. Probes are counted, but never refused.
  *
- * <p>Callers without a key cannot be told apart, so they share one account. When it is full, those that have kept the node
- * waiting longest give way.
+ * <p>Callers without a key cannot be told apart, so they share one account. When it is full, a client that has fallen behind
+ * gives way, or else the youngest that holds far more than the one in need. So the uploads nearest their end do end.
  */
 final class MemoryBudget {
     static final long DISPLACE_AFTER_NANOS = 250_000_000;
 
+    /** How long a client may pause, however fast it was before. */
+    static final long PAUSE_NANOS_MAX = 1_000_000_000;
+
+    private static final int FAR_MORE_TIMES = 8;
     private static final int PROBES_ONE_IN = 16;
     private static final int FREE_PER_STRONGER = 3;
     private static final int RANKS = Rank.values().length;
@@ -104,7 +108,7 @@ final class MemoryBudget {
             if (takesRequest && fits(account, rank, bytes)) {
                 return account;
             }
-        } while (displaceOne(account, null));
+        } while (displaceOne(account, null, bytes));
         throw refusal();
     }
 
@@ -112,17 +116,19 @@ final class MemoryBudget {
         return account.isProbes || usedBytes.allows(account.bytes, rank, bytes, bytesMax);
     }
 
-    /** Takes a lease of the account that is older than the one in need. */
-    private boolean displaceOne(Account account, @Nullable Lease inNeed) {
+    private boolean displaceOne(Account account, @Nullable Lease inNeed, long neededInAll) {
         if (!account.name.equals(Application.KEYLESS)) {
             return false;
         }
+        long now = nanos.getAsLong();
         for (Lease lease : displaceable) {
-            if (lease.equals(inNeed) || nanos.getAsLong() - lease.sinceNanos < DISPLACE_AFTER_NANOS) {
-                break;
+            if (!lease.equals(inNeed) && now - lease.behindAtNanos >= 0 && lease.tryDisplace()) {
+                return true;
             }
-            if (lease.giveWay.getAsBoolean()) {
-                lease.end();
+        }
+        for (Lease lease : displaceable.reversed()) {
+            boolean holdsFarMore = lease.bytes + lease.backlogBytes > FAR_MORE_TIMES * neededInAll;
+            if (holdsFarMore && now - lease.sinceNanos >= DISPLACE_AFTER_NANOS && lease.tryDisplace()) {
                 return true;
             }
         }
@@ -142,6 +148,7 @@ final class MemoryBudget {
         private boolean ended;
         private BooleanSupplier giveWay = () -> false;
         private long sinceNanos;
+        private volatile long behindAtNanos;
 
         private Lease(Account account, Rank rank, long bytes) {
             this.account = account;
@@ -150,12 +157,21 @@ final class MemoryBudget {
             enter();
         }
 
-        /** @param hangUp is called on any thread, and says whether it has ended a wait for the client */
-        void giveWayBy(BooleanSupplier hangUp) {
+        /** @param endWait is called on any thread, and says whether it has ended a wait for the client */
+        void giveWayBy(BooleanSupplier endWait) {
             synchronized (MemoryBudget.this) {
-                giveWay = hangUp;
+                giveWay = endWait;
                 sinceNanos = nanos.getAsLong();
+                behindAtNanos = sinceNanos + PAUSE_NANOS_MAX;
                 displaceable.add(this);
+            }
+        }
+
+        /** The client has sent as much as may take this long at the least rate. */
+        void noteProgress(long worthNanos) {
+            if (rank == Rank.KEYLESS) {
+                long now = nanos.getAsLong();
+                behindAtNanos = now + Math.min(Math.max(0, behindAtNanos - now) + worthNanos, PAUSE_NANOS_MAX);
             }
         }
 
@@ -192,10 +208,10 @@ final class MemoryBudget {
             }
         }
 
-        /** Hands all but this much over to a lease that can outlive the request. */
-        Lease splitOff(long bytesToKeep) {
+        /** Hands up to this much over to a lease that can outlive the request. */
+        Lease splitOff(long bytesToHand) {
             synchronized (MemoryBudget.this) {
-                long handed = ended ? 0 : Math.max(0, bytes - bytesToKeep);
+                long handed = ended ? 0 : Math.min(bytes, bytesToHand);
                 set(bytes - handed);
                 return new Lease(accounts.getOrDefault(account.name, account), rank, handed);
             }
@@ -242,9 +258,17 @@ final class MemoryBudget {
             }
         }
 
+        private boolean tryDisplace() {
+            boolean givesWay = giveWay.getAsBoolean();
+            if (givesWay) {
+                end();
+            }
+            return givesWay;
+        }
+
         private boolean makeRoom(long more) {
             while (!fits(account, rank, more)) {
-                if (!displaceOne(account, this)) {
+                if (!displaceOne(account, this, bytes + backlogBytes + more)) {
                     return false;
                 }
             }

@@ -66,9 +66,9 @@ public final class RequestBody {
         lease.moveTo(account, rank);
     }
 
-    /** Keeps the memory counted until this work has ended, though the request is answered before. */
-    public void keepCountedUntil(CompletableFuture<?> work) {
-        MemoryBudget.Lease apart = lease.splitOff(OVERHEAD_BYTES);
+    /** Keeps so much of the memory counted until this work has ended, though the request is answered before. */
+    public void keepCountedUntil(CompletableFuture<?> work, long heldBytes) {
+        MemoryBudget.Lease apart = lease.splitOff(OVERHEAD_BYTES + heldBytes);
         var _ = work.whenComplete((_, _) -> apart.end());
     }
 

@@ -29,7 +29,16 @@ public record MixedSubmission<T>(List<Part<T>> parts, int[] partOfEvent) {
     }
 
     /** One tenant's events. */
-    public sealed interface Part<T> {}
+    public sealed interface Part<T> {
+        default long bytes() {
+            return PART_OVERHEAD_BYTES
+                    + switch (this) {
+                        case Parsed<T> parsed -> parsed.submission.bytes();
+                        case Unparsed<T> unparsed -> unparsed.json.length;
+                        case Strays<T> strays -> strays.submission.bytes();
+                    };
+        }
+    }
 
     public record Parsed<T>(T tenant, Submission submission) implements Part<T> {}
 
@@ -43,12 +52,7 @@ public record MixedSubmission<T>(List<Part<T>> parts, int[] partOfEvent) {
     public long bytes() {
         long bytes = (long) Integer.BYTES * partOfEvent.length;
         for (Part<T> part : parts) {
-            bytes += PART_OVERHEAD_BYTES
-                    + switch (part) {
-                        case Parsed<T> parsed -> parsed.submission.bytes();
-                        case Unparsed<T> unparsed -> unparsed.json.length;
-                        case Strays<T> strays -> strays.submission.bytes();
-                    };
+            bytes += part.bytes();
         }
         return bytes;
     }

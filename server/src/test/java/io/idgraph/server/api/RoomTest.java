@@ -67,6 +67,29 @@ class RoomTest {
     }
 
     @Test
+    void ofTooManyUploadsWithoutAKeySomeFinishAndTheRestAreToldToComeAgain() throws Exception {
+        start(SMALL);
+        String batch = "{\"batch\":[{\"userId\":\"a\"}]," + " ".repeat(200_000) + "\"writeKey\":\"write\"}";
+        int steps = 10;
+        for (int i = 0; i < 20; i++) {
+            connect().send(head("POST", "/v1/batch", null, batch.length()));
+        }
+        for (int step = 0; step < steps; step++) {
+            String piece = batch.substring(batch.length() * step / steps, batch.length() * (step + 1) / steps);
+            for (RawClient connection : connections) {
+                connection.send(piece);
+            }
+            Thread.sleep(100);
+        }
+
+        List<Integer> statuses = new ArrayList<>();
+        for (RawClient connection : connections) {
+            statuses.add(connection.read().status());
+        }
+        assertThat(statuses).contains(410).isSubsetOf(410, 429);
+    }
+
+    @Test
     void bytesBehindAWaitingRequestStayWithinItsShare() throws IOException {
         start(SMALL);
         var waited = new CompletableFuture<Outcomes>();

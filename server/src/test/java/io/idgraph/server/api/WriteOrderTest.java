@@ -42,7 +42,7 @@ class WriteOrderTest {
 
     @Test
     void aWriteWaitsForOneThatHasOutlivedItsTimeout() throws Exception {
-        CompletableFuture<Outcomes> first = outliveATimeout();
+        CompletableFuture<Outcomes> first = outliveATimeout(LINK);
         assertThat(connection.send(mixed(50)).read().body()).contains("\"retry\":1");
         assertThat(writes).isEmpty();
         assertThat(node.listener.requestsInFlight()).isPositive();
@@ -55,6 +55,22 @@ class WriteOrderTest {
         assertThat(connection.read().head()).contains(" 200 ").doesNotContain("close");
         assertThat(writes).isEmpty();
         TestCluster.await(() -> node.listener.inFlightBytes() == 0);
+    }
+
+    @Test
+    void aLateWriteKeepsNoMoreOfItsRequestOrOfLaterOnesThanItself() throws Exception {
+        String strays = ("\n" + LINK.replace("\"t\"", "\"no name\"")).repeat(1_000);
+        outliveATimeout(LINK + strays);
+        TestCluster.await(() -> node.listener.requestsInFlight() == 1);
+        assertThat(node.listener.inFlightBytes()).isBetween(1L, 20_000L);
+
+        for (int i = 0; i < 10; i++) {
+            assertThat(connection.send(mixed(50)).read().body()).contains("\"retry\":1");
+        }
+        CompletableFuture.runAsync(() -> {}, node.loop).join();
+
+        TestCluster.await(() -> node.listener.requestsInFlight() <= 2);
+        assertThat(writes).isEmpty();
     }
 
     @Test
@@ -84,9 +100,9 @@ class WriteOrderTest {
     }
 
     /** On a busy machine the time can be over before the write is sent. */
-    private CompletableFuture<Outcomes> outliveATimeout() throws IOException {
+    private CompletableFuture<Outcomes> outliveATimeout(String events) throws IOException {
         for (int millis = 100; writes.isEmpty(); millis *= 2) {
-            assertThat(connection.send(mixed(millis)).read().body()).contains("\"retry\":1");
+            assertThat(connection.send(mixed(millis, events)).read().body()).contains("\"retry\":1");
             CompletableFuture.runAsync(() -> {}, node.loop).join();
         }
         return writes.remove();
@@ -97,7 +113,11 @@ class WriteOrderTest {
     }
 
     private static String mixed(int timeoutMillis) {
-        return request("POST", "/v1/events?timeout=" + timeoutMillis, "key", LINK);
+        return mixed(timeoutMillis, LINK);
+    }
+
+    private static String mixed(int timeoutMillis, String events) {
+        return request("POST", "/v1/events?timeout=" + timeoutMillis, "key", events);
     }
 
     private static Outcomes applied() {

@@ -41,11 +41,43 @@ class MemoryBudgetTest {
         budget.lease(KEYLESS, Rank.KEYLESS, 4_000).giveWayBy(() -> hungUp.add("younger"));
         assertThatThrownBy(() -> budget.lease(KEYLESS, Rank.KEYLESS, 4_000)).isInstanceOf(HttpError.class);
 
-        nanos += MemoryBudget.DISPLACE_AFTER_NANOS;
+        nanos += MemoryBudget.PAUSE_NANOS_MAX;
         budget.lease(KEYLESS, Rank.KEYLESS, 4_000);
 
         assertThat(hungUp).containsExactly("oldest");
         assertThat(budget.usedBytes()).isEqualTo(12_000);
+    }
+
+    @Test
+    void aKeylessUploadThatKeepsUpGivesWayToNoneOfItsSize() {
+        List<String> gaveWay = new ArrayList<>();
+        MemoryBudget.Lease steady = budget.lease(KEYLESS, Rank.KEYLESS, 6_000);
+        steady.giveWayBy(() -> gaveWay.add("steady"));
+        MemoryBudget.Lease trickle = budget.lease(KEYLESS, Rank.KEYLESS, 6_000);
+        trickle.giveWayBy(() -> gaveWay.add("trickle"));
+        long step = MemoryBudget.PAUSE_NANOS_MAX / 2;
+        for (int i = 0; i < 10; i++) {
+            steady.noteProgress(step);
+            trickle.noteProgress(step / 10);
+            nanos += step;
+        }
+
+        budget.lease(KEYLESS, Rank.KEYLESS, 6_000);
+
+        assertThatThrownBy(() -> budget.lease(KEYLESS, Rank.KEYLESS, 6_000)).isInstanceOf(HttpError.class);
+        assertThat(gaveWay).containsExactly("trickle");
+    }
+
+    @Test
+    void theYoungestLargeKeylessUploadGivesWayToASmallOne() {
+        List<String> gaveWay = new ArrayList<>();
+        budget.lease(KEYLESS, Rank.KEYLESS, 7_000).giveWayBy(() -> gaveWay.add("oldest"));
+        budget.lease(KEYLESS, Rank.KEYLESS, 7_000).giveWayBy(() -> gaveWay.add("youngest"));
+        nanos += MemoryBudget.DISPLACE_AFTER_NANOS;
+
+        budget.lease(KEYLESS, Rank.KEYLESS, 500);
+
+        assertThat(gaveWay).containsExactly("youngest");
     }
 
     @Test
