@@ -3,7 +3,6 @@ package io.idgraph.graph.identifier;
 import static java.util.stream.Collectors.toUnmodifiableSet;
 
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
@@ -98,7 +97,7 @@ final class Fillers {
                 || FOLDED_WORDS.contains(fold(value))
                 || SHAPES.matcher(value).matches()
                 || hasGap(value)
-                || isFillerEmail(value.toLowerCase(Locale.ROOT));
+                || isFillerEmail(LowerCase.of(value));
     }
 
     private static boolean hasGap(String value) {

@@ -7,7 +7,6 @@ import io.idgraph.wire.ByteWriter;
 import io.idgraph.wire.LittleEndian;
 import java.text.Normalizer;
 import java.util.Arrays;
-import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -217,7 +216,7 @@ public final class Normaliser {
             return Flaw.TOO_LONG;
         }
         String trimmed = trim(decoded);
-        String cased = kind == Kind.EMAIL ? trimmed.toLowerCase(Locale.ROOT) : trimmed;
+        String cased = kind == Kind.EMAIL ? LowerCase.of(trimmed) : trimmed;
         byte[] composed = Normalizer.normalize(cased, Normalizer.Form.NFC).getBytes(UTF_8);
         return checkAndPack(composed, 0, composed.length);
     }

@@ -1,6 +1,7 @@
 package io.idgraph.graph.policy;
 
 import com.google.i18n.phonenumbers.PhoneNumberUtil;
+import io.idgraph.graph.identifier.LowerCase;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import io.idgraph.wire.MalformedException;
@@ -190,13 +191,15 @@ public record PolicyChange(
     }
 
     private static String checkedType(String field, String type) {
-        String name = type.strip().toLowerCase(Locale.ROOT);
+        String name = LowerCase.of(type.strip());
         check(TYPE.matcher(name).matches(), "each type in " + field + " must match " + TYPE);
         return name;
     }
 
     private static String checkedRegion(String region) {
-        String code = region.strip().toUpperCase(Locale.ROOT);
+        String stripped = region.strip();
+        // Long text is no region, and can take quadratic time to put in upper case.
+        String code = stripped.length() > Byte.MAX_VALUE ? stripped : stripped.toUpperCase(Locale.ROOT);
         check(
                 code.equals(NO_REGION)
                         || PhoneNumberUtil.getInstance().getSupportedRegions().contains(code),

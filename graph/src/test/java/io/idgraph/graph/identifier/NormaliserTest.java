@@ -147,6 +147,15 @@ class NormaliserTest {
     }
 
     @Test
+    void capitalSigmasCostNoMoreThanSomeTimesOtherCapitals() {
+        String email = "email:%1$s%2$s%1$s%2$s%1$s@x.com";
+        String digits = "1".repeat(500);
+
+        assertThat(leastNanosToRefuse(email.formatted("\u03a3", digits)))
+                .isLessThan(50 * leastNanosToRefuse(email.formatted("\u0416", digits)));
+    }
+
+    @Test
     void takesAsManyMarksAsComposeIntoTheLongestValue() {
         assertThat(normaliser.parse("x:" + "\u03b1\u0313\u0300\u0345".repeat(170)))
                 .hasToString("x:" + "\u1f82".repeat(170));

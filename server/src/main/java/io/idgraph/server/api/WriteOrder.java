@@ -77,8 +77,10 @@ final class WriteOrder {
             if (earlier == null) {
                 return send(tenant, write);
             }
-            return earlier.await(limit).thenCompose(mayGoOn ->
-                    mayGoOn ? take(tenant, write) : notSent("an earlier write on this connection may still be saved"));
+            return earlier.await(limit)
+                    .thenCompose(mayGoOn -> mayGoOn
+                            ? take(tenant, write)
+                            : notSent("an earlier write on this connection may still be saved"));
         }
 
         private <T> CompletableFuture<T> send(String tenant, Supplier<CompletableFuture<T>> write) {

@@ -22,7 +22,7 @@ final class Iso8601 {
 
     /** Epoch milliseconds, or {@link Timestamps#INVALID}. */
     static long parse(String text) {
-        Matcher time = FORM.matcher(text.strip().toUpperCase(Locale.ROOT));
+        Matcher time = FORM.matcher(upperCase(text.strip()));
         // A region's name without its offset would have to be looked up in rules that change.
         if (!time.matches() || (text.contains("[") && time.group("offset") == null && !text.contains("Z["))) {
             return Timestamps.INVALID;
@@ -56,5 +56,13 @@ final class Iso8601 {
 
     private static int number(Matcher time, String part) {
         return Integer.parseInt(Objects.requireNonNullElse(time.group(part), "0"));
+    }
+
+    /** One character at a time, since the JDK copies its whole result for each that becomes two. */
+    private static String upperCase(String text) {
+        var upper = new StringBuilder(text.length());
+        text.codePoints()
+                .forEach(point -> upper.append(Character.toString(point).toUpperCase(Locale.ROOT)));
+        return upper.toString();
     }
 }

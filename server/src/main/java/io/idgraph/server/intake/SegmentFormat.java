@@ -6,10 +6,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.idgraph.graph.event.Op;
 import io.idgraph.graph.identifier.Flaw;
 import io.idgraph.graph.identifier.Kind;
+import io.idgraph.graph.identifier.LowerCase;
 import io.idgraph.graph.identifier.VendorTypes;
 import java.util.EnumSet;
 import java.util.LinkedHashSet;
-import java.util.Locale;
 import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -97,7 +97,7 @@ final class SegmentFormat implements EventFormat {
     }
 
     private static Type externalType(String spelling) {
-        String name = spelling.strip().toLowerCase(Locale.ROOT);
+        String name = LowerCase.of(spelling.strip());
         if (spelling.equals("user_id")) {
             return LOGIN;
         }

@@ -8,6 +8,7 @@ import io.idgraph.graph.event.Flags;
 import io.idgraph.graph.identifier.Flaw;
 import io.idgraph.graph.identifier.Spelling;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -249,6 +250,17 @@ class SegmentFormatTest {
                         "[phone:+14155552671, phone:+14155552672]", "[phone:+14155552671, phone:+14155552672]");
         assertThat(parsed.remarks().getLast().ignored().getFirst())
                 .isSameAs(parsed.remarks().getFirst().ignored().getFirst());
+    }
+
+    @Test
+    @Timeout(value = 20, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void lettersWhoseCaseIsSlowToChangeDoNotStallTheParser() {
+        String type = "\u03a3" + "1".repeat(500_000) + "\u03a3" + "\u0130".repeat(1_000_000);
+        Submission parsed = batch("""
+                {"batch":[{"userId":"u","context":{"externalIds":[{"id":"d","type":"%s","collection":"users"}]}},
+                          {"userId":"u","timestamp":"%s"}]}""".formatted(type, "\u00df".repeat(2_000_000)));
+
+        assertThat(only(parsed).identifiers()).hasToString("[login:u]");
     }
 
     private static Event only(Submission parsed) {
