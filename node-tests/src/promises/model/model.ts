@@ -5,6 +5,7 @@ import { DEFAULT_POLICY } from "./policy.js";
 
 const DAY = 86_400_000;
 const FIRST_DATE = 1e11;
+const EMAILS_PER_CROWD = 20;
 
 export interface Outcome {
   status: string;
@@ -113,6 +114,15 @@ export class Model {
     return this.policy.confirm_emails && isNew && has("login") && has("email");
   }
 
+  /** Whether it has emails in doubt, and with its profile's own a hub's worth. */
+  private hasACrowd(identifier: string): boolean {
+    const unlinked = [...this.graph.edgesAt([identifier], "held"), ...this.graph.edgesAt([identifier], "retracted")];
+    const inDoubt = unlinked.filter(
+      ({ ends, isDoubted }) => isDoubted && ends.some((end) => end !== identifier && kindOf(end) === "email"),
+    ).length;
+    return inDoubt > 0 && inDoubt + (this.graph.profileOf(identifier).types.get("email") ?? 0) >= EMAILS_PER_CROWD;
+  }
+
   /** Whether the pair newly gives an email to a blocked login that has a held pair with one already. */
   private followsAHeldEmail({ ends: [login, other], state }: Edge): boolean {
     const isBlockedLogin = kindOf(login) === "login" && this.blocked.has(keyOf(login));
@@ -151,7 +161,8 @@ export class Model {
     }
     for (const edge of edges) {
       const isTried = edge.state !== "linked" && this.isDue(entry, edge);
-      const isClaimedAgain = edge.state === "held" && edge.mark >= FIRST_DATE && edge.mark < Math.floor(ts / DAY) * DAY;
+      const isLaterDay = edge.state === "held" && edge.mark >= FIRST_DATE && edge.mark < Math.floor(ts / DAY) * DAY;
+      const isClaimedAgain = op === "link" && isLaterDay && !identifiers.some((end) => this.hasACrowd(end));
       if (op === "link" || op === "unlink" || op === "release") {
         edge.mark = Math.max(edge.mark, ts);
       }

@@ -18,7 +18,12 @@ import java.util.stream.IntStream;
 /** Notices identifiers that have been paired with so many others that they cannot belong to one person. */
 final class HubWatch {
     /** This many logins, or this many emails, make a hub. */
-    private static final int KNOWN_PEOPLE_PER_HUB = 20;
+    static final int KNOWN_PEOPLE_PER_HUB = 20;
+
+    /** So many emails in doubt make a hub even without browsers, unless they came in one burst, as invitations do. */
+    private static final int DOUBTED_EMAILS_PER_HUB = 100;
+
+    private static final long BURST_MILLIS = TimeUnit.DAYS.toMillis(2);
 
     /** A placeholder meets more new partners a day than this, on average. One person does not. */
     private static final int PARTNERS_A_DAY_MAX = 10;
@@ -75,9 +80,13 @@ final class HubWatch {
     }
 
     private boolean cameFasterThan(int aDay, End end, long partners) {
+        return partners * TimeUnit.DAYS.toMillis(1) / aDay > millisOfPartners(end);
+    }
+
+    private long millisOfPartners(End end) {
         long seen = end.profile().seen(end.member);
         long start = home.edition() == Edition.CURRENT ? startOfPartners(end) : startInSecondEdition(end);
-        return partners * TimeUnit.DAYS.toMillis(1) / aDay > seen - Math.min(seen, start);
+        return seen - Math.min(seen, start);
     }
 
     /**
@@ -109,7 +118,7 @@ final class HubWatch {
 
     /**
      * Emails in doubt may be a customer's friends, who make no hub of her. They count only where they look like the
-     * strangers who share a login, who each bring a browser too, and come day after day.
+     * strangers who share a login, who come day after day, and either each bring a browser or are very many.
      */
     private boolean knowsTooManyPeople(End end, Kind kind, long partners) {
         if (kind != Kind.LOGIN && kind != Kind.EMAIL) {
@@ -130,8 +139,9 @@ final class HubWatch {
             people += home.edition().kindOf(profile, neighbours.neighbour(end.member, i)) == kind ? 1 : 0;
         }
         long certain = people - doubted;
+        boolean lookLikeStrangers = certain + Math.min(doubted, partners - people) >= KNOWN_PEOPLE_PER_HUB
+                || (doubted >= DOUBTED_EMAILS_PER_HUB && millisOfPartners(end) > BURST_MILLIS);
         return certain >= KNOWN_PEOPLE_PER_HUB
-                || (certain + Math.min(doubted, partners - people) >= KNOWN_PEOPLE_PER_HUB
-                        && cameFasterThan(PARTNERS_A_DAY_OF_A_SHARED_LOGIN, end, partners));
+                || (lookLikeStrangers && cameFasterThan(PARTNERS_A_DAY_OF_A_SHARED_LOGIN, end, partners));
     }
 }

@@ -163,7 +163,20 @@ final class Trial {
     /** A gift is sent once, but a person's own address comes again another day. */
     private boolean comesAnotherDay(EventCursor link, PairRecord before) {
         boolean daysAreKnown = !isCurrent() || (Marks.isDate(before.mark()) && !link.is(Flags.UNSURE));
-        return before.isHeld() && daysAreKnown && day(before.mark()) < day(link.ts());
+        return before.isHeld() && daysAreKnown && day(before.mark()) < day(link.ts()) && !namesACrowd();
+    }
+
+    /** Among many strangers' emails, as at a till, some come again another day too. */
+    private boolean namesACrowd() {
+        for (int i = 0; isCurrent() && i < workspace.endCount(); i++) {
+            End end = workspace.end(i);
+            UnlinkedPairs unlinked = end.profile().holds().of(end.member);
+            long doubted = unlinked == null ? 0 : unlinked.doubtedEmails();
+            if (doubted > 0 && doubted + end.profile().count(Kind.EMAIL) >= HubWatch.KNOWN_PEOPLE_PER_HUB) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private static long day(long ts) {

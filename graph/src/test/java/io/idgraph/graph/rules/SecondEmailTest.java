@@ -110,6 +110,35 @@ class SecondEmailTest {
     }
 
     @ParameterizedTest
+    @ValueSource(strings = {LOGIN, "loyalty:99887766"})
+    void aCustomerWhoComesBackToATillIsNotConfirmedByTheDay(String till) {
+        tenant.apply(link(NOW, OWN, till));
+        IntStream.range(0, 18).forEach(i -> tenant.apply(link(NOW, till, friend(i))));
+        tenant.apply(link(NOW, till, SECOND, "phone:+14155550163"));
+
+        tenant.apply(link(NOW + DAY, till, friend(0)), link(NOW + DAY, till, SECOND, "phone:+14155550163"));
+
+        assertThat(tenant.resolve(friend(0)).size()).isOne();
+        assertThat(tenant.together(OWN, SECOND)).isFalse();
+        assertThat(tenant.status(flagged(Flags.CONFIRMED, NOW + DAY, till, friend(1))))
+                .isEqualTo(Status.APPLIED);
+    }
+
+    @Test
+    void aTillThatMeetsNewEmailsDayAfterDayIsBlocked() {
+        IntStream.range(0, 110).forEach(i -> tenant.apply(link(NOW + i * DAY / 20, "login:till", friend(i))));
+
+        assertThat(tenant.repair()).flatMap(Event::identifiers).containsExactly(Identifier.of("login:till"));
+    }
+
+    @Test
+    void anAddressBookThatIsInvitedAtOnceBlocksNobody() {
+        IntStream.range(0, 500).forEach(i -> tenant.apply(link(NOW + i, LOGIN, friend(i), BROWSER)));
+
+        assertThat(tenant.repair()).isEmpty();
+    }
+
+    @ParameterizedTest
     @ValueSource(longs = {NOW, NOW - 1000, 0})
     void aConfirmationCountsAfterAPlainLinkThatIsNoOlder(long ts) {
         tenant.apply(link(NOW, LOGIN, SECOND));

@@ -58,6 +58,20 @@ class UnnoticedHubsTest {
         assertThat(tenant.repair()).extracting(Event::op).contains(Op.BLOCK);
     }
 
+    @Test
+    @ExpectedToFail(value = "looks like a customer who sends gifts", withExceptions = AssertionError.class)
+    void aSlowTillKeepsItsCustomersPhonesApart() {
+        for (int day = 0; day < 200; day++) {
+            tenant.apply(link(START + day * DAY, "login:till", "email:guest" + day + "@example.com"));
+        }
+        tenant.apply(
+                link(START + 200 * DAY, "login:till", "phone:+14155550163"),
+                link(START + 201 * DAY, "login:till", "phone:+14155550164"));
+        tenant.repair();
+
+        assertThat(tenant.together("phone:+14155550163", "phone:+14155550164")).isFalse();
+    }
+
     private void visitKiosk(int first, int end) {
         IntStream.range(first, end)
                 .mapToObj(i -> Identifiers.hashed("email:guest" + i + "@example.com"))

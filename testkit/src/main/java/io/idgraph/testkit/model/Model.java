@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 /** One tenant. Give it the log, entry by entry, and ask it what the system should have answered. */
 public final class Model {
     private static final long DAY_MILLIS = 86_400_000;
+    private static final int EMAILS_PER_CROWD = 20;
     private static final long FIRST_DATE = 100_000_000_000L;
 
     private final Profiles profiles = new Profiles();
@@ -31,6 +32,8 @@ public final class Model {
     private final Map<Pair, HoldReason> held = new HashMap<>();
     /** The mark as of a pair's last retraction, while it is not linked. */
     private final Map<Pair, Long> retractions = new HashMap<>();
+
+    private final Set<Pair> retractedInDoubt = new HashSet<>();
     // Held pairs only.
     private final Set<Pair> doubted = new HashSet<>();
     private final Set<Pair> confirmed = new HashSet<>();
@@ -163,7 +166,7 @@ public final class Model {
         for (Pair pair : pairs) {
             long mark = marks.getOrDefault(pair, Long.MIN_VALUE);
             boolean isHeld = held.containsKey(pair);
-            boolean claimedAgain = isHeld && mark >= FIRST_DATE && day(mark) < day(link.ts());
+            boolean claimedAgain = isHeld && mark >= FIRST_DATE && day(mark) < day(link.ts()) && !namesACrowd(link);
             boolean confirmsLate = isHeld
                     && link.confirmed()
                     && !policy.firstRules()
@@ -181,6 +184,23 @@ public final class Model {
             }
         }
         return outcomeOf(pairs);
+    }
+
+    /** Whether the link names an identifier with emails in doubt, and with its profile's own a hub's worth. */
+    private boolean namesACrowd(Event link) {
+        return link.identifiers().stream().anyMatch(identifier -> {
+            String key = spellings.key(identifier);
+            long inDoubt = Stream.concat(doubted.stream().filter(this::isInDoubt), retractedInDoubt.stream())
+                    .filter(pair -> (pair.stronger().equals(key) && isEmail(pair.weaker()))
+                            || (pair.weaker().equals(key) && isEmail(pair.stronger())))
+                    .count();
+            int own = new Obstacles(policy).count(profiles.of(shown(identifier)), "email");
+            return inDoubt > 0 && inDoubt + own >= EMAILS_PER_CROWD;
+        });
+    }
+
+    private boolean isInDoubt(Pair pair) {
+        return doubted.contains(pair) && !confirmed.contains(pair);
     }
 
     /** Whether the pair gives an email to a blocked login that has a held pair with one already. */
@@ -212,6 +232,9 @@ public final class Model {
         var cut = new ArrayList<Pair>();
         for (Pair pair : pairs) {
             raiseMark(pair, ts);
+            if (isInDoubt(pair)) {
+                retractedInDoubt.add(pair);
+            }
             endHold(pair);
             takeAsRetracted(pair);
             if (linked.remove(pair)) {
@@ -295,6 +318,7 @@ public final class Model {
     }
 
     private void tryPair(Pair pair, Op op, boolean confirms, boolean inDoubt) {
+        retractedInDoubt.remove(pair);
         if (confirms && !policy.firstRules()) {
             confirmed.add(pair);
         }

@@ -86,7 +86,7 @@ record Obstacles(Policy policy) {
         return email.startsWith("email:") ? Identifiers.hashed(email) : email;
     }
 
-    private int count(Profile profile, String type) {
+    int count(Profile profile, String type) {
         boolean hashesCount = !policy.firstRules() && (type.equals("email") || type.equals("phone"));
         return profile.count(type) + (hashesCount ? profile.count(type + "_sha256") : 0);
     }
