@@ -18,16 +18,21 @@ import io.idgraph.graph.policy.Policy;
 import io.idgraph.graph.policy.PolicyChange;
 import io.idgraph.replication.Stall;
 import io.idgraph.rpc.Failure;
+import io.idgraph.rpc.Futures;
 import io.idgraph.rpc.Method;
 import io.idgraph.simulated.Drive;
 import io.idgraph.simulated.Machine;
+import io.idgraph.wire.ByteWriter;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What tenants see once their shards have gone back to an earlier state. */
 class AcceptedLossTest {
@@ -72,6 +77,25 @@ class AcceptedLossTest {
         assertFeedsAreGone(tenant, lost);
         var changes = cluster.call("n1", service -> service.changes(tenant, kept, 10));
         assertThat(changes).singleElement().matches(change -> change.position() == next);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aWriteThatOnlyADeadLeaderHadTakesNothingThatWentToAnother(boolean restores) {
+        assertOverwrittenWriteRepeatsNothing((leader, backups) -> {
+            if (restores) {
+                restore(backups);
+            } else {
+                loseDisksAndAccept(others(leader));
+                cluster.startStopped();
+            }
+        });
+    }
+
+    @Test
+    @ExpectedToFail("after a power loss the best log must run as it is, since a second disk may have had its end too")
+    void aWriteThatOnlyADeadLeaderHadTakesNothingAfterUnmarkedSnapshots() {
+        assertOverwrittenWriteRepeatsNothing((_, snapshots) -> rebootOn(snapshots));
     }
 
     @Test
@@ -180,6 +204,50 @@ class AcceptedLossTest {
                 .isEqualTo(policy);
     }
 
+    @Test
+    void aPutRightAfterTheLossOfAMovedHomeMakesNoEmptyTenant() {
+        TenantEntry tenant = tenantWithHistory(1);
+        int successor = tenant.home() % 4 + 1;
+        cluster.starve("n0", shard -> shard == successor);
+        cluster.moveHome(tenant, successor, List.of(tenant.home()));
+        cluster.world.runFor(5_000);
+        cluster.nodeMachines().forEach(Machine::kill);
+        cluster.starve("n0", _ -> false);
+        loseDisksAndAccept(others("n0"));
+
+        Failure failure;
+        do {
+            failure = cluster.failureOf("n1", service -> service.putTenant("t", PolicyChange.NONE));
+        } while (failure == Failure.UNAVAILABLE && cluster.world.millis() < 200_000);
+
+        assertThat(failure).isEqualTo(Failure.SET_ASIDE);
+    }
+
+    @Test
+    void aTenantWhosePolicyIsLostIsRecoveredOnlyWithOne() {
+        cluster.world.runFor(5_000);
+        cluster.starve("n0", shard -> shard != ShardEntry.CONTROL_GROUP);
+        cluster.world.runFor(5_000);
+        TenantEntry tenant = cluster.put("t", 1);
+        goBackToStarvedNode();
+        // As from a former home that was left before policies were kept there.
+        var request = new TenantRef(tenant.id(), tenant.seed()).writeTo(new ByteWriter().varint(tenant.home()));
+        new FaultyPeer(cluster.world)
+                .send(Method.CHECK_SUCCESSOR, request.varint(1).bool(false));
+        cluster.awaitSetAside(true);
+        var given = new PolicyChange(50, null, null, null, null, null);
+
+        assertThat(cluster.failureOf("n1", service -> service.recover(tenant, true, null)))
+                .isEqualTo(Failure.CONFLICT);
+        assertThat(cluster.call("n1", service -> service.recover(tenant, true, given))
+                        .done())
+                .isTrue();
+
+        TenantEntry emptied = cluster.call("n2", service -> service.tenant("t"));
+        assertThat(cluster.call("n0", service -> service.describe(emptied)).policy())
+                .isEqualTo(given.applyTo(Policy.DEFAULT));
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {1, 4})
     void snapshotsThatLookLikeAPowerLossRepeatNothing(int partitions) {
@@ -189,11 +257,7 @@ class AcceptedLossTest {
         long lost = write(tenant, "cookie:lost");
         String lostId = idOf(tenant, "cookie:lost");
 
-        for (int i = 0; i < snapshots.size(); i++) {
-            cluster.nodeMachines().get(i).losePower();
-            cluster.nodeMachines().get(i).drive().restore(snapshots.get(i), true);
-        }
-        cluster.startStopped();
+        rebootOn(snapshots);
 
         assertThat(write(tenant, "cookie:new")).isGreaterThan(lost);
         assertThat(idOf(tenant, "cookie:new")).isNotIn(null, lostId);
@@ -256,6 +320,38 @@ class AcceptedLossTest {
                 .hasSize(4);
         assertThat(idOf(tenant, "cookie:before")).isNotNull();
         cluster.awaitSetAside(false);
+    }
+
+    @Test
+    @ExpectedToFail("no running node knows of the move, so the restored home serves, and then outranks its successor")
+    void aSuccessorThatIsDownDuringARestoreKeepsItsWrites() {
+        TenantEntry tenant = tenantWithHistory(1);
+        List<Drive.Image> backups = backUp();
+        List<String> newcomers = List.of("n3", "n4", "n5");
+        newcomers.forEach(cluster.world::addMachine);
+        newcomers.forEach(cluster::start);
+        cluster.world.runFor(60_000);
+        int successor = cluster.world.await(cluster.administration("n0").cluster(), CALL_MILLIS).shards().stream()
+                .filter(shard -> shard.id() > 4
+                        && shard.replicas().stream().filter(newcomers::contains).count() >= 2)
+                .findFirst()
+                .orElseThrow()
+                .id();
+        cluster.moveHome(tenant, successor, List.of(successor));
+        write(tenant, "cookie:after");
+        newcomers.forEach(node -> cluster.world.machine(node).kill());
+        for (int i = 0; i < backups.size(); i++) {
+            cluster.nodeMachines().get(i).kill();
+            cluster.nodeMachines().get(i).drive().restore(backups.get(i), false);
+        }
+        cluster.startStoppedWithoutWaiting();
+        cluster.world.runFor(20_000);
+        write(tenant, "cookie:since");
+
+        newcomers.forEach(cluster::start);
+        cluster.world.runFor(30_000);
+
+        assertThat(idOf(tenant, "cookie:after")).isNotNull();
     }
 
     @Test
@@ -326,6 +422,43 @@ class AcceptedLossTest {
         assertThat(cluster.failureOf("n1", service -> service.describe(tenant))).isEqualTo(Failure.SET_ASIDE);
     }
 
+    /** A leader dies with a write of its own, the others give its position away, and then the shard goes back. */
+    private void assertOverwrittenWriteRepeatsNothing(BiConsumer<String, List<Drive.Image>> goBack) {
+        TenantEntry tenant = tenantWithHistory(1);
+        String leader = cluster.leaderOfHome(tenant);
+        long kept = write(tenant, "cookie:last");
+        String keptId = idOf(tenant, "cookie:last");
+        others(leader).forEach(node -> cluster.world.machine(node).kill());
+        Futures.detach(cluster.service(leader).write(tenant, "", EventBatch.of(List.of(link(1, "login:bob")))));
+        cluster.world.runFor(100);
+        cluster.world.machine(leader).kill();
+        List<Drive.Image> backups = backUp();
+        others(leader).forEach(cluster::start);
+        cluster.world.runFor(10_000);
+        String other = others(leader).getFirst();
+        long lost = cluster.write(other, tenant, link(1, "login:alice")).position(0);
+        String lostId = idOf(other, tenant, "login:alice");
+
+        goBack.accept(leader, backups);
+
+        assertThat(idOf(tenant, "login:bob")).isNotIn(null, lostId);
+        assertFeedsAreGone(tenant, lost);
+        assertThat(idOf(tenant, "cookie:last")).isEqualTo(keptId);
+        assertThat(cluster.log("n1", tenant, kept, 10)).hasSize(1);
+    }
+
+    private static List<String> others(String node) {
+        return Stream.of("n0", "n1", "n2").filter(other -> !other.equals(node)).toList();
+    }
+
+    private void rebootOn(List<Drive.Image> snapshots) {
+        for (int i = 0; i < snapshots.size(); i++) {
+            cluster.nodeMachines().get(i).losePower();
+            cluster.nodeMachines().get(i).drive().restore(snapshots.get(i), true);
+        }
+        cluster.startStopped();
+    }
+
     private void goBackToStarvedNode() {
         cluster.world.runFor(1000);
         cluster.nodeMachines().forEach(Machine::kill);
@@ -351,7 +484,12 @@ class AcceptedLossTest {
     }
 
     private void loseTwoDisksAndAccept() {
-        for (String node : List.of("n1", "n2")) {
+        loseDisksAndAccept(others("n0"));
+        cluster.startStopped();
+    }
+
+    private void loseDisksAndAccept(List<String> nodes) {
+        for (String node : nodes) {
             cluster.world.machine(node).kill();
             cluster.world.machine(node).drive().wipe();
         }
@@ -363,7 +501,6 @@ class AcceptedLossTest {
         StallReport accepted = cluster.world.await(cluster.administration("n1").acceptLoss(List.of()), CALL_MILLIS);
 
         assertThat(accepted.stalls()).hasSize(5).allMatch(Stall::isReopening);
-        cluster.startStopped();
     }
 
     private List<Drive.Image> backUp() {
@@ -385,7 +522,11 @@ class AcceptedLossTest {
     }
 
     private String idOf(TenantEntry tenant, String identifier) {
-        var profile = cluster.resolve("n1", tenant, IdentityService.LATEST, identifier)
+        return idOf("n1", tenant, identifier);
+    }
+
+    private String idOf(String node, TenantEntry tenant, String identifier) {
+        var profile = cluster.resolve(node, tenant, IdentityService.LATEST, identifier)
                 .profiles()
                 .getFirst();
         return profile == null ? null : profile.id();

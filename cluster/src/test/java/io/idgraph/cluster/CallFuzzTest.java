@@ -185,6 +185,7 @@ class CallFuzzTest {
                 spare.writeTo(new ByteWriter().varint(tenant.home()))
                         .varint(1)
                         .optional(Policy.DEFAULT, Policy::writeTo));
+        add(Method.CHECK_FORMER_HOME, home.request());
         add(Method.ASK_STANDING, home.request());
         var winner = new Standing(tenant.home() + 1, 5, 1, 0, List.of(1), List.of(new FormerHome(tenant.home(), 3)));
         add(

@@ -113,16 +113,16 @@ public final class TestCluster {
     }
 
     void startStoppedWithoutWaiting() {
-        for (Machine machine : nodeMachines()) {
-            if (!machine.isRunning()) {
-                var self =
-                        new NodeInfo(machine.name(), machine.address(), "http://" + machine.name(), "", 1, memoryBytes);
-                try {
-                    nodes.put(machine.name(), new Node(machine.start(), self, seeds, settings));
-                } catch (IOException e) {
-                    throw new UncheckedIOException(e);
-                }
-            }
+        nodeMachines().stream().filter(machine -> !machine.isRunning()).forEach(machine -> start(machine.name()));
+    }
+
+    void start(String node) {
+        Machine machine = world.machine(node);
+        var self = new NodeInfo(node, machine.address(), "http://" + node, "", 1, memoryBytes);
+        try {
+            nodes.put(node, new Node(machine.start(), self, seeds, settings));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
     }
 

@@ -1,12 +1,15 @@
 package io.idgraph.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.idgraph.rpc.ServiceException;
 import io.idgraph.simulated.Machine;
 import io.idgraph.simulated.World;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -56,8 +59,24 @@ class ClockZonesTest {
         assertAllKeepTimeOf(world.machine("n0"));
     }
 
+    @Test
+    void aZoneThatIsTurnedOffBlocksNoVote() {
+        cluster.zoneOf = node -> "" + "aaabb".charAt(node.charAt(1) - '0');
+        cluster.up(5);
+        List<Machine> wrong = List.of(world.machine("n3"), world.machine("n4"));
+        wrong.forEach(machine -> machine.jumpWallClock(HOUR));
+        world.runFor(10_000);
+        assertThatThrownBy(() -> cluster.control("n0").health().nowMillis()).isInstanceOf(ServiceException.class);
+
+        wrong.forEach(Machine::kill);
+        world.runFor(15_000);
+
+        assertAllKeepTimeOf(world.machine("n0"));
+    }
+
     private void assertAllKeepTimeOf(Machine right) {
-        for (Machine machine : world.machines()) {
+        for (Machine machine :
+                world.machines().stream().filter(Machine::isRunning).toList()) {
             assertThat(cluster.control(machine.name()).health().nowMillis() - right.wallMillis())
                     .as(machine.name())
                     .isBetween(-20L, 20L);

@@ -12,6 +12,7 @@ import io.idgraph.rpc.Failure;
 import io.idgraph.simulated.World;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -116,7 +117,39 @@ class ControlLossTest {
         assertThat(cluster.ensureTenant("n0", "kept", 1))
                 .extracting(TenantEntry::id, TenantEntry::seed, TenantEntry::home)
                 .containsExactly(kept.id(), kept.seed(), home);
+        cluster.ask("n0", admin -> admin.acceptLoss(List.of()));
+        world.runFor(10_000);
         assertThat(cluster.ensureTenant("n0", "gone", 1).id()).isNotIn(gone.id(), kept.id());
+    }
+
+    @Test
+    void theNameOfALostTenantWaitsForItsHomeToHaveALeader() {
+        Runnable restore = backUp(false);
+        List<Integer> apart = view().shards().stream()
+                .filter(shard -> Collections.disjoint(shard.replicas(), FOUNDERS))
+                .map(ClusterView.Shard::id)
+                .toList();
+        TenantEntry lost = IntStream.range(0, 20)
+                .mapToObj(i -> cluster.ensureTenant("n0", "t" + i, 1))
+                .filter(tenant -> apart.contains(tenant.home()))
+                .findFirst()
+                .orElseThrow();
+        cluster.loads.add(new ShardLoad(
+                lost.home(), 0, List.of(new ShardLoad.TenantLoad(lost.id(), 0, 0, 0, List.of(lost.home())))));
+        world.runFor(2_000);
+        List<String> away = List.of("n4", "n5");
+        away.forEach(node -> world.machine(node).kill());
+        world.runFor(5_000);
+        restoreAndReopen(restore);
+
+        assertThat(cluster.failureOf(
+                        "n0",
+                        _ -> cluster.control("n0").directory().ensureTenant(lost.name(), 1, cluster.deadline("n0"))))
+                .isEqualTo(Failure.UNAVAILABLE);
+        cluster.ensureTenant("n0", "another", 1);
+        away.forEach(cluster::start);
+        world.runFor(10_000);
+        assertThat(cluster.ensureTenant("n0", lost.name(), 1).id()).isEqualTo(lost.id());
     }
 
     @Test

@@ -57,6 +57,18 @@ class MembershipTest {
     }
 
     @Test
+    void aDecommissionedNodeStaysOutOnACopyOfItsDisk() {
+        cluster.up(4).ask("n0", admin -> admin.decommission("n3"));
+        cluster.awaitView("n0", 60_000, view -> view.nodes().size() == 3);
+        cluster.backUp(List.of("n3"), false).run();
+
+        cluster.start("n3");
+        cluster.world.runFor(10_000);
+
+        assertThat(cluster.ask("n0", Administration::cluster).nodes()).hasSize(3);
+    }
+
+    @Test
     void allFoundersCanBeDecommissionedButNeverBelowThreeNodes() {
         TenantEntry shop = cluster.up(6).ensureTenant("n0", "shop", 1);
         List<String> founders = List.of("n0", "n1", "n2");

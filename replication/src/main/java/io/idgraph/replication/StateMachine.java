@@ -25,6 +25,14 @@ public interface StateMachine {
     }
 
     /**
+     * The entries that come next, up to {@link #resumeAfterLoss}, are not known to be committed. A lost leader may have
+     * put others in their place, and given out what these would.
+     *
+     * @param seconds as for that call
+     */
+    default void beforeUncertainEntries(int seconds) {}
+
+    /**
      * Later entries may have been acknowledged and then lost, and the group goes on from here without them. The machine
      * should never again give out what they may have. It runs on one replica, perhaps twice, and a snapshot follows.
      *

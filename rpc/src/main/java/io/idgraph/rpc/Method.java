@@ -38,7 +38,8 @@ public enum Method {
     WRITE_MIXED,
     ASK_STANDING,
     CLAIM_HOME,
-    KEEP_EXPORT;
+    KEEP_EXPORT,
+    CHECK_FORMER_HOME;
 
     /** Whether a lookup may be waiting for it. */
     boolean isExpress() {

@@ -31,7 +31,10 @@ public final class LocalCluster implements AutoCloseable {
     public static final int FOUNDERS = 3;
 
     private static final Duration START_TIMEOUT = Duration.ofMinutes(3);
-    private static final Duration STOP_TIMEOUT = Duration.ofSeconds(15);
+
+    /** A node takes up to 28 seconds while an export reads from it, and then closes its files. */
+    private static final Duration STOP_TIMEOUT = Duration.ofSeconds(35);
+
     private static final Duration POLL = Duration.ofMillis(50);
     private static final int LOG_LINES_SHOWN = 8;
 

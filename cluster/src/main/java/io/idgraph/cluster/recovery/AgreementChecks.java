@@ -10,8 +10,10 @@ import io.idgraph.cluster.state.HomeReplica;
 import io.idgraph.cluster.state.TenantRef;
 import io.idgraph.graph.policy.Policy;
 import io.idgraph.rpc.Calls;
+import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.Futures;
 import io.idgraph.rpc.Method;
+import io.idgraph.rpc.ServiceException;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import java.util.HashMap;
@@ -45,6 +47,7 @@ public final class AgreementChecks {
                 Method.CHECK_SUCCESSOR,
                 (_, in) -> answerForSuccessor(
                         in.smallVarint(), TenantRef.read(in), in.varint(), in.optional(Policy::read)));
+        calls.serve(Method.CHECK_FORMER_HOME, (_, in) -> answerForFormerHome(Address.read(in)));
         context.loop().every(PERIOD_MILLIS, () -> {
             unlistedSince.keySet().removeIf(this::isListed);
             List.copyOf(shards.all()).forEach(this::check);
@@ -66,18 +69,30 @@ public final class AgreementChecks {
             } else if (ownership.leaving() != null) {
                 setAsideIfLost(shard, tenant.ref(), ownership.successor());
             } else if (ownership.hasHandedOver()) {
-                ByteWriter request = new ByteWriter().varint(ownership.successor());
-                Futures.detach(context.groups()
-                        .toLeader(
-                                ownership.successor(),
-                                Method.CHECK_SUCCESSOR,
-                                tenant.ref()
-                                        .writeTo(request)
-                                        .varint(ownership.lastMove())
-                                        .optional(ownership.policy(), Policy::writeTo),
-                                context.deadline()));
+                Futures.detach(checkSuccessor(tenant));
             }
         }
+    }
+
+    private CompletableFuture<ByteReader> checkSuccessor(TenantReplica former) {
+        HomeOwnership ownership = former.ownership();
+        ByteWriter request = former.ref()
+                .writeTo(new ByteWriter().varint(ownership.successor()))
+                .varint(ownership.lastMove())
+                .optional(ownership.policy(), Policy::writeTo);
+        return context.groups().toLeader(ownership.successor(), Method.CHECK_SUCCESSOR, request, context.deadline());
+    }
+
+    /** Makes the check at once, for a caller who would otherwise make a lost home anew. */
+    private CompletableFuture<ByteWriter> answerForFormerHome(Address address) {
+        return shards.leader(address.shard()).latestIfAny(address.tenant()).thenCompose(found -> {
+            if (found.isEmpty() || !found.get().ownership().hasHandedOver()) {
+                return CompletableFuture.completedFuture(new ByteWriter());
+            }
+            return found.get().ownership().leaving() != null
+                    ? ServiceException.failed(Failure.UNAVAILABLE, "the tenant is moving to another shard")
+                    : checkSuccessor(found.get()).thenApply(_ -> new ByteWriter());
+        });
     }
 
     private void checkSlice(Shard shard, TenantRef tenant, int slice, List<Long> epochs) {

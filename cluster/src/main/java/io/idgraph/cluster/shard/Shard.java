@@ -50,6 +50,7 @@ public final class Shard implements StateMachine {
     private @Nullable Group group;
     private @Nullable Proposer proposer;
     private @Nullable Leap leap;
+    private boolean leaptBeforeReopening;
     private long workAtSnapshot;
     private long activity = 1;
     private long bytes;
@@ -264,16 +265,28 @@ public final class Shard implements StateMachine {
     }
 
     @Override
+    public void beforeUncertainEntries(int seconds) {
+        leapPast(seconds);
+        leaptBeforeReopening = true;
+    }
+
+    @Override
     public void resumeAfterLoss(int seconds) {
-        noteActivity();
-        Leap next = new Leap(seconds).after(leap);
-        leap = next;
-        tenants.values().forEach(tenant -> tenant.resumeAfterLoss(next));
+        if (!leaptBeforeReopening) {
+            leapPast(seconds);
+        }
     }
 
     @Override
     public void resumeAfterDoubt(int seconds, long random) {
-        resumeAfterLoss(seconds);
+        leapPast(seconds);
+    }
+
+    private void leapPast(int seconds) {
+        noteActivity();
+        Leap next = new Leap(seconds).after(leap);
+        leap = next;
+        tenants.values().forEach(tenant -> tenant.resumeAfterLoss(next));
     }
 
     @Override

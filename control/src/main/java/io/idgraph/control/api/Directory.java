@@ -30,6 +30,9 @@ public interface Directory {
     /** Asks the control group only on a miss, and fails with {@code UNKNOWN_TENANT} only if that confirms it. */
     CompletableFuture<TenantEntry> tenant(String name, long deadline);
 
+    /** The shards that may have held the tenant's home: none unless it has moved, and then all. */
+    List<Integer> possibleFormerHomes(int tenant);
+
     @Nullable
     TenantEntry standInFor(TenantEntry tenant);
 

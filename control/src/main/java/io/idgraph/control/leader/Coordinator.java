@@ -191,6 +191,10 @@ public final class Coordinator {
         return reports.lacksLoadsOf(report);
     }
 
+    boolean awaitsLostTenant(String name) {
+        return catalog.lossSeconds() > 0 && catalog.tenant(name) == null && reports.awaits(name, loop.millis());
+    }
+
     /** Whether any shard is known to have a leader. */
     boolean canChooseHome() {
         return !homes().isEmpty();

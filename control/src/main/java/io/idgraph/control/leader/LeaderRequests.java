@@ -99,7 +99,14 @@ public final class LeaderRequests {
         return Futures.sleep(loop, POLL_MILLIS).thenCompose(_ -> awaitHomes(names, deadline));
     }
 
-    private CompletableFuture<Void> commitTenants(List<String> names, int partitions) {
+    /** Leaves out the names that wait for a lost tenant. Failing would hold up the others. */
+    private CompletableFuture<Void> commitTenants(List<String> wanted, int partitions) {
+        List<String> names = wanted.stream()
+                .filter(name -> !coordinator.awaitsLostTenant(name))
+                .toList();
+        if (names.isEmpty()) {
+            return CompletableFuture.completedFuture(null);
+        }
         List<Change> changes =
                 names.stream().map(name -> asked(name, partitions)).toList();
         return coordinator.commit(changes).thenCompose(_ -> {

@@ -31,6 +31,9 @@ final class Reports {
     private static final int BEATS_MISSED_WHEN_LATE = 4;
     private static final int BEATS_MISSED_WHEN_DOWN = 20;
 
+    /** A shard may report its new leader before that has applied its log, or has learnt what the catalog lost. */
+    private static final long AWAITED_GRACE_MILLIS = 5_000;
+
     private final ControlSettings settings;
     private final Catalog catalog;
     private final Loads loads;
@@ -41,6 +44,8 @@ final class Reports {
 
     /** By group, as its latest leader has them. */
     private final Map<Integer, List<String>> members = new HashMap<>();
+
+    private final Map<String, Long> lastAwaited = new HashMap<>();
 
     private long listeningSince;
     private long lastAwake;
@@ -55,7 +60,10 @@ final class Reports {
 
     /** @param isInStep whether the node's copy of the catalog is from this history, so that it has nothing untold */
     void take(Report report, boolean isInStep, long now) {
-        heard.putLast(report.info().id(), new Heard(report.withLoad(null), isInStep, now));
+        Heard before = heard.putLast(report.info().id(), new Heard(report.withLoad(null), isInStep, now));
+        if (before != null) {
+            before.report().awaitedNames().forEach(name -> lastAwaited.put(name, now));
+        }
         leadsOf(report).forEach(lead -> members.put(lead.group(), lead.members()));
         if (report.load() != null) {
             loads.take(report.info().id(), report.load(), now);
@@ -91,6 +99,17 @@ final class Reports {
         return joining(report).isPresent()
                 || recalled(report).findAny().isPresent()
                 || leadsOf(report).anyMatch(lead -> moved(lead).isPresent());
+    }
+
+    /** Whether a node knows of a lost tenant with this name that may yet come back. */
+    boolean awaits(String name, long now) {
+        lastAwaited.values().removeIf(millis -> now - millis > AWAITED_GRACE_MILLIS);
+        return lastAwaited.containsKey(name)
+                || recent(now).stream()
+                        .anyMatch(report -> report.awaitedNames().contains(name)
+                                || recalled(report)
+                                        .anyMatch(change -> change instanceof Change.TenantRecalled lost
+                                                && lost.tenant().entry().name().equals(name)));
     }
 
     /** Whether every node has said all that it knows, or has been silent for too long. */
@@ -209,6 +228,9 @@ final class Reports {
     /** A node that cannot yet trust its disk is recorded all the same, so that its peers learn its address. */
     private Optional<Change> joining(Report report) {
         NodeEntry known = catalog.node(report.info().id());
+        if (known != null && known.isRetired() && !report.startedEmpty()) {
+            return Optional.empty(); // A damaged or copied disk has a new incarnation too, which would bring it back.
+        }
         long incarnation = report.incarnation().orElse(known == null ? NodeEntry.NO_DISK : known.incarnation());
         boolean same = known != null && known.info().equals(report.info()) && known.incarnation() == incarnation;
         return same ? Optional.empty() : Optional.of(new Change.NodeJoined(report.info(), incarnation));

@@ -14,19 +14,23 @@ import org.jspecify.annotations.Nullable;
  * A node's heartbeat.
  *
  * @param incarnation absent while the node cannot trust its disk
+ * @param startedEmpty whether its disk knew nothing of the cluster when it started
  * @param healthy whether it can write, has every replica that it should, and is neither starting nor stopping
  * @param controlGeneration the control group's, as the node's copy of the catalog has it
  * @param recalled changes that the node knows of and the catalog has lost
+ * @param awaitedNames those of lost tenants that cannot be recalled yet, since their homes have no leader
  * @param load sent only now and then
  */
 public record Report(
         NodeInfo info,
         OptionalLong incarnation,
+        boolean startedEmpty,
         boolean healthy,
         List<Lead> leads,
         List<Problem> problems,
         long controlGeneration,
         List<Change> recalled,
+        List<String> awaitedNames,
         @Nullable NodeLoad load) {
 
     /**
@@ -42,11 +46,13 @@ public record Report(
                 NodeInfo.read(in),
                 in.bool() ? OptionalLong.of(in.i64()) : OptionalLong.empty(),
                 in.bool(),
+                in.bool(),
                 in.list(lead -> new Lead(
                         lead.smallVarint(), lead.varint(), Lists.readNodes(lead), Lists.readNodes(lead), lead.bool())),
                 in.list(Problem::read),
                 in.varint(),
                 in.list(Change::read),
+                in.list(ByteReader::string),
                 in.optional(NodeLoad::read));
     }
 
@@ -54,7 +60,7 @@ public record Report(
         info.writeTo(out);
         out.bool(incarnation.isPresent());
         incarnation.ifPresent(out::i64);
-        out.bool(healthy);
+        out.bool(startedEmpty).bool(healthy);
         out.list(
                 leads,
                 (lead, item) -> item.varint(lead.group())
@@ -63,10 +69,20 @@ public record Report(
                         .strings(lead.members())
                         .bool(lead.settled()));
         out.list(problems, Problem::writeTo).varint(controlGeneration).list(recalled, Change::writeTo);
-        out.optional(load, NodeLoad::writeTo);
+        out.strings(awaitedNames).optional(load, NodeLoad::writeTo);
     }
 
     public Report withLoad(@Nullable NodeLoad measured) {
-        return new Report(info, incarnation, healthy, leads, problems, controlGeneration, recalled, measured);
+        return new Report(
+                info,
+                incarnation,
+                startedEmpty,
+                healthy,
+                leads,
+                problems,
+                controlGeneration,
+                recalled,
+                awaitedNames,
+                measured);
     }
 }

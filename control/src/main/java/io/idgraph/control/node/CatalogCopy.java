@@ -36,6 +36,7 @@ public final class CatalogCopy {
     private final Network network;
     private final CatalogFile file;
     private final PacedJob saves;
+    private final boolean startedEmpty;
     private volatile Catalog catalog;
     private List<ShardEntry> ownGroups = List.of();
     private long ownGroupsVersion;
@@ -52,6 +53,7 @@ public final class CatalogCopy {
         file = new CatalogFile(platform.disk());
         CatalogFile.Content saved = file.load();
         catalog = saved.catalog();
+        startedEmpty = catalog.version() == 0;
         keep(saved.lost().stream());
         retired = catalog.isRetired(network.localNode());
         saves = new PacedJob(platform.loop(), this::saveRestMillis, this::writeFile);
@@ -73,6 +75,10 @@ public final class CatalogCopy {
     /** Whether this node has left the cluster, so that news may pass it by. May be called from any thread. */
     boolean isRetired() {
         return retired;
+    }
+
+    boolean startedEmpty() {
+        return startedEmpty;
     }
 
     /** What this node knows and the catalog lacks. */

@@ -7,6 +7,7 @@ import io.idgraph.rpc.ServiceException;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -20,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The time that most of this node and a few peers agree on, to within a round trip. Readings are kept as offsets from the
  * monotonic clock, so a step of this machine's wall clock shows at once, and a dead peer's last reading still settles a
- * dispute.
+ * dispute, but keeps none open.
  */
 public final class ClusterClock {
     /** Each of the clocks in a reading is rounded down. */
@@ -28,6 +29,8 @@ public final class ClusterClock {
 
     /** Sound clocks take longer than this to drift a millisecond apart. */
     private static final long MILLIS_PER_DRIFT = 2_000;
+
+    private static final long SILENT_MILLIS_WHEN_DEAD = 10_000;
 
     private final Loop loop;
     private final String zone;
@@ -139,13 +142,22 @@ public final class ClusterClock {
         }
     }
 
-    private void agree() {
+    private ClockVote.@Nullable Span vote(Collection<Reading> peers) {
         long own = ownOffset();
         List<ClockVote.Voice> voices = new ArrayList<>();
         voices.add(new ClockVote.Voice(zone, new ClockVote.Span(own - ROUNDING_MILLIS, own + ROUNDING_MILLIS)));
-        readings.values()
-                .forEach(reading -> voices.add(new ClockVote.Voice(reading.zone(), reading.spanAt(loop.millis()))));
-        ClockVote.Span majority = new ClockVote(voices).result();
+        peers.forEach(reading -> voices.add(new ClockVote.Voice(reading.zone(), reading.spanAt(loop.millis()))));
+        return new ClockVote(voices).result();
+    }
+
+    private void agree() {
+        ClockVote.Span majority = vote(readings.values());
+        List<Reading> living = readings.values().stream()
+                .filter(reading -> loop.millis() - reading.atMillis() < SILENT_MILLIS_WHEN_DEAD)
+                .toList();
+        if (majority == null && !living.isEmpty()) {
+            majority = vote(living);
+        }
         hasMajority = majority != null;
         agreed = hasMajority
                 ? majority

@@ -53,6 +53,14 @@ public final class LocalDirectory implements Directory {
     }
 
     @Override
+    public List<Integer> possibleFormerHomes(int tenant) {
+        TenantRecord known = copy.catalog().tenant(tenant);
+        return known == null || known.homeMoves() == 0
+                ? List.of()
+                : copy.catalog().openShards().stream().map(ShardEntry::id).toList();
+    }
+
+    @Override
     public long generationOf(int group) {
         return copy.catalog().generationOf(group);
     }
@@ -123,14 +131,24 @@ public final class LocalDirectory implements Directory {
             return CompletableFuture.completedFuture(cached.entry());
         }
         if (partitions > 1) {
-            return creations.ask(List.of(name), partitions, deadline).thenApply(_ -> require(name));
+            return creations.ask(List.of(name), partitions, deadline).thenApply(_ -> requireCreated(name));
         }
         return creations.create(name, deadline).handle((_, thrown) -> {
             if (thrown != null && cachedTenant(name) == null) {
                 throw ServiceException.of(thrown);
             }
-            return require(name);
+            return requireCreated(name);
         });
+    }
+
+    private TenantEntry requireCreated(String name) {
+        if (cachedTenant(name) == null) {
+            throw new ServiceException(
+                    Failure.UNAVAILABLE,
+                    "a tenant named " + name
+                            + " was lost from the directory, and may come back once its shard has a leader");
+        }
+        return require(name);
     }
 
     @Override

@@ -2,6 +2,7 @@ package io.idgraph.control.node;
 
 import io.idgraph.control.api.NodeInfo;
 import io.idgraph.control.api.ShardLoad;
+import io.idgraph.control.api.TenantEntry;
 import io.idgraph.control.catalog.Catalog;
 import io.idgraph.control.catalog.Change;
 import io.idgraph.control.catalog.ShardEntry;
@@ -69,6 +70,7 @@ public final class LocalReplicas {
         return new Report(
                 self,
                 member == null ? OptionalLong.empty() : OptionalLong.of(member.incarnation()),
+                copy.startedEmpty(),
                 steady && member != null && complete && replicas.canWrite(),
                 led().stream()
                         .map(group -> new Report.Lead(
@@ -81,6 +83,7 @@ public final class LocalReplicas {
                 problems,
                 copy.catalog().generationOf(ShardEntry.CONTROL_GROUP),
                 recalled(),
+                awaitedNames(isLed),
                 null);
     }
 
@@ -142,6 +145,21 @@ public final class LocalReplicas {
             }
         }
         return changes.stream().limit(RECALLED_PER_REPORT_MAX).toList();
+    }
+
+    private List<String> awaitedNames(IntPredicate isLed) {
+        Map<Integer, Boolean> led = new HashMap<>();
+        return copy.lost().stream()
+                .flatMap(change -> change instanceof Change.TenantRecalled recalled && recalled.inPlaceOf() == 0
+                        ? Stream.of(recalled.tenant().entry())
+                        : Stream.empty())
+                .filter(tenant -> {
+                    ShardEntry home = copy.catalog().group(tenant.home());
+                    return home != null && home.open() && !led.computeIfAbsent(home.id(), isLed::test);
+                })
+                .map(TenantEntry::name)
+                .limit(RECALLED_PER_REPORT_MAX)
+                .toList();
     }
 
     /** A replica that hears no leader cannot tell an election from a broken link, but the control leader can. */

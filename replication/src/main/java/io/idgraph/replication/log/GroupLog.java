@@ -72,6 +72,16 @@ public final class GroupLog {
                 .sum();
     }
 
+    /** The last index that another log, which ends at this entry, is sure to have in common with this one, or 0. */
+    public long sharedThrough(EntryId otherLast) {
+        for (long index = Math.min(otherLast.index(), lastIndex()); index >= oldestKnownIndex(); index--) {
+            if (idAt(index).term() == otherLast.term()) {
+                return index;
+            }
+        }
+        return 0;
+    }
+
     public boolean holds(EntryId id) {
         return id.index() >= baseIndex
                 && id.index() <= lastIndex()

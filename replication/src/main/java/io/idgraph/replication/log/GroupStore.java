@@ -31,6 +31,8 @@ public final class GroupStore {
 
     private boolean saved;
     private long commitIndex;
+    private long recordedCommit;
+    private boolean isCommitQueued;
     private long weightAtSettling;
     private long evictedIndex;
     private long checkpointIndex;
@@ -68,6 +70,11 @@ public final class GroupStore {
 
     public long commitIndex() {
         return commitIndex;
+    }
+
+    /** Unlike the commit index, it does not go back to the settled position at a restart. */
+    public long lastKnownCommit() {
+        return Math.max(commitIndex, recordedCommit);
     }
 
     /** Whether this disk has ever had a part in the group. */
@@ -156,6 +163,10 @@ public final class GroupStore {
     public void commit(long index, int window) {
         if (index > commitIndex) {
             commitIndex = index;
+            if (!isCommitQueued) {
+                isCommitQueued = true;
+                shared.addToNextFrame(this::writeQueuedCommit);
+            }
             StoredEntry change = log.lastMemberChange(index);
             if (index / window != settled.index() / window
                     || log.appendedWeight() - weightAtSettling > UNSETTLED_WEIGHT_MAX
@@ -213,6 +224,7 @@ public final class GroupStore {
         trust = Trust.LOST;
         settled = CommitPoint.NONE;
         commitIndex = 0;
+        recordedCommit = 0;
         checkpointIndex = 0;
         clearLog();
         save();
@@ -233,6 +245,22 @@ public final class GroupStore {
     void write(ByteWriter out) {
         out.constant(RecordKind.GROUP).i32(id).varint(term).optionalString(votedFor);
         settled.write(out).constant(trust).optional(removal, CommitPoint::write);
+        writeCommit(out);
+    }
+
+    void readCommit(ByteReader in) {
+        recordedCommit = EntryId.readIndex(in);
+    }
+
+    private void writeQueuedCommit(ByteWriter out) {
+        isCommitQueued = false;
+        writeCommit(out);
+    }
+
+    private void writeCommit(ByteWriter out) {
+        if (lastKnownCommit() > settled.index()) {
+            out.constant(RecordKind.COMMIT).i32(id).varint(lastKnownCommit());
+        }
     }
 
     void read(ByteReader in) {

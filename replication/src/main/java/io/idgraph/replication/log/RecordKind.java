@@ -16,5 +16,7 @@ enum RecordKind {
     DISK,
     /** The two parts of {@link Runs}. */
     OWN_RUNS,
-    PEER_RUN
+    PEER_RUN,
+    /** How far one group was known to be committed. Only a reopening goes by it. */
+    COMMIT
 }

@@ -46,6 +46,7 @@ public final class SharedLog {
     private final EntryCache cache;
     private final SyncTimes syncTimes = new SyncTimes();
     private final List<Segment> segments = new ArrayList<>();
+    private final List<Consumer<ByteWriter>> riders = new ArrayList<>();
 
     private Batch gathering = new Batch();
     private @Nullable Batch syncing;
@@ -56,6 +57,7 @@ public final class SharedLog {
     private boolean hasOwnSegment;
     private boolean failing;
     private boolean crowded;
+    private boolean watchesRiders;
     private long flushedAtMillis;
 
     /** The callback writes every state record into each new segment, so that older segments can be deleted. */
@@ -110,6 +112,30 @@ public final class SharedLog {
         return gathering.frame;
     }
 
+    /** For a record that is not worth a sync of its own, unless the log stays idle for a heartbeat. */
+    void addToNextFrame(Consumer<ByteWriter> rider) {
+        if (!watchesRiders) {
+            watchesRiders = true;
+            loop.schedule(settings.heartbeatMillis(), this::flushRidersIfIdle);
+        }
+        riders.add(rider);
+    }
+
+    private void flushRidersIfIdle() {
+        long idleMillis = loop.millis() - flushedAtMillis;
+        watchesRiders = !riders.isEmpty() && idleMillis < settings.heartbeatMillis();
+        if (watchesRiders) {
+            loop.schedule(settings.heartbeatMillis() - idleMillis, this::flushRidersIfIdle);
+        } else if (!riders.isEmpty()) {
+            writeRiders(record());
+        }
+    }
+
+    private void writeRiders(ByteWriter frame) {
+        riders.forEach(rider -> rider.accept(frame));
+        riders.clear();
+    }
+
     void append(int group, StoredEntry entry) {
         ByteWriter out = record().constant(RecordKind.ENTRY).i32(group).varint(entry.index());
         entry.cached().write(out);
@@ -141,6 +167,7 @@ public final class SharedLog {
             return;
         }
         Batch batch = gathering;
+        writeRiders(batch.frame);
         syncing = batch;
         flushedAtMillis = loop.millis();
         gathering = new Batch();

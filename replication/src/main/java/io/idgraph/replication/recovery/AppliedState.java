@@ -17,8 +17,12 @@ public interface AppliedState {
     /** Does any work there is, on a later turn of the loop, so that the state machine is never re-entered. */
     void wake();
 
-    /** Goes on past the commit index, to the end of the log, until {@link #startOver}. */
-    void applyUncommitted();
+    /**
+     * Goes on past the commit index, to the end of the log, until {@link #startOver}.
+     *
+     * @param certainIndex after which the machine is {@linkplain StateMachine#beforeUncertainEntries warned}
+     */
+    void applyUncommitted(long certainIndex, int secondsOfLoss);
 
     /** Builds the state machine again, from what is committed. */
     void startOver();

@@ -43,7 +43,7 @@ final class Reopening {
         position = new CommitPoint(EntryId.ofReopening(seconds), survivors.reopenedMembers());
         checkpoints.cancelWriting();
         checkpoints.cancelFetching();
-        applier.applyUncommitted();
+        applier.applyUncommitted(survivors.certainIndex(store), seconds);
     }
 
     boolean isDone() {

@@ -1,6 +1,7 @@
 package io.idgraph.replication.recovery;
 
 import io.idgraph.replication.Stall;
+import io.idgraph.replication.log.GroupStore;
 import io.idgraph.replication.model.EntryId;
 import io.idgraph.replication.model.Membership;
 import io.idgraph.replication.model.ReplicaState;
@@ -67,6 +68,25 @@ record Survivors(Roster present) {
                         .limit(Membership.VOTERS)
                         .toList(),
                 List.of());
+    }
+
+    /** How far the heir's log is known to be committed, or is on most of the voters, as all that was acknowledged is. */
+    long certainIndex(GroupStore heir) {
+        long committed = present.states().values().stream()
+                .map(state -> state.committed().entry())
+                .filter(heir.log()::holds)
+                .mapToLong(EntryId::index)
+                .reduce(heir.lastKnownCommit(), Math::max);
+        Membership members = present.newestMembers();
+        long onMost = members.voters().stream()
+                .filter(present.states()::containsKey)
+                .map(present.states()::get)
+                .map(state -> heir.log().sharedThrough(state.last()))
+                .sorted(Comparator.reverseOrder())
+                .skip(members.majority() - 1)
+                .findFirst()
+                .orElse(0L);
+        return Math.max(committed, onMost);
     }
 
     private List<String> forgetful() {

@@ -46,6 +46,8 @@ final class Applier implements AppliedState {
     private Membership members = Membership.NONE;
     private boolean stepScheduled;
     private boolean appliesUncommitted;
+    private long certainIndex;
+    private int secondsOfLoss;
 
     Applier(NodeContext context, GroupStore store, Replica replica, Freshness freshness) {
         this.freshness = freshness;
@@ -87,7 +89,9 @@ final class Applier implements AppliedState {
     }
 
     @Override
-    public void applyUncommitted() {
+    public void applyUncommitted(long certainIndex, int secondsOfLoss) {
+        this.certainIndex = certainIndex;
+        this.secondsOfLoss = secondsOfLoss;
         appliesUncommitted = true;
         wake();
     }
@@ -227,6 +231,9 @@ final class Applier implements AppliedState {
                 break;
             }
             Entry entry = readBack.isEmpty() ? stored.cached() : readBack.removeFirst();
+            if (appliesUncommitted && index == certainIndex) {
+                target.beforeUncertainEntries(secondsOfLoss);
+            }
             index++;
             term = entry.term();
             members = Objects.requireNonNullElse(stored.members(), members);
