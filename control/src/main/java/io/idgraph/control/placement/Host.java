@@ -146,8 +146,9 @@ final class Host {
         return fullness() > fill.share;
     }
 
+    /** One that is away cannot say what it holds, so the sizes of its shards must do. */
     boolean hasRoomFor(Weight weight, Fill fill) {
-        return measured && peakWith(weight) <= fill.share;
+        return (measured || !isReporting()) && peakWith(weight) <= fill.share;
     }
 
     /** A change that adds nothing is welcome however full the node is. */

@@ -71,7 +71,8 @@ final class Obstacles {
     }
 
     private void check(Cell cell) {
-        if (cell.shards.stream().anyMatch(shard -> shard.moving)) {
+        if (cell.shards.stream().anyMatch(shard -> shard.moving)
+                || cell.hosts.stream().anyMatch(host -> host.isReporting() && !host.measured)) {
             return;
         }
         var placement = new TenantPlacement(layout, cell);

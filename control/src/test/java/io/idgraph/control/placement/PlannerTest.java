@@ -157,6 +157,22 @@ class PlannerTest {
     }
 
     @Test
+    void partitionsAreMetThoughANodeHasBeenDownSinceBeforeTheElection() {
+        cluster.addNodes(3, 1).settle();
+        cluster.addTenants(1);
+        cluster.tenantBytes.put("t0", 1e6);
+        cluster.health.put("n0", Health.DOWN);
+        cluster.catalog.apply(new Change.TenantAsked("t0", 0, 0, 3));
+        Observations seen = cluster.observe();
+        seen.memories().remove("n0");
+
+        Plan plan = Planner.repairOrBalance(cluster.catalog, seen, cluster.settings);
+
+        assertThat(plan.problems()).isEmpty();
+        assertThat(plan.changes()).singleElement().isInstanceOf(Change.PlacementWanted.class);
+    }
+
+    @Test
     void theMovesOfDeadShardsDoNotKeepOthersFromTheirTarget() {
         cluster.addNodes(3, 1).settle();
         cluster.addNodes(3, 1);
