@@ -19,6 +19,6 @@ returned with it. A reopening now waits for a clock that is under a minute behin
 **Cost.** Positions leap after a power loss of two nodes of a shard.
 
 **Not covered.** Entries that were logged before the doubt keep their positions, since they may have been acknowledged. If the lost part had
-replaced them, after a change of leader, those few positions are used twice. A reopening has the same limit.
+replaced them, after a change of leader, those few positions are used twice.
 
 **Test.** `DoubtTest`.
