@@ -55,12 +55,12 @@ class RoomTest {
     @Test
     void stalledUploadsWithoutAKeyGiveWayToABatchWithOneInItsBody() throws IOException {
         start(SMALL);
-        for (int bytes = 1 << 19; bytes > 1; bytes /= 2) {
-            for (int i = 0; i < 4; i++) {
-                connect().send(head("POST", "/v1/batch", null, bytes) + " ".repeat(bytes - 1));
-            }
+        // Of one size, so that they take each other's places and the share stays full.
+        int bytes = 1 << 15;
+        for (int i = 0; i < ROOM_BYTES / bytes; i++) {
+            connect().send(head("POST", "/v1/batch", null, bytes) + " ".repeat(bytes - 1));
         }
-        TestCluster.await(() -> node.listener.inFlightBytes() > ROOM_BYTES / 8);
+        TestCluster.await(() -> node.listener.inFlightBytes() > ROOM_BYTES / 3);
         String batch = "{batch:[{userId:'a', pad:'" + "x".repeat(ROOM_BYTES / 5) + "'}], writeKey:'write'}";
 
         TestCluster.await(() -> node.client(null).post("/v1/batch", batch).status() == 410);

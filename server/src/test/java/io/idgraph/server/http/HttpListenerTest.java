@@ -338,7 +338,7 @@ class HttpListenerTest implements Application {
         connect(PATIENT).send(post("/long", "x".repeat(100_000)));
         await(() -> partsMade.get() > 0);
 
-        assertThat(lastBody.array()).isEmpty();
+        await(() -> lastBody.array().length == 0);
     }
 
     @Test
