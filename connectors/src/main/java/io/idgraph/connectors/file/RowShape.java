@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Checks that a CSV row's cells are under the names that the header gives them. If not, it would link strangers. */
 final class RowShape {
-    private static final Pattern DATA = Pattern.compile("@|^[+(]?\\d");
+    private static final Pattern DATA = Pattern.compile("@|(?i)(?<!sha|sha2|sha25)\\d");
     private static final Set<String> NEVER_A_WORD = Set.of("email", "phone", Column.TIME);
 
     private final List<Column> columns;
@@ -52,14 +52,18 @@ final class RowShape {
                         && folded(cells).equals(names));
     }
 
-    /** A word such as "mobile" turns up in data too, but not in most cells, nor as an email, in a row with no number. */
+    /** A word such as "mobile" turns up in data too, but hardly in a row that has no identifier with a digit or an @. */
     boolean isOtherHeader(List<String> cells) {
-        if (cells.stream().anyMatch(cell -> DATA.matcher(cell).find())) {
+        List<Integer> read = IntStream.range(0, Math.min(cells.size(), namedWidth))
+                .filter(i -> columns.get(i).type() != null)
+                .boxed()
+                .toList();
+        if (read.stream().map(cells::get).anyMatch(cell -> DATA.matcher(cell).find())) {
             return false;
         }
-        List<String> typesNamed = IntStream.range(0, Math.min(cells.size(), namedWidth))
-                .filter(i -> columns.get(i).type() != null && isName(cells.get(i)))
-                .mapToObj(i -> String.valueOf(columns.get(i).type()))
+        List<String> typesNamed = read.stream()
+                .filter(i -> isName(cells.get(i)))
+                .map(i -> String.valueOf(columns.get(i).type()))
                 .toList();
         return typesNamed.size() > 1
                 || typesNamed.stream().anyMatch(NEVER_A_WORD::contains)

@@ -133,6 +133,7 @@ class CsvRowsTest {
                 "login,cookie/a,b/cookie,login/c,d | line 3: this header differs from the first",
                 "login,note,email/a,,b/Email,Plan,user_id | line 3: this header differs from the first",
                 "user_id,email,name/1,a@x.org,Ann/order_id,email,total | line 3: this header differs from the first",
+                "user_id,email,name/1,a@x.org,Ann/customer_id,email,2026 spend | line 3: this header differs from the first",
                 "login,ts,TS             | at most one ts",
                 "login,email/a,b/c,\"d/e | line 3: a quoted cell does not end"
             })
@@ -208,8 +209,8 @@ class CsvRowsTest {
 
     @Test
     void aFormsLabelsAsValuesAreNoHeader() throws IOException {
-        assertThat(read("login,email,phone,device\n1010,Email,Phone,\nada,,,mobile\n"))
-                .hasSize(2);
+        assertThat(read("login,email,phone,device\n1010,Email,Phone,\nada,,,mobile\ncus_N10,email,,\n"))
+                .hasSize(3);
     }
 
     @Test

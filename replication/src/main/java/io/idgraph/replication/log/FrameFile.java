@@ -25,8 +25,10 @@ public final class FrameFile {
 
     private final DiskFile file;
     private final long salt;
+    private final int version;
 
-    private FrameFile(DiskFile file, long salt) {
+    private FrameFile(DiskFile file, long salt, int version) {
+        this.version = version;
         this.file = file;
         this.salt = salt;
     }
@@ -43,7 +45,7 @@ public final class FrameFile {
             file.close();
             throw e;
         }
-        return new FrameFile(file, salt);
+        return new FrameFile(file, salt, VERSION);
     }
 
     public static FrameFile open(Disk disk, String name) throws IOException {
@@ -60,11 +62,15 @@ public final class FrameFile {
                 throw new IllegalStateException(
                         name + " has format version " + version + ", but this release reads only up to " + VERSION);
             }
-            return new FrameFile(file, LittleEndian.getLong(header, 8));
+            return new FrameFile(file, LittleEndian.getLong(header, 8), version);
         } catch (IOException | IllegalStateException e) {
             file.close();
             throw e;
         }
+    }
+
+    int version() {
+        return version;
     }
 
     /** An empty frame, with room for its header. */

@@ -252,6 +252,11 @@ public final class GroupStore {
         recordedCommit = EntryId.readIndex(in);
     }
 
+    /** For a log that did not record its commits, whose end is far more likely acknowledged than overwritten. */
+    void presumeCommitted(long index) {
+        recordedCommit = index;
+    }
+
     private void writeQueuedCommit(ByteWriter out) {
         isCommitQueued = false;
         writeCommit(out);

@@ -22,6 +22,7 @@ import org.slf4j.LoggerFactory;
 final class LogRecovery {
     private static final Logger LOG = LoggerFactory.getLogger(LogRecovery.class);
     private static final int STEP_BYTES = 4 << 20;
+    private static final int FIRST_VERSION_WITH_COMMITS = 4;
     private static final RecordKind[] KINDS = RecordKind.values();
 
     private final Disk disk;
@@ -158,12 +159,15 @@ final class LogRecovery {
         while (in.hasMore()) {
             switch (in.constant(KINDS)) {
                 case ENTRY -> {
-                    GroupLog log = groups.apply(in.i32()).log();
+                    GroupStore group = groups.apply(in.i32());
                     StoredEntry entry = new StoredEntry(EntryId.readIndex(in), Entry.read(in));
                     entry.segment = segment;
                     entry.offset = frameStart + in.position() - entry.length();
                     entry.evict();
-                    log.add(entry);
+                    group.log().add(entry);
+                    if (segment.file.version() < FIRST_VERSION_WITH_COMMITS) {
+                        group.presumeCommitted(entry.index());
+                    }
                 }
                 case CLEAR -> groups.apply(in.i32()).log().clear(EntryId.read(in));
                 case GROUP -> groups.apply(in.i32()).read(in);

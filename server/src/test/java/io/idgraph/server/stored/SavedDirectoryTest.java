@@ -66,6 +66,29 @@ class SavedDirectoryTest {
     }
 
     @Test
+    void oneDiskOfAnEarlierReleaseKeepsAllThatItHoldsWhenTheLossIsAccepted() throws IOException {
+        Path directory = unpack(SaveDirectory.ARCHIVES.resolve("0.3.0.zip"));
+        for (String lost : List.of("node-1", "node-2")) {
+            Files.move(directory.resolve(lost), directory.resolve("lost-" + lost));
+            Files.createDirectory(directory.resolve(lost));
+        }
+        try (var cluster = new TestCluster(directory, NodeSettings.defaults(), 0)) {
+            TestClient admin = cluster.admin();
+            TestCluster.await(() -> {
+                admin.post("/v1/cluster/accept-loss", "{gone: []}");
+                var view = admin.get("/v1/cluster");
+                return view.status() == 200
+                        && view.ok().get("shards").valueStream().allMatch(shard -> shard.hasNonNull("leader"))
+                        && SaveDirectory.TENANTS.stream().allMatch(tenant -> admin.get(tenant + "/held").status() == 200);
+            });
+
+            for (String tenant : SaveDirectory.TENANTS) {
+                new Story(admin, tenant, Story.ERAS.getLast()).checkProfiles();
+            }
+        }
+    }
+
+    @Test
     void aNodeStartedOnAnotherClustersOldDataIsTurnedAwayAndTheRestServe() throws IOException {
         Path directory = unpack(archives().getFirst());
         new TestCluster(directory, NodeSettings.defaults()).stop();
