@@ -46,7 +46,7 @@ public final class Api implements Application {
         this.metrics = metrics;
         health = backend.health();
         authenticator = new Authenticator(backend.adminKey(), backend.administration());
-        Tenants tenants = new Tenants(backend.service(), backend.administration());
+        Tenants tenants = new Tenants(backend.service(), backend.administration(), new ReadFloors.Room());
         var intake = new EventIntake(backend.service(), metrics, health);
         routes = Stream.of(
                         new IntakeCalls(tenants, authenticator, metrics, intake).routes(),

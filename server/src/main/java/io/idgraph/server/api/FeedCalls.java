@@ -88,11 +88,11 @@ record FeedCalls(Tenants tenants, ReadShares shares, Authenticator authenticator
 
     private CompletableFuture<Response> export(Call call) {
         boolean withEndLine = call.flag("end");
-        ReadFloors floors = ReadFloors.of(call);
+        ReadFloors floors = tenants.floors().of(call);
         return tenants.onLoop(
                         call,
                         (service, tenant) -> service.export(tenant).thenApply(export -> {
-                            floors.raise(call.request(), tenant, export.asOf());
+                            floors.raise(tenant, export.asOf());
                             return export;
                         }))
                 .thenApply(export -> {

@@ -67,9 +67,8 @@ record LookupCalls(Tenants tenants, LongParses longParses) {
             Call call, Tenant tenant, List<Identifier> identifiers, boolean wantsMembers, long atLeast) {
         boolean members = call.members(wantsMembers);
         IdentityService service = tenants.serviceFor(call);
-        return ReadFloors.of(call)
+        return tenants.floors().of(call)
                 .read(
-                        call.request(),
                         tenant.entry(),
                         atLeast,
                         least -> call.onLoop(() -> service.resolve(tenant.entry(), identifiers, members, least)),

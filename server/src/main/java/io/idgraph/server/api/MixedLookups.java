@@ -56,7 +56,7 @@ final class MixedLookups {
 
     MixedLookups(Tenants tenants, LongParses longParses, Call call, MixedLookupRequest request) {
         this.longParses = longParses;
-        floors = ReadFloors.of(call);
+        floors = tenants.floors().of(call);
         this.tenants = tenants;
         this.call = call;
         service = tenants.serviceFor(call);
@@ -133,7 +133,6 @@ final class MixedLookups {
 
     private CompletableFuture<Resolution> resolve(Tenant tenant, List<Identifier> identifiers, long atLeast) {
         return floors.read(
-                call.request(),
                 tenant.entry(),
                 atLeast,
                 // A tenant's failure does not fail the call, so nothing further out would ask again.

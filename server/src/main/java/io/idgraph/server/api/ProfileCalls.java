@@ -121,11 +121,11 @@ record ProfileCalls(Tenants tenants) {
 
     private <R> CompletableFuture<R> read(Call call, Query<R> query, ToLongFunction<R> asOf) {
         long atLeast = call.atLeast();
-        ReadFloors floors = ReadFloors.of(call);
+        ReadFloors floors = tenants.floors().of(call);
         return tenants.onLoop(
                 call,
                 (service, tenant) -> floors.read(
-                        call.request(), tenant, atLeast, least -> service.read(tenant, query, least), asOf));
+                        tenant, atLeast, least -> service.read(tenant, query, least), asOf));
     }
 
     private static Response unknown(String code, String message, long asOf) {

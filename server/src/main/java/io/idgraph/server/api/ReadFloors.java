@@ -2,7 +2,6 @@ package io.idgraph.server.api;
 
 import io.idgraph.cluster.api.IdentityService;
 import io.idgraph.control.api.TenantEntry;
-import io.idgraph.server.http.Request;
 import io.netty.util.Attribute;
 import io.netty.util.AttributeKey;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
@@ -17,32 +16,77 @@ import java.util.function.ToLongFunction;
 final class ReadFloors {
     private static final AttributeKey<ReadFloors> OF_CONNECTION = AttributeKey.valueOf("read floors");
 
-    /** Past this the connection ends, since the memory that it is allowed holds no more. */
-    private static final int TENANTS_MAX = 8_000;
+    /** So many of each connection's are outside the room, so that others cannot make its usual reads wait. */
+    private static final int ALWAYS_OWN = 16;
 
+    private final Room room;
     private final Int2LongOpenHashMap byTenant = new Int2LongOpenHashMap(1);
+    private boolean hasSpilled;
+    private boolean hasEnded;
 
-    private ReadFloors() {}
+    /**
+     * Bounds all of a node's floors. Connections that find it full share one floor for each further tenant, which is at least
+     * as high as their own would be.
+     */
+    static final class Room {
+        /** Each takes up to 32 bytes. */
+        private static final int FLOORS_MAX = 500_000;
 
-    /** To be called on the request's thread. */
-    static ReadFloors of(Call call) {
-        Attribute<ReadFloors> kept = call.request().ofConnection(OF_CONNECTION);
-        if (kept.get() == null) {
-            kept.set(new ReadFloors());
+        private final Int2LongOpenHashMap shared = new Int2LongOpenHashMap();
+        private int free;
+
+        Room() {
+            this(FLOORS_MAX);
         }
-        return kept.get();
+
+        Room(int floors) {
+            free = floors;
+        }
+
+        /** To be called on the request's thread. */
+        ReadFloors of(Call call) {
+            Attribute<ReadFloors> kept = call.request().ofConnection(OF_CONNECTION);
+            if (kept.get() == null) {
+                var floors = new ReadFloors(this);
+                kept.set(floors);
+                call.request().onConnectionEnd(floors::end);
+            }
+            return kept.get();
+        }
+
+        private synchronized boolean tryTake() {
+            boolean isFree = free > 0;
+            free -= isFree ? 1 : 0;
+            return isFree;
+        }
+
+        private synchronized void giveBack(int floors) {
+            free += floors;
+        }
+
+        private synchronized long floorOf(int tenant) {
+            return shared.get(tenant);
+        }
+
+        private synchronized void raise(int tenant, long position) {
+            shared.mergeLong(tenant, position, Math::max);
+        }
+
+        private synchronized void forget(int tenant) {
+            shared.remove(tenant);
+        }
+    }
+
+    ReadFloors(Room room) {
+        this.room = room;
     }
 
     <R> CompletableFuture<R> read(
-            Request request,
-            TenantEntry tenant,
-            long atLeast,
-            LongFunction<CompletableFuture<R>> read,
-            ToLongFunction<R> asOf) {
+            TenantEntry tenant, long atLeast, LongFunction<CompletableFuture<R>> read, ToLongFunction<R> asOf) {
         long least = atLeast == IdentityService.LATEST ? atLeast : Math.max(atLeast, floorOf(tenant));
         return read.apply(least).whenComplete((found, thrown) -> {
             if (thrown == null) {
-                raise(request, tenant, asOf.applyAsLong(found));
+                raise(tenant, asOf.applyAsLong(found));
             } else if (least > atLeast && Api.errorOf(thrown).status() == 409) {
                 // The log has gone back. The client hears of that once, and must be able to go on.
                 forget(tenant);
@@ -50,20 +94,37 @@ final class ReadFloors {
         });
     }
 
-    synchronized void raise(Request request, TenantEntry tenant, long position) {
-        if (position > byTenant.get(tenant.id())) {
-            byTenant.put(tenant.id(), position);
+    synchronized void raise(TenantEntry tenant, long position) {
+        int id = tenant.id();
+        if (hasEnded || position <= byTenant.get(id)) {
+            return;
         }
-        if (byTenant.size() > TENANTS_MAX) {
-            request.endConnection();
+        if (byTenant.containsKey(id) || byTenant.size() < ALWAYS_OWN || (!hasSpilled && room.tryTake())) {
+            byTenant.put(id, position);
+        } else {
+            hasSpilled = true;
+            room.raise(id, position);
         }
     }
 
-    private synchronized long floorOf(TenantEntry tenant) {
-        return byTenant.get(tenant.id());
+    synchronized long floorOf(TenantEntry tenant) {
+        return isShared(tenant) ? room.floorOf(tenant.id()) : byTenant.get(tenant.id());
+    }
+
+    synchronized void end() {
+        hasEnded = true;
+        room.giveBack(Math.max(0, byTenant.size() - ALWAYS_OWN));
     }
 
     private synchronized void forget(TenantEntry tenant) {
-        byTenant.remove(tenant.id());
+        if (isShared(tenant)) {
+            room.forget(tenant.id());
+        } else {
+            byTenant.replace(tenant.id(), 0);
+        }
+    }
+
+    private boolean isShared(TenantEntry tenant) {
+        return hasSpilled && !byTenant.containsKey(tenant.id());
     }
 }

@@ -16,7 +16,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Finds a call's tenant. Once the node knows a tenant, this needs no trip to the loop. */
-record Tenants(IdentityService service, Administration administration) {
+record Tenants(IdentityService service, Administration administration, ReadFloors.Room floors) {
 
     /** A tenant, with the code of its {@link Spelling}. */
     record Tenant(TenantEntry entry, String spellingCode) {

@@ -130,6 +130,11 @@ public final class Request {
         return channel.attr(key);
     }
 
+    /** Runs at once if the connection has ended already. */
+    public void onConnectionEnd(Runnable task) {
+        channel.closeFuture().addListener(_ -> task.run());
+    }
+
     /** Makes the connection end with the first answer behind which no request waits. Any thread. */
     public void endConnection() {
         connection.endWhenDrained();
