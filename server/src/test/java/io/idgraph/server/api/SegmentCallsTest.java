@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Requests as the SDKs shape them. */
 @ExtendWith(TestCluster.Shared.class)
@@ -265,6 +266,34 @@ class SegmentCallsTest {
         assertThat(error.get("refused").intValue()).isEqualTo(2);
         awaitRefusals("no_identifiers", "placeholder", "invalid_ts");
         cluster.client(key).post("/v1/batch", "{batch:[{userId:'null'}]}").ok();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "nothing of a refused event is stored, so its redelivery looks new",
+            withExceptions = AssertionError.class)
+    void anEventThatWasRefusedForItsTimeDoesNotUndoAnUnlinkWhenItComesADayLater() {
+        long now = System.currentTimeMillis();
+        String event = "{userId:'a', anonymousId:'c', originalTimestamp:%d, sentAt:%1$d, receivedAt:%d}";
+        long deviceTime = now + Duration.ofHours(1).toMillis();
+        String path = tenant + "/events?format=segment";
+        sendInOrder("userId:'a', anonymousId:'c'");
+        cluster.admin().post(path, event.formatted(deviceTime, now - Duration.ofHours(24).toMillis()));
+        cluster.admin().post(tenant + "/events", "{op:'unlink', id:'u', identifiers:['login:a','cookie:c']}");
+
+        cluster.admin().post(path, event.formatted(deviceTime, now));
+
+        assertThat(sizeOfProfile()).as("size after the redelivery").isOne();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "an SDK reads only the status, and any but 200 makes it drop or repeat the whole batch",
+            withExceptions = AssertionError.class)
+    void anSdkHearsOfABatchThatAnErrorHasCostOneEvent() {
+        String batch = "{batch:[" + EVENT + ", {userId:'b', timestamp:'yesterday'}]}";
+
+        assertThat(cluster.client(key).post("/v1/batch", batch).status()).isNotEqualTo(200);
     }
 
     private void awaitRefusals(String... reasons) {

@@ -7,6 +7,8 @@ import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.idgraph.control.api.StallReport;
+import java.util.List;
 import io.idgraph.control.api.KeyEntry;
 import io.idgraph.control.api.KeyHash;
 import io.idgraph.control.api.KeyScope;
@@ -82,6 +84,13 @@ class StrainedClusterTest {
 
         assertThat(client.get("/v1/key").ok().has("now")).isFalse();
         client.post("/v1/nodes/n/decommission", "").ok();
+        for (String method : List.of("acceptLoss", "vouch")) {
+            returns.put(method, CompletableFuture.completedFuture(new StallReport(List.of(), List.of())));
+        }
+        returns.put("revokeKey", CompletableFuture.completedFuture(List.of()));
+        client.post("/v1/cluster/accept-loss", "{gone:[]}").ok();
+        client.post("/v1/cluster/vouch", "{nodes:['n']}").ok();
+        client.send("DELETE", "/v1/tenants/t/keys/k", "{}").ok();
         client.post("/v1/nodes/n/decommission?sent_at=1", "").fails(503, "unavailable");
     }
 

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class MemoryBudgetTest {
     private static final int ROOM = 32_000;
@@ -78,6 +79,19 @@ class MemoryBudgetTest {
         budget.lease(KEYLESS, Rank.KEYLESS, 500);
 
         assertThat(gaveWay).containsExactly("youngest");
+    }
+
+    @Test
+    @ExpectedToFail(value = "nothing tells a sender from a stranger before its key has come", withExceptions = HttpError.class)
+    void aStrangersMovingUploadsLeaveRoomForABatchWithItsKeyInTheBody() {
+        for (int i = 0; i < 7; i++) {
+            budget.lease(KEYLESS, Rank.KEYLESS, 2_000).giveWayBy(() -> true);
+        }
+        nanos += MemoryBudget.DISPLACE_AFTER_NANOS;
+
+        budget.lease(KEYLESS, Rank.KEYLESS, 1_000);
+
+        assertThat(budget.usedBytes()).isLessThanOrEqualTo(ROOM / 2);
     }
 
     @Test

@@ -8,6 +8,7 @@ import io.idgraph.graph.identifier.Spelling;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A redelivery must not name what the release that first took the event left out. */
 class UpgradedTenantTest {
@@ -28,6 +29,14 @@ class UpgradedTenantTest {
     void aLaterEventNamesAll() {
         assertThat(parse("\"timestamp\":5000,").batch().events().getFirst().identifiers())
                 .hasToString("[login:u, email:batch@b.c, device:d, cookie:p]");
+    }
+
+    @Test
+    @ExpectedToFail(value = "only the event's own time is compared with the upgrade", withExceptions = AssertionError.class)
+    void anOldEventFromAFastClockNamesOnlyWhatWasReadThen() {
+        Submission parsed = parse("\"originalTimestamp\":6000,\"sentAt\":6000,\"receivedAt\":4000,");
+
+        assertThat(parsed.batch().events().getFirst().identifiers()).hasToString("[login:u]");
     }
 
     private static Submission parse(String time) {
