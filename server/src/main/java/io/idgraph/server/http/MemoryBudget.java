@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
  * its weaker keys have taken that, its stronger ones get a quarter of what is left. Probes are counted, but never refused.
  *
  * <p>Callers without a key cannot be told apart, so they share one account. When it is full, a client that has fallen behind
- * gives way, or else the youngest that holds far more than the one in need. So the uploads nearest their end do end.
+ * gives way, or else the youngest that is younger than the one in need or holds far more.
+ * So the uploads nearest their end do end.
  */
 final class MemoryBudget {
     static final long DISPLACE_AFTER_NANOS = 250_000_000;
@@ -126,9 +127,11 @@ final class MemoryBudget {
                 return true;
             }
         }
+        boolean isYounger = inNeed != null && displaceable.contains(inNeed);
         for (Lease lease : displaceable.reversed()) {
+            isYounger &= !lease.equals(inNeed);
             boolean holdsFarMore = lease.bytes + lease.backlogBytes > FAR_MORE_TIMES * neededInAll;
-            if (holdsFarMore && now - lease.sinceNanos >= DISPLACE_AFTER_NANOS && lease.tryDisplace()) {
+            if ((isYounger || holdsFarMore) && now - lease.sinceNanos >= DISPLACE_AFTER_NANOS && lease.tryDisplace()) {
                 return true;
             }
         }

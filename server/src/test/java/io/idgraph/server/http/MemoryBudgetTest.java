@@ -70,6 +70,21 @@ class MemoryBudgetTest {
     }
 
     @Test
+    void aKeylessUploadGrowsAtTheCostOfYoungerOnesOnly() {
+        List<String> gaveWay = new ArrayList<>();
+        MemoryBudget.Lease older = budget.lease(KEYLESS, Rank.KEYLESS, 7_000);
+        older.giveWayBy(() -> gaveWay.add("older"));
+        MemoryBudget.Lease younger = budget.lease(KEYLESS, Rank.KEYLESS, 7_000);
+        younger.giveWayBy(() -> gaveWay.add("younger"));
+        nanos += MemoryBudget.DISPLACE_AFTER_NANOS;
+
+        assertThatThrownBy(() -> younger.growTo(8_000)).isInstanceOf(HttpError.class);
+        older.growTo(8_000);
+
+        assertThat(gaveWay).containsExactly("younger");
+    }
+
+    @Test
     void theYoungestLargeKeylessUploadGivesWayToASmallOne() {
         List<String> gaveWay = new ArrayList<>();
         budget.lease(KEYLESS, Rank.KEYLESS, 7_000).giveWayBy(() -> gaveWay.add("oldest"));
