@@ -69,6 +69,26 @@ class MembershipTest {
     }
 
     @Test
+    void aNodeThatJoinedAgainIsAMemberAfterARestoreFromBeforeThat() {
+        List<String> founders = List.of("n0", "n1", "n2");
+        cluster.up(4).ask("n0", admin -> admin.decommission("n3"));
+        cluster.awaitView("n0", 60_000, view -> view.nodes().size() == 3);
+        world.runFor(30_000);
+        Runnable restore = cluster.backUp(founders, false);
+        world.machine("n3").kill();
+        world.machine("n3").drive().wipe();
+        cluster.up(4).awaitView("n0", 60_000, view -> replicasOn(view, "n3") == 3);
+        world.runFor(30_000);
+        world.machine("n3").kill();
+
+        restore.run();
+        List.of("n0", "n1", "n2", "n3").forEach(cluster::start);
+        world.runFor(60_000);
+
+        assertThat(cluster.ask("n0", Administration::cluster).nodes()).hasSize(4);
+    }
+
+    @Test
     void allFoundersCanBeDecommissionedButNeverBelowThreeNodes() {
         TenantEntry shop = cluster.up(6).ensureTenant("n0", "shop", 1);
         List<String> founders = List.of("n0", "n1", "n2");

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * A node's heartbeat.
  *
  * @param incarnation absent while the node cannot trust its disk
- * @param startedEmpty whether its disk knew nothing of the cluster when it started
+ * @param startedUnretired whether its disk knew of no decommission of this node when it started
  * @param healthy whether it can write, has every replica that it should, and is neither starting nor stopping
  * @param controlGeneration the control group's, as the node's copy of the catalog has it
  * @param recalled changes that the node knows of and the catalog has lost
@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 public record Report(
         NodeInfo info,
         OptionalLong incarnation,
-        boolean startedEmpty,
+        boolean startedUnretired,
         boolean healthy,
         List<Lead> leads,
         List<Problem> problems,
@@ -60,7 +60,7 @@ public record Report(
         info.writeTo(out);
         out.bool(incarnation.isPresent());
         incarnation.ifPresent(out::i64);
-        out.bool(startedEmpty).bool(healthy);
+        out.bool(startedUnretired).bool(healthy);
         out.list(
                 leads,
                 (lead, item) -> item.varint(lead.group())
@@ -76,7 +76,7 @@ public record Report(
         return new Report(
                 info,
                 incarnation,
-                startedEmpty,
+                startedUnretired,
                 healthy,
                 leads,
                 problems,

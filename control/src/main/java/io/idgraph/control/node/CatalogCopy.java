@@ -6,6 +6,7 @@ import io.idgraph.control.api.NodeInfo;
 import io.idgraph.control.catalog.Catalog;
 import io.idgraph.control.catalog.Change;
 import io.idgraph.control.catalog.LostChanges;
+import io.idgraph.control.catalog.NodeEntry;
 import io.idgraph.control.catalog.ShardEntry;
 import io.idgraph.control.catalog.Update;
 import io.idgraph.platform.Network;
@@ -36,7 +37,7 @@ public final class CatalogCopy {
     private final Network network;
     private final CatalogFile file;
     private final PacedJob saves;
-    private final boolean startedEmpty;
+    private final boolean startedUnretired;
     private volatile Catalog catalog;
     private List<ShardEntry> ownGroups = List.of();
     private long ownGroupsVersion;
@@ -53,7 +54,8 @@ public final class CatalogCopy {
         file = new CatalogFile(platform.disk());
         CatalogFile.Content saved = file.load();
         catalog = saved.catalog();
-        startedEmpty = catalog.version() == 0;
+        NodeEntry own = catalog.node(network.localNode());
+        startedUnretired = own == null || own.isActive();
         keep(saved.lost().stream());
         retired = catalog.isRetired(network.localNode());
         saves = new PacedJob(platform.loop(), this::saveRestMillis, this::writeFile);
@@ -77,8 +79,8 @@ public final class CatalogCopy {
         return retired;
     }
 
-    boolean startedEmpty() {
-        return startedEmpty;
+    boolean startedUnretired() {
+        return startedUnretired;
     }
 
     /** What this node knows and the catalog lacks. */

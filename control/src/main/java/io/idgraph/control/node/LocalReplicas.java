@@ -70,7 +70,7 @@ public final class LocalReplicas {
         return new Report(
                 self,
                 member == null ? OptionalLong.empty() : OptionalLong.of(member.incarnation()),
-                copy.startedEmpty(),
+                copy.startedUnretired(),
                 steady && member != null && complete && replicas.canWrite(),
                 led().stream()
                         .map(group -> new Report.Lead(

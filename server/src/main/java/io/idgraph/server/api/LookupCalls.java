@@ -67,7 +67,8 @@ record LookupCalls(Tenants tenants, LongParses longParses) {
             Call call, Tenant tenant, List<Identifier> identifiers, boolean wantsMembers, long atLeast) {
         boolean members = call.members(wantsMembers);
         IdentityService service = tenants.serviceFor(call);
-        return tenants.floors().of(call)
+        return tenants.floors()
+                .of(call)
                 .read(
                         tenant.entry(),
                         atLeast,

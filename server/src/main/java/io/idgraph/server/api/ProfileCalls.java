@@ -124,8 +124,7 @@ record ProfileCalls(Tenants tenants) {
         ReadFloors floors = tenants.floors().of(call);
         return tenants.onLoop(
                 call,
-                (service, tenant) -> floors.read(
-                        tenant, atLeast, least -> service.read(tenant, query, least), asOf));
+                (service, tenant) -> floors.read(tenant, atLeast, least -> service.read(tenant, query, least), asOf));
     }
 
     private static Response unknown(String code, String message, long asOf) {

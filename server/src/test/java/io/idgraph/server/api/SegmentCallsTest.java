@@ -278,7 +278,10 @@ class SegmentCallsTest {
         long deviceTime = now + Duration.ofHours(1).toMillis();
         String path = tenant + "/events?format=segment";
         sendInOrder("userId:'a', anonymousId:'c'");
-        cluster.admin().post(path, event.formatted(deviceTime, now - Duration.ofHours(24).toMillis()));
+        cluster.admin()
+                .post(
+                        path,
+                        event.formatted(deviceTime, now - Duration.ofHours(24).toMillis()));
         cluster.admin().post(tenant + "/events", "{op:'unlink', id:'u', identifiers:['login:a','cookie:c']}");
 
         cluster.admin().post(path, event.formatted(deviceTime, now));

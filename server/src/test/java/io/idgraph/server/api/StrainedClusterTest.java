@@ -7,11 +7,10 @@ import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.idgraph.control.api.StallReport;
-import java.util.List;
 import io.idgraph.control.api.KeyEntry;
 import io.idgraph.control.api.KeyHash;
 import io.idgraph.control.api.KeyScope;
+import io.idgraph.control.api.StallReport;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.graph.answer.ProfileAnswer;
 import io.idgraph.graph.answer.Resolution;

@@ -97,7 +97,9 @@ class MemoryBudgetTest {
     }
 
     @Test
-    @ExpectedToFail(value = "nothing tells a sender from a stranger before its key has come", withExceptions = HttpError.class)
+    @ExpectedToFail(
+            value = "nothing tells a sender from a stranger before its key has come",
+            withExceptions = HttpError.class)
     void aStrangersMovingUploadsLeaveRoomForABatchWithItsKeyInTheBody() {
         for (int i = 0; i < 7; i++) {
             budget.lease(KEYLESS, Rank.KEYLESS, 2_000).giveWayBy(() -> true);

@@ -32,7 +32,9 @@ class UpgradedTenantTest {
     }
 
     @Test
-    @ExpectedToFail(value = "only the event's own time is compared with the upgrade", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            value = "only the event's own time is compared with the upgrade",
+            withExceptions = AssertionError.class)
     void anOldEventFromAFastClockNamesOnlyWhatWasReadThen() {
         Submission parsed = parse("\"originalTimestamp\":6000,\"sentAt\":6000,\"receivedAt\":4000,");
 

@@ -79,7 +79,8 @@ class SavedDirectoryTest {
                 var view = admin.get("/v1/cluster");
                 return view.status() == 200
                         && view.ok().get("shards").valueStream().allMatch(shard -> shard.hasNonNull("leader"))
-                        && SaveDirectory.TENANTS.stream().allMatch(tenant -> admin.get(tenant + "/held").status() == 200);
+                        && SaveDirectory.TENANTS.stream()
+                                .allMatch(tenant -> admin.get(tenant + "/held").status() == 200);
             });
 
             for (String tenant : SaveDirectory.TENANTS) {
