@@ -10,13 +10,11 @@ import io.idgraph.cluster.api.Query;
 import io.idgraph.cluster.api.TenantInfo;
 import io.idgraph.cluster.state.TenantRef;
 import io.idgraph.cluster.transfer.Chunk;
-import io.idgraph.control.api.StallReport;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.control.catalog.ShardEntry;
 import io.idgraph.graph.event.EventBatch;
 import io.idgraph.graph.policy.Policy;
 import io.idgraph.graph.policy.PolicyChange;
-import io.idgraph.replication.Stall;
 import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.Futures;
 import io.idgraph.rpc.Method;
@@ -27,7 +25,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -35,9 +32,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What tenants see once their shards have gone back to an earlier state. */
-class AcceptedLossTest {
-    private final TestCluster cluster = new TestCluster(TestCluster.TINY);
-
+class AcceptedLossTest extends LossFixture {
     @ParameterizedTest
     @ValueSource(ints = {1, 4})
     void whatIsLeftServesAndNothingThatClientsSawIsGivenOutAgain(int partitions) {
@@ -445,90 +440,5 @@ class AcceptedLossTest {
         assertFeedsAreGone(tenant, lost);
         assertThat(idOf(tenant, "cookie:last")).isEqualTo(keptId);
         assertThat(cluster.log("n1", tenant, kept, 10)).hasSize(1);
-    }
-
-    private static List<String> others(String node) {
-        return Stream.of("n0", "n1", "n2").filter(other -> !other.equals(node)).toList();
-    }
-
-    private void rebootOn(List<Drive.Image> snapshots) {
-        for (int i = 0; i < snapshots.size(); i++) {
-            cluster.nodeMachines().get(i).losePower();
-            cluster.nodeMachines().get(i).drive().restore(snapshots.get(i), true);
-        }
-        cluster.startStopped();
-    }
-
-    private void goBackToStarvedNode() {
-        cluster.world.runFor(1000);
-        cluster.nodeMachines().forEach(Machine::kill);
-        cluster.starve("n0", _ -> false);
-        loseTwoDisksAndAccept();
-    }
-
-    private TenantEntry tenantWithHistory(int partitions) {
-        TenantEntry tenant = cluster.put("t", partitions);
-        cluster.world.runFor(10_000);
-        assertThat(cluster.call("n0", service -> service.describe(tenant)).shards())
-                .hasSize(partitions);
-        write(tenant, "cookie:kept");
-        cluster.world.runFor(1000);
-        return tenant;
-    }
-
-    private void assertFeedsAreGone(TenantEntry tenant, long after) {
-        assertThat(cluster.failureOf("n1", service -> service.changes(tenant, after, 10)))
-                .isEqualTo(Failure.GONE);
-        assertThat(cluster.failureOf("n1", service -> service.log(tenant, after, 10)))
-                .isEqualTo(Failure.GONE);
-    }
-
-    private void loseTwoDisksAndAccept() {
-        loseDisksAndAccept(others("n0"));
-        cluster.startStopped();
-    }
-
-    private void loseDisksAndAccept(List<String> nodes) {
-        for (String node : nodes) {
-            cluster.world.machine(node).kill();
-            cluster.world.machine(node).drive().wipe();
-        }
-        cluster.startStoppedWithoutWaiting();
-        cluster.world.runFor(10_000);
-        StallReport waiting = cluster.world.await(cluster.administration("n1").stalls(), CALL_MILLIS);
-        assertThat(waiting.stalls()).hasSize(5).noneMatch(Stall::isReopening);
-
-        StallReport accepted = cluster.world.await(cluster.administration("n1").acceptLoss(List.of()), CALL_MILLIS);
-
-        assertThat(accepted.stalls()).hasSize(5).allMatch(Stall::isReopening);
-    }
-
-    private List<Drive.Image> backUp() {
-        return cluster.nodeMachines().stream()
-                .map(machine -> machine.drive().copy())
-                .toList();
-    }
-
-    private void restore(List<Drive.Image> backups) {
-        for (int i = 0; i < backups.size(); i++) {
-            cluster.nodeMachines().get(i).kill();
-            cluster.nodeMachines().get(i).drive().restore(backups.get(i), false);
-        }
-        cluster.startStopped();
-    }
-
-    private long write(TenantEntry tenant, String identifier) {
-        return cluster.write("n1", tenant, link(1, identifier)).position(0);
-    }
-
-    private String idOf(TenantEntry tenant, String identifier) {
-        return idOf("n1", tenant, identifier);
-    }
-
-    private String idOf(String node, TenantEntry tenant, String identifier) {
-        var profile = cluster.resolve(node, tenant, IdentityService.LATEST, identifier)
-                .profiles()
-                .getFirst();
-        return profile == null ? null : profile.id();
     }
 }
