@@ -1,9 +1,11 @@
-# Nineteen invitations got the sender's login blocked
+# Nineteen invitations get the sender's login blocked
 
 - **Found by** a model testing the rules.
-- **It showed** as a customer in four profiles, two of them her friends'.
-- **Cause:** emails that the rules took for other people's counted towards the 20 that make a hub.
-- **Fix:** each member counts its doubted emails. In a profile with a login they count only as far as it has as many other partners, and only if partners come at over 2 a day.
+- **It shows** as a customer in four profiles, two of them her friends'.
+- **Cause:** emails that the rules take for other people's count towards the 20 that make a hub.
+- **Open, after two failed attempts.** Both let [tills merge strangers](bug-till-merges-strangers.md) whom 0.3.0 kept apart. A wrong merge is worse than a split, so they were undone.
+  1. In a profile with a login, emails in doubt counted only as far as there were as many other partners, at over 2 a day. Receipts bring no browser, so a till was never blocked.
+  2. Besides, 100 of them counted without browsers, unless they came within two days. Strangers still joined before the 100th, and a slow or a very busy till was never blocked.
 - **Rejected:** never counting them. A login that strangers share meets just such emails, and would have gathered a thousand browsers before its block.
-- **Cost:** a shared login that meets under one stranger a day is not blocked for their unconfirmed emails. Someone who sends 19 gifts from 19 browsers in three weeks still is.
-- **Test:** `SecondEmailTest.invitationsBlockNobody`, `norDoGiftsFromANewBrowserEveryFewWeeks` and `aLoginThatStrangersShareIsBlocked`.
+- **Not tried:** counting them only once the profile has three emails or phones, which invitations do not bring.
+- **Test:** `SecondEmailTest.invitationsBlockNobody`, `norDoGiftsFromANewBrowserEveryFewWeeks` and `anAddressBookThatIsInvitedAtOnceBlocksNobody`, expected to fail.

@@ -1,6 +1,6 @@
 import type { EventEntry } from "../api.js";
 import type { Edge } from "../model/graph.js";
-import { keyOf, kindOf, pairsOf, strongestFirst } from "../model/identifiers.js";
+import { keyOf, kindOf } from "../model/identifiers.js";
 import type { Model, Outcome } from "../model/model.js";
 import type { Verdict } from "./verdict.js";
 
@@ -12,7 +12,7 @@ export function isAutomatic(entry: EventEntry): boolean {
 
 /**
  * Automatic repair must block every hub and nothing else, and retry what a split has freed. Whether a person's many
- * partners, or emails in doubt, came fast is left to the statements. Identifiers are kept by {@link keyOf}.
+ * partners came fast is left to the statements. Identifiers are kept by {@link keyOf}.
  */
 export class RepairJudge {
   private readonly partners = new Map<string, Set<string>>();
@@ -93,16 +93,10 @@ export class RepairJudge {
       const isPersonal =
         kindOf(identifier) === "email" || this.model.graph.profileOf(this.model.shown(identifier)).types.has("login");
       const hasManyPartners = partners.size > this.model.policy.max_profile_size;
-      const certain = [...partners].filter((each) => !this.mayBeAFriend(identifier, each));
-      if (isNew && ((hasManyPartners && !isPersonal) || this.knowsManyPeople(certain, kindOf(partner)))) {
+      if (isNew && ((hasManyPartners && !isPersonal) || this.knowsManyPeople([...partners], kindOf(partner)))) {
         this.awaitingBlock.add(identifier);
       }
     }
-  }
-
-  private mayBeAFriend(identifier: string, partner: string): boolean {
-    const [pair] = pairsOf(strongestFirst([identifier, partner].map((end) => this.model.shown(end))));
-    return kindOf(partner) === "email" && pair !== undefined && this.model.graph.edge(pair).isDoubted === true;
   }
 
   private isHub(identifier: string): boolean {

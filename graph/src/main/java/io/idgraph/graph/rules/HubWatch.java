@@ -20,16 +20,9 @@ final class HubWatch {
     /** This many logins, or this many emails, make a hub. */
     static final int KNOWN_PEOPLE_PER_HUB = 20;
 
-    /** So many emails in doubt make a hub even without browsers, unless they came in one burst, as invitations do. */
-    private static final int DOUBTED_EMAILS_PER_HUB = 100;
-
-    private static final long BURST_MILLIS = TimeUnit.DAYS.toMillis(2);
-
     /** A placeholder meets more new partners a day than this, on average. One person does not. */
     private static final int PARTNERS_A_DAY_MAX = 10;
 
-    /** A login that strangers share meets at least one of them a day, with an email and a browser. */
-    private static final int PARTNERS_A_DAY_OF_A_SHARED_LOGIN = 2;
     /** A hub's rate is judged at each new partner while that reads at most this many marks, and less often after. */
     private static final int MARKS_READ_PER_PARTNER = 1024;
 
@@ -54,7 +47,7 @@ final class HubWatch {
         }
         if (mayBeHub(partners)
                 && home.blocklist().maySuspect(end.identifier())
-                && (hasTooManyPartners(end, partners) || knowsTooManyPeople(end, partnerKind, partners))) {
+                && (hasTooManyPartners(end, partners) || knowsTooManyPeople(end, partnerKind))) {
             home.blocklist().suspect(end.identifier());
         }
     }
@@ -71,7 +64,7 @@ final class HubWatch {
         if (excess <= 0 || !isPersonal || home.edition() == Edition.FIRST) {
             return excess > 0;
         }
-        return isDue(end, excess - 1) && cameFasterThan(PARTNERS_A_DAY_MAX, end, partners);
+        return isDue(end, excess - 1) && cameTooFast(end, partners);
     }
 
     /** Whether to read the end's neighbours at this step of a count that rises by one. */
@@ -79,8 +72,8 @@ final class HubWatch {
         return count % (1 + end.profile().edges().degree(end.member) / MARKS_READ_PER_PARTNER) == 0;
     }
 
-    private boolean cameFasterThan(int aDay, End end, long partners) {
-        return partners * TimeUnit.DAYS.toMillis(1) / aDay > millisOfPartners(end);
+    private boolean cameTooFast(End end, long partners) {
+        return partners * TimeUnit.DAYS.toMillis(1) / PARTNERS_A_DAY_MAX > millisOfPartners(end);
     }
 
     private long millisOfPartners(End end) {
@@ -117,31 +110,23 @@ final class HubWatch {
     }
 
     /**
-     * Emails in doubt may be a customer's friends, who make no hub of her. They count only where they look like the
-     * strangers who share a login, who come day after day, and either each bring a browser or are very many.
+     * Emails in doubt count too: a customer's friends look like a till's customers, and a wrong merge is worse than a
+     * split. Reads the end's neighbours at most 20 times for each kind, since after that it is a suspect.
      */
-    private boolean knowsTooManyPeople(End end, Kind kind, long partners) {
+    private boolean knowsTooManyPeople(End end, Kind kind) {
         if (kind != Kind.LOGIN && kind != Kind.EMAIL) {
             return false;
         }
         Profile profile = end.profile();
         UnlinkedPairs unlinked = profile.holds().of(end.member);
         long people = unlinked == null ? 0 : unlinked.partners(kind);
-        boolean mayHaveFriends = kind == Kind.EMAIL && profile.count(Kind.LOGIN) > 0;
-        long doubted = unlinked != null && mayHaveFriends ? unlinked.doubtedEmails() : 0;
-        // Without any in doubt, the neighbours are read at most 20 times, since after that the end is a suspect.
-        if (people + home.edition().count(profile, kind) < KNOWN_PEOPLE_PER_HUB
-                || (doubted > 0 && !isDue(end, people))) {
+        if (people + home.edition().count(profile, kind) < KNOWN_PEOPLE_PER_HUB) {
             return false;
         }
         Neighbours neighbours = profile.edges().neighbours();
         for (int i = 0; i < neighbours.degree(end.member); i++) {
             people += home.edition().kindOf(profile, neighbours.neighbour(end.member, i)) == kind ? 1 : 0;
         }
-        long certain = people - doubted;
-        boolean lookLikeStrangers = certain + Math.min(doubted, partners - people) >= KNOWN_PEOPLE_PER_HUB
-                || (doubted >= DOUBTED_EMAILS_PER_HUB && millisOfPartners(end) > BURST_MILLIS);
-        return certain >= KNOWN_PEOPLE_PER_HUB
-                || (lookLikeStrangers && cameFasterThan(PARTNERS_A_DAY_OF_A_SHARED_LOGIN, end, partners));
+        return people >= KNOWN_PEOPLE_PER_HUB;
     }
 }

@@ -59,7 +59,6 @@ class UnnoticedHubsTest {
     }
 
     @Test
-    @ExpectedToFail(value = "looks like a customer who sends gifts", withExceptions = AssertionError.class)
     void aSlowTillKeepsItsCustomersPhonesApart() {
         for (int day = 0; day < 200; day++) {
             tenant.apply(link(START + day * DAY, "login:till", "email:guest" + day + "@example.com"));
