@@ -112,7 +112,7 @@ tests:
   - interval: 1m
     input_series:
       - series: 'idgraph_graph_bytes{job="idgraph", instance="a"}'
-        values: 79x10 81x30
+        values: 75x10 78x30
       - series: 'idgraph_graph_limit_bytes{job="idgraph", instance="a"}'
         values: 100x41
     alert_rule_test:

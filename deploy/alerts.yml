@@ -59,7 +59,8 @@ groups:
           summary: This node reports a problem, such as a certificate that ends soon. Run idgraph status.
 
       - alert: IdgraphMemoryNearlyFull
-        expr: idgraph_graph_bytes / idgraph_graph_limit_bytes > 0.8
+        # Balancing fills a node to 75% of this limit, and the smallest nodes refuse links at 80%.
+        expr: idgraph_graph_bytes / idgraph_graph_limit_bytes > 0.76
         for: 5m
         labels: {severity: warning}
         annotations:

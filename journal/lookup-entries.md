@@ -78,7 +78,7 @@ A tenant is renewed only while it is read, so its first lookup on a node does as
 
 Seventeen weaker rules were planted, and the simulator caught fifteen within 500 seeds. It
 missed a home that publishes in the middle of an epoch, and a cut-off replica that gives its publications as fresh.
-`LookupTest` covers the second; nothing covers the first.
+`LookupTest` covers the second, and `PublicationTest` the first.
 
 Identifiers never vanish yet, so a missing entry is true from position 0. Removal will need a start for it, in
 `LocalLookups.inSlices` and `EntryFinder`, and will have to delete entries in `LookupWrites`.

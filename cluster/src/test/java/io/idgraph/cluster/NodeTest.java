@@ -182,22 +182,23 @@ class NodeTest {
         assertThat(cluster.log("n1", tenant, 45_001, 10_000)).hasSize(5_000);
     }
 
-    @Test
-    void aFloodIsRefusedUnsavedWhileRetractionsAndOtherTenantsGetIn() {
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aFloodIsRefusedUnsavedWhileRetractionsAndOtherTenantsGetIn(boolean throughLeader) {
         var cluster = new TestCluster(NodeSettings.defaults());
         TenantEntry flooding = cluster.put("flooding", 1);
         TenantEntry calm = cluster.put("calm", 1);
-        // Through the leader itself, so that the simulated network does not pace the flood.
         String leader = cluster.leaderOfHome(flooding);
+        String via = throughLeader ? leader : LossFixture.others(leader).getFirst();
         var batch = EventBatch.of(List.of(people(0, 10_000)));
         List<CompletableFuture<Failure>> flood = IntStream.range(0, 160)
-                .mapToObj(_ -> cluster.service(leader)
+                .mapToObj(_ -> cluster.service(via)
                         .write(flooding, "", batch)
                         .handle((_, thrown) -> thrown == null
                                 ? null
                                 : ServiceException.of(thrown).failure()))
                 .toList();
-        Outcomes cure = cluster.write(leader, flooding, operator(Op.BLOCK, "b", 1, "cookie:x"));
+        Outcomes cure = cluster.write(via, flooding, operator(Op.BLOCK, "b", 1, "cookie:x"));
         assertThat(cluster.write("n0", calm, link(1, "cookie:1")).status(0)).isEqualTo(Status.APPLIED);
         cluster.world.runFor(TestCluster.CALL_MILLIS);
 

@@ -33,7 +33,7 @@ class EverydayCommandsTest {
                         .findValuesAsText("size"))
                 .containsExactly("2", "1");
         Files.writeString(events, "{\"tenant\": \"across-c\", \"ts\": 1, \"identifiers\": [\"login:ada\"]}");
-        assertThat(run("send-across " + events).exitCode()).isEqualTo(Exit.FAILED);
+        assertThat(run("send-across " + events).exitCode()).isEqualTo(Exit.REFUSED);
     }
 
     @Test

@@ -33,6 +33,9 @@ public final class SendAcrossCommand implements Callable<Integer> {
                 connection.client().call(Request.of("POST", "v1", "events").withBody(Files.readAllBytes(file)));
         terminal.show(answer);
         List<String> statuses = answer.findValuesAsText("status");
-        return statuses.contains("refused") || statuses.contains("retry") ? Exit.FAILED : Exit.OK;
+        if (statuses.contains("retry")) {
+            return Exit.FAILED;
+        }
+        return statuses.contains("refused") ? Exit.REFUSED : Exit.OK;
     }
 }

@@ -95,7 +95,9 @@ class RulesAgainstModelTest {
     void profilesThatBecomeGiantsAndShrinkBack() {
         int stepsWithGiants = 0;
         for (int seed = 0; seed < SEEDS / 20; seed++) {
-            stepsWithGiants += cutAndJoin(start(seed, 12), Profile.GIANT_ABOVE * 5 / 2, 80);
+            int steps = cutAndJoin(start(seed, 12), Profile.GIANT_ABOVE * 5 / 2, 80);
+            assertThat(steps).as("steps with a giant in seed %d", seed).isPositive();
+            stepsWithGiants += steps;
         }
         assertThat(stepsWithGiants).isGreaterThan(SEEDS / 2);
     }

@@ -31,6 +31,7 @@ final class Losses {
     private final Cluster cluster;
     private @Nullable SimulatedNode victim;
     private long busyUntilMillis;
+    private long firstDestroyedAtMillis = Long.MAX_VALUE;
     private boolean hasStruck;
     private boolean mayNeedOperator;
 
@@ -102,6 +103,7 @@ final class Losses {
     void destroy(SimulatedNode node) {
         observer.trace(() -> node.name() + " is gone for good");
         mayNeedOperator |= cluster.ailment() != null;
+        firstDestroyedAtMillis = Math.min(firstDestroyedAtMillis, world.millis());
         later(0, () -> cluster.destroy(node));
     }
 
@@ -118,9 +120,13 @@ final class Losses {
         later(0, () -> {});
     }
 
-    /** A machine that is gone for good leaves its rebooted peers waiting for a word, which is given if it is true. */
+    /**
+     * A machine that is gone for good leaves its rebooted peers waiting for a word, which is given if it is true.
+     * Without such a reboot the cluster must heal alone.
+     */
     void callOperatorIfDue() {
-        if (mayNeedOperator || !cluster.destroyed().isEmpty()) {
+        if (mayNeedOperator
+                || cluster.nodes().stream().anyMatch(node -> node.hasLostPowerSince(firstDestroyedAtMillis))) {
             world.schedule(OPERATOR_MILLIS / 2, this::vouchForHonestDisks);
             world.schedule(OPERATOR_MILLIS, () -> {
                 acceptLossIfDue();

@@ -37,6 +37,7 @@ public final class SimulatedNode {
     private long memoryBytes = AMPLE_MEMORY_BYTES;
     private int disturbances;
     private int starts;
+    private long powerLostAtMillis = Long.MIN_VALUE;
     private int calls;
 
     private record Running(Loop loop, Node node) {}
@@ -114,7 +115,12 @@ public final class SimulatedNode {
     public void losePower() {
         trace("loses power");
         machine.losePower();
+        powerLostAtMillis = world.millis();
         dropCalls();
+    }
+
+    public boolean hasLostPowerSince(long millis) {
+        return powerLostAtMillis >= millis;
     }
 
     public void pause() {
