@@ -1,7 +1,9 @@
-# One block of a very large star runs a spread tenant's nodes out of memory
+# One block of a very large star ran a spread tenant's nodes out of memory
 
 - **Found by** a model trying the worst case of [the unlinks that did the same](bug-cleanup-kills-nodes.md).
-- **It showed** when a device with 240,000 cookies of 500 bytes was blocked, in a tenant on four shards. All three nodes died, in both runs. They lived with cookies of 38 bytes, and on one shard.
-- **Cause,** by reading: an epoch holds each piece's record, its held pair and its lookup entry in the scratch slice and again in the write sets, beside the change. That is several times the profile's 120 MB.
-- **Open:** an event's writes would have to leave in parts. Nothing has been tried. A cap on a profile's bytes would not be enough, since a long name of the hub is repeated in every pair.
-- **Test:** `ShatteredStarTest`, expected to fail. It scales up the write sets of a small star.
+- **It showed** when a device with 240,000 cookies of 500 bytes was blocked, in a tenant on four shards. All three nodes died. They lived with cookies of 38 bytes, and on one shard.
+- **Cause:** an epoch held each piece's record and its held pair on the heap in the scratch slice, again in the write sets, again in any checkpoint, and again at each slice that received them. The change, which was then dropped for its size, was there twice more.
+- **Fix:** past 16 MiB, each of these goes to a `Stash` outside the heap, in parts of 512 KiB that hold whole mutations. Write sets are sent, saved and applied part by part. A checkpoint finishes such an epoch, and does not save it half done. A change stops growing once it is too large to be kept.
+- **Rejected:** a cap on a profile's bytes, since a long name of the hub is repeated in every pair, and stored profiles would be over it.
+- **Cost:** until the slices have them, the writes take memory that `--memory` does not count. With 500 bytes for the hub too, each of three nodes peaked at 2.3 GB and settled at 1.6. A checkpoint that falls in such an epoch holds the loop for seconds. Checkpoints and chunks of write sets have new kinds.
+- **Test:** `ShatteredStarTest` and `LargeEpochTest`. `EpochTest` and the simulator's tiny settings stash small epochs too.

@@ -21,7 +21,8 @@ public record ChunkSender(LeaderContext context, TenantRef tenant, int target, M
     private CompletableFuture<ByteReader> sendFrom(
             Fragments.Cutter cutter, long attempt, int index, Fragments.Fragment fragment) {
         Fragments.Fragment following = cutter.next();
-        Ends ends = following == null ? Ends.TRANSFER : fragment.endsArray() ? Ends.ARRAY : Ends.NOTHING;
+        Ends afterArray = method == Method.DELIVER_WRITE_SET ? Ends.PART : Ends.ARRAY;
+        Ends ends = following == null ? Ends.TRANSFER : fragment.endsArray() ? afterArray : Ends.NOTHING;
         var request = tenant.writeTo(new ByteWriter(fragment.bytes().length + 64).varint(target));
         new Chunk(serial, attempt, index, ends, fragment.bytes()).writeTo(request);
         var reply = context.groups().toLeader(target, method, request, context.deadline());

@@ -7,7 +7,6 @@ import io.idgraph.rpc.Futures;
 import io.idgraph.rpc.Method;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
@@ -31,6 +30,7 @@ public record Delivery(LeaderContext context) {
         direct.remove(home);
         // Two senders of one write set would get in each other's way if it took several chunks.
         List<Integer> small = direct.keySet().stream()
+                .filter(shard -> !outbox.overflows().containsKey(shard))
                 .filter(shard ->
                         outbox.writeSet(shard).length <= context.settings().chunkBytes())
                 .toList();
@@ -45,7 +45,7 @@ public record Delivery(LeaderContext context) {
             // From the end, since the first helpers draft.
             sent.add(sendThrough(helpers.reversed().get(i), tenant, new Outbox(outbox.epoch(), share)));
         }
-        sent.add(sendFromHere(tenant, new Outbox(outbox.epoch(), direct)));
+        sent.add(sendFromHere(tenant, new Outbox(outbox.epoch(), direct, outbox.overflows())));
         return joined(sent);
     }
 
@@ -63,9 +63,10 @@ public record Delivery(LeaderContext context) {
     private CompletableFuture<List<Integer>> sendFromHere(TenantRef tenant, Outbox outbox) {
         List<CompletableFuture<List<Integer>>> sent = new ArrayList<>();
         outbox.writeSets()
-                .forEach((shard, writeSet) ->
+                .keySet()
+                .forEach(shard ->
                         sent.add(new ChunkSender(context, tenant, shard, Method.DELIVER_WRITE_SET, outbox.epoch())
-                                .send(new ArrayDeque<>(List.of(writeSet))::poll)
+                                .send(outbox.partsFor(shard))
                                 .thenApply(reply -> reply.bool() ? List.of(shard) : List.of())));
         return joined(sent);
     }

@@ -40,27 +40,39 @@ final class CommandRunner {
     /** Reading a plan only copies it. Charged like a write set, every full epoch would be rested as an overrun. */
     private static final int PLAN_BYTES_PER_WORK_UNIT = 1024;
 
+    private static final int PARTS_PER_CHUNK = 4;
+
     private final int shard;
     private final int tenant;
     private final SliceReplica slice;
     private final HomeOwnership ownership;
     private final Histories histories;
     private final Memory memory;
+    private final int partBytes;
 
     private int nextEvent;
     private boolean eventIsPaused;
     private @Nullable EpochRun epochRun;
+    /** A checkpoint has finished the epoch, and its command has yet to end. */
+    private boolean epochWasFinished;
+
     private List<Outcomes> outcomes = new ArrayList<>();
     private long work;
 
     CommandRunner(
-            int shard, int tenant, SliceReplica slice, HomeOwnership ownership, Histories histories, Memory memory) {
+            int shard,
+            int tenant,
+            SliceReplica slice,
+            HomeOwnership ownership,
+            Histories histories,
+            ShardContext context) {
         this.shard = shard;
         this.tenant = tenant;
         this.slice = slice;
         this.ownership = ownership;
         this.histories = histories;
-        this.memory = memory;
+        memory = context.memory();
+        partBytes = Math.ceilDiv(context.settings().chunkBytes(), PARTS_PER_CHUNK);
     }
 
     /** Starts or continues the command, and says whether it has ended. */
@@ -69,9 +81,10 @@ final class CommandRunner {
         if (home != null && isBetweenCommands()) {
             home.receipts().requireUnsaved(command.requests());
         }
-        if (!slice.isMidWriteSet()) {
+        if (!slice.isMidWriteSet() && !epochWasFinished) {
             run(command, budget, freshAt);
         }
+        epochWasFinished = false;
         if (slice.isMidWriteSet()) {
             work += slice.applySome(Math.min(budget, Integer.MAX_VALUE) * BYTES_PER_WORK_UNIT) / BYTES_PER_WORK_UNIT;
         }
@@ -91,7 +104,7 @@ final class CommandRunner {
 
     /** While this holds, the tenant's state here shows no prefix of its log, and must not be read. */
     boolean isMidChange() {
-        return epochRun != null || isChangingSlice();
+        return epochRun != null || epochWasFinished || isChangingSlice();
     }
 
     /** An epoch leaves the slice alone until its end. */
@@ -99,7 +112,7 @@ final class CommandRunner {
         return eventIsPaused || slice.isMidWriteSet();
     }
 
-    /** A half-done event cannot be saved, so a checkpoint has to finish it. The command itself does not end. */
+    /** A checkpoint has to finish a half-done event, and an epoch that is too large to save. The command does not end. */
     void finishEvent(Command command) {
         if (eventIsPaused) {
             decideEvents(eventsOf(command), Long.MAX_VALUE);
@@ -107,6 +120,10 @@ final class CommandRunner {
         // A larger budget would go on to the epoch's later events.
         while (epochRun != null && ownership.require().rules().isMidEvent()) {
             epochRun.step(1, this::record);
+        }
+        while (epochRun != null && epochRun.outgrewHeap()) {
+            run(command, Long.MAX_VALUE, Long.MIN_VALUE);
+            epochWasFinished = epochRun == null;
         }
     }
 
@@ -192,13 +209,17 @@ final class CommandRunner {
         out.varint(nextEvent).bool(epochRun != null);
         if (epochRun != null) {
             epochRun.writeTo(out);
+        } else if (epochWasFinished) {
+            out.bool(true);
         }
     }
 
     void readProgress(ByteReader in) {
         nextEvent = in.smallVarint();
         if (in.bool()) {
-            epochRun = EpochRun.read(in, ownership.require().rules(), memory);
+            epochRun = EpochRun.read(in, ownership.require().rules(), memory, partBytes);
+        } else {
+            epochWasFinished = in.hasMore() && in.bool();
         }
     }
 
@@ -233,11 +254,12 @@ final class CommandRunner {
         EpochRun run = epochRun;
         if (run == null) {
             work += plan.remaining() / PLAN_BYTES_PER_WORK_UNIT;
-            run = new EpochRun(home.rules(), home.view().placement(), memory, home.beginEpoch(header, plan, freshAt));
+            run = new EpochRun(
+                    home.rules(), home.view().placement(), memory, home.beginEpoch(header, plan, freshAt), partBytes);
             epochRun = run;
         }
         if (run.step(budget, this::record)) {
-            home.finishEpoch(header, run.placement(), run.writeSets(), slice);
+            home.finishEpoch(header, run, slice);
             run.close();
             epochRun = null;
         }

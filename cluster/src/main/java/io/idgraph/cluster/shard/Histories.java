@@ -17,9 +17,6 @@ public final class Histories {
     /** Changes are weighed in bytes, and one takes about this many. */
     public static final int BYTES_PER_CHANGE = 64;
 
-    /** A larger record would be read whole by every node on its way, and push the neighbours' changes out. */
-    private static final int CHANGES_AT_ONCE_BYTES_MAX = 16 << 20;
-
     private static final int RECORD_BYTES_WANTED = 128 << 10;
 
     private final History log;
@@ -60,7 +57,7 @@ public final class Histories {
         long lastPosition = piece.firstPosition() + piece.eventCount() - 1;
         // Under the position of their last change, which is all that a reader who has them knows.
         Changes.forEachRun(piece.changes(), RECORD_BYTES_WANTED, (run, position) -> {
-            if (run.remaining() > CHANGES_AT_ONCE_BYTES_MAX) {
+            if (run.remaining() > Changes.AT_ONCE_BYTES_MAX) {
                 changes.dropThrough(tenant, position);
             } else {
                 changes.append(new HistoryRecord(tenant, position, run.remaining(), run));

@@ -80,7 +80,7 @@ public final class TenantReplica implements WorkScheduler.Worker {
                 new HomeReplica(shard.id(), new Home(keys, context.memory()), new Receipts(context.recentResults())));
         Optional.ofNullable(shard.leap()).ifPresent(ownership::owe);
 
-        runner = new CommandRunner(shard.id(), ref.id(), slice, ownership, shard.histories(), context.memory());
+        runner = new CommandRunner(shard.id(), ref.id(), slice, ownership, shard.histories(), context);
         waiters = new Waiters(context.loop());
     }
 
@@ -252,6 +252,8 @@ public final class TenantReplica implements WorkScheduler.Worker {
         runner.writeProgress(running);
         List<Snapshot> parts = new ArrayList<>(List.of(
                 Part.PROGRESS.label(Snapshots.of(progress)),
+                Part.ARRIVED.label(slice.arrivedParts().snapshot()),
+                Part.UNAPPLIED.label(slice.unappliedParts().snapshot()),
                 Part.SLICE.label(Snapshots.of(slice.records().scan())),
                 Part.HOME.label(ownership.snapshotHome()),
                 Part.RUNNING.label(Snapshots.of(running))));
@@ -281,6 +283,8 @@ public final class TenantReplica implements WorkScheduler.Worker {
                 }
             }
             case SLICE -> slice.records().apply(in.raw(in.remaining()));
+            case ARRIVED -> slice.arrivedParts().add(in.raw(in.remaining()));
+            case UNAPPLIED -> slice.unappliedParts().add(in.raw(in.remaining()));
             case HOME -> ownership.restoreHome(in.raw(in.remaining()));
             case RUNNING -> runner.readProgress(in);
             case COMMAND -> jobs.add(Command.read(in), Long.MIN_VALUE);
@@ -353,14 +357,16 @@ public final class TenantReplica implements WorkScheduler.Worker {
         jobs.park(why);
     }
 
-    /** The kinds of checkpoint chunk, in the order written. The ordinal is stored. */
+    /** The kinds of checkpoint chunk. The ordinal is stored. */
     private enum Part {
         PROGRESS,
         SLICE,
         HOME,
         RUNNING,
         COMMAND,
-        SET_ASIDE;
+        SET_ASIDE,
+        ARRIVED,
+        UNAPPLIED;
 
         Snapshot label(Snapshot part) {
             return Snapshots.labelled(new ByteWriter(1).constant(this), part);

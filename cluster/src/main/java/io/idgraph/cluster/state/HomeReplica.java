@@ -4,6 +4,7 @@ import io.idgraph.cluster.request.Receipts;
 import io.idgraph.cluster.transfer.Snapshots;
 import io.idgraph.graph.epoch.EpochDraft;
 import io.idgraph.graph.epoch.EpochPlan;
+import io.idgraph.graph.epoch.EpochRun;
 import io.idgraph.graph.placement.Placement;
 import io.idgraph.graph.state.Home;
 import io.idgraph.replication.StateMachine.Snapshot;
@@ -14,6 +15,7 @@ import io.idgraph.wire.ByteWriter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -132,9 +134,10 @@ public final class HomeReplica {
         return plan;
     }
 
-    public void finishEpoch(
-            EpochHeader header, Placement placement, Map<Integer, ByteReader> mutations, SliceReplica own) {
-        addEpoch(view.epoch() + 1, header, placement, mutations, own);
+    public void finishEpoch(EpochHeader header, EpochRun run, SliceReplica own) {
+        Outbox outbox = Outbox.empty(view.epoch() + 1);
+        run.overflows().forEach((target, overflow) -> outbox.overflows().put(target, overflow.share()));
+        addEpoch(outbox, header, run.placement(), run.writeSets(), own);
     }
 
     /**
@@ -149,7 +152,7 @@ public final class HomeReplica {
         }
         Map<Integer, ByteReader> nothing = new TreeMap<>();
         view.placement().shards().forEach(slice -> nothing.put(slice, noMutations()));
-        addEpoch(leap.pastEpoch(view.epoch()), EpochHeader.after(view()), view.placement(), nothing, own);
+        addEpoch(Outbox.empty(leap.pastEpoch(view.epoch())), EpochHeader.after(view()), view.placement(), nothing, own);
     }
 
     /** Where the tenant will be after its next entries. */
@@ -215,7 +218,12 @@ public final class HomeReplica {
 
     /** This shard's own part is applied at once, and the others wait in the outbox. */
     private void addEpoch(
-            long epoch, EpochHeader header, Placement placement, Map<Integer, ByteReader> mutations, SliceReplica own) {
+            Outbox outbox,
+            EpochHeader header,
+            Placement placement,
+            Map<Integer, ByteReader> mutations,
+            SliceReplica own) {
+        long epoch = outbox.epoch();
         boolean movesRange = header.losing() != EpochHeader.NO_SHARD;
         var written = new TreeMap<>(mutations);
         if (movesRange) {
@@ -223,7 +231,6 @@ public final class HomeReplica {
             written.putIfAbsent(header.gaining(), noMutations());
         }
         var sliceEpochs = new TreeMap<>(view.sliceEpochs());
-        Outbox outbox = Outbox.empty(epoch);
         recent.ended(outbox);
         written.forEach((target, bytes) -> {
             sliceEpochs.put(target, epoch);
@@ -244,18 +251,24 @@ public final class HomeReplica {
         byte[] ownPart = outbox.writeSets().get(shard);
         if (ownPart != null) {
             own.take(epoch, WriteSet.read(new ByteReader(ownPart)));
+            Optional.ofNullable(outbox.overflows().get(shard)).ifPresent(own::goOnWith);
         }
         setView(new View(rules.position(), epoch, movesRange ? epoch : view.placedEpoch(), placement, sliceEpochs));
     }
 
     /** Ends with an empty epoch on the own slice, by which the successor can tell a replica that has everything. */
     void handOver(SliceReplica own) {
-        finishEpoch(EpochHeader.after(view()), view.placement(), Map.of(shard, noMutations()), own);
+        addEpoch(
+                Outbox.empty(view.epoch() + 1),
+                EpochHeader.after(view()),
+                view.placement(),
+                Map.of(shard, noMutations()),
+                own);
         recent.forgetThrough(view.epoch());
         formerHomes.add(new FormerHome(shard, rules.position()));
     }
 
-    /** The first chunk is the ledger kept here, and the rest are the rules' state. */
+    /** The first chunk is the ledger kept here. Any overflows of its write sets follow, and then the rules' state. */
     public Snapshot snapshot() {
         var ledger = new ByteWriter();
         view.writeTo(ledger, View.NO_PLACEMENT_KNOWN);
@@ -265,9 +278,10 @@ public final class HomeReplica {
         recent.writeTo(ledger);
         ledger.optional(pendingLeap, Leap::writeTo);
         lost.writeTo(ledger);
+        Snapshot overflows = recent.saveOverflows(ledger);
         users++;
         return Snapshots.concat(
-                List.of(Snapshots.of(ledger), Snapshots.of(rules.scan()), Snapshots.onClose(this::release)));
+                List.of(Snapshots.of(ledger), overflows, Snapshots.of(rules.scan()), Snapshots.onClose(this::release)));
     }
 
     /** The home may be replaced while a snapshot is still reading it. The last to let go frees it. */
@@ -279,7 +293,9 @@ public final class HomeReplica {
 
     void restore(byte[] chunk) {
         if (ledgerRestored) {
-            rules.restore(chunk);
+            if (!recent.restorePart(chunk)) {
+                rules.restore(chunk);
+            }
             return;
         }
         ledgerRestored = true;
@@ -296,6 +312,9 @@ public final class HomeReplica {
         }
         if (in.hasMore()) { // Version 2 ends here.
             lost.restore(in);
+        }
+        if (in.hasMore()) { // Version 3 ends here.
+            recent.expectOverflows(in);
         }
     }
 

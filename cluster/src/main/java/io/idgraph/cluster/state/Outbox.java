@@ -1,14 +1,27 @@
 package io.idgraph.cluster.state;
 
+import io.idgraph.cluster.transfer.Fragments;
+import io.idgraph.graph.table.Stash;
+import io.idgraph.rpc.Failure;
+import io.idgraph.rpc.ServiceException;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import java.util.List;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 
-/** An epoch's encoded {@link WriteSet}s, by shard. They may or may not have been delivered. */
-public record Outbox(long epoch, SortedMap<Integer, byte[]> writeSets) {
+/**
+ * An epoch's encoded {@link WriteSet}s, by shard. They may or may not have been delivered.
+ *
+ * @param overflows the further mutations of those that are too large for the heap
+ */
+public record Outbox(long epoch, SortedMap<Integer, byte[]> writeSets, SortedMap<Integer, Stash> overflows) {
+    public Outbox(long epoch, SortedMap<Integer, byte[]> writeSets) {
+        this(epoch, writeSets, new TreeMap<>());
+    }
+
     static Outbox empty(long epoch) {
         return new Outbox(epoch, new TreeMap<>());
     }
@@ -21,7 +34,7 @@ public record Outbox(long epoch, SortedMap<Integer, byte[]> writeSets) {
         return outbox;
     }
 
-    /** Leaves out the epoch. */
+    /** Leaves out the epoch and the overflows. */
     public void writeTo(ByteWriter out) {
         out.reserve(writeSets.values().stream()
                 .mapToInt(writeSet -> writeSet.length + 2 * Long.BYTES)
@@ -34,7 +47,23 @@ public record Outbox(long epoch, SortedMap<Integer, byte[]> writeSets) {
         return Objects.requireNonNull(writeSets.get(shard));
     }
 
-    public List<ByteReader> mutations() {
+    /** The shard's write set, and then its overflow. */
+    public Fragments.Source partsFor(int shard) {
+        Stash overflow = overflows.get(shard);
+        var parts = IntStream.range(-1, overflow == null ? 0 : overflow.count()).iterator();
+        return () -> {
+            if (!parts.hasNext()) {
+                return null;
+            }
+            if (overflow != null && overflow.isFreed()) {
+                throw new ServiceException(Failure.OVERTAKEN, "another leader has delivered the epoch");
+            }
+            int part = parts.nextInt();
+            return overflow == null || part < 0 ? writeSet(shard) : overflow.get(part);
+        };
+    }
+
+    List<ByteReader> mutations() {
         return writeSets.values().stream()
                 .map(writeSet -> WriteSet.read(new ByteReader(writeSet)).mutations())
                 .toList();

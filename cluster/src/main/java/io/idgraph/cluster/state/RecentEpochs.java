@@ -1,7 +1,10 @@
 package io.idgraph.cluster.state;
 
+import io.idgraph.cluster.transfer.Snapshots;
 import io.idgraph.graph.epoch.Footprint;
 import io.idgraph.graph.epoch.WriteSetIndex;
+import io.idgraph.graph.table.Stash;
+import io.idgraph.replication.StateMachine.Snapshot;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import java.util.ArrayList;
@@ -20,6 +23,9 @@ public final class RecentEpochs {
     private final NavigableMap<Long, WriteSetIndex> writtenByEpoch = new TreeMap<>();
     /** Of epochs of events that follow one another at once, up to the newest that has begun. */
     private final List<Trace> traces = new ArrayList<>();
+
+    /** While a checkpoint is being read: the overflows that its next chunks belong to. */
+    private final List<Awaited> awaitingParts = new ArrayList<>(0);
 
     /** Oldest first. Every slice has the epochs before them. */
     public List<Outbox> outboxes() {
@@ -97,8 +103,10 @@ public final class RecentEpochs {
     /** Oldest first. */
     List<WriteSetIndex> last(int epochs) {
         return outboxes.subList(outboxes.size() - epochs, outboxes.size()).stream()
-                .map(outbox ->
-                        writtenByEpoch.computeIfAbsent(outbox.epoch(), _ -> new WriteSetIndex(outbox.mutations())))
+                .map(outbox -> writtenByEpoch.computeIfAbsent(
+                        outbox.epoch(),
+                        _ -> new WriteSetIndex(
+                                outbox.mutations(), outbox.overflows().values())))
                 .toList();
     }
 
@@ -112,7 +120,9 @@ public final class RecentEpochs {
 
     /** Every slice must have this epoch. */
     public void forgetThrough(long epoch) {
-        outboxes.removeIf(outbox -> outbox.epoch() <= epoch);
+        while (!outboxes.isEmpty() && outboxes.getFirst().epoch() <= epoch) {
+            outboxes.removeFirst().overflows().values().forEach(Stash::release);
+        }
         writtenByEpoch.headMap(epoch, true).clear();
         traces.removeIf(trace -> trace.before().epoch() < epoch);
     }
@@ -129,6 +139,40 @@ public final class RecentEpochs {
     void restore(ByteReader in) {
         outboxes.addAll(in.list(item -> Outbox.read(item.varint(), item)));
     }
+
+    /** Lists the overflows. Their parts are the chunks of the result. */
+    Snapshot saveOverflows(ByteWriter list) {
+        List<Snapshot> parts = new ArrayList<>();
+        for (Outbox outbox : outboxes) {
+            list.list(outbox.overflows().entrySet(), (overflow, out) -> {
+                out.varint(overflow.getKey()).varint(overflow.getValue().count());
+                parts.add(Snapshots.of(overflow.getValue(), 0));
+            });
+        }
+        return Snapshots.concat(parts);
+    }
+
+    void expectOverflows(ByteReader list) {
+        for (Outbox outbox : outboxes) {
+            for (int left = list.count(); left > 0; left--) {
+                var overflow = new Stash();
+                outbox.overflows().put(list.smallVarint(), overflow);
+                awaitingParts.add(new Awaited(overflow, list.smallVarint()));
+            }
+        }
+    }
+
+    /** False if every overflow is complete, so that the chunk is something else. */
+    boolean restorePart(byte[] chunk) {
+        if (awaitingParts.isEmpty()) {
+            return false;
+        }
+        awaitingParts.getFirst().overflow().add(chunk);
+        awaitingParts.removeIf(awaited -> awaited.overflow().count() == awaited.parts());
+        return true;
+    }
+
+    private record Awaited(Stash overflow, int parts) {}
 
     private record Trace(View before, long endPosition, Footprint footprint, long freshAt) {}
 }

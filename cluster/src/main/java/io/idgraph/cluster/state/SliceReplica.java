@@ -6,6 +6,7 @@ import io.idgraph.cluster.transfer.Fragments;
 import io.idgraph.graph.slice.Mutations;
 import io.idgraph.graph.slice.Slice;
 import io.idgraph.graph.table.Keys;
+import io.idgraph.graph.table.Stash;
 import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.ServiceException;
 import io.idgraph.wire.ByteReader;
@@ -18,6 +19,8 @@ public final class SliceReplica {
     private final Slice records;
     private final ChunkReceiver writeSets = new ChunkReceiver();
     private final Fragments.Joiner arriving = new Fragments.Joiner();
+    private final WriteSetParts arrivedParts = new WriteSetParts();
+    private final WriteSetParts unappliedParts = new WriteSetParts();
     private ByteReader unapplied = new ByteReader(new byte[0]);
     private long position;
     private long lostRangeEpoch;
@@ -32,6 +35,15 @@ public final class SliceReplica {
 
     public Slice records() {
         return records;
+    }
+
+    /** Of a write set that has not arrived in full. */
+    public WriteSetParts arrivedParts() {
+        return arrivedParts;
+    }
+
+    public WriteSetParts unappliedParts() {
+        return unappliedParts;
     }
 
     /** The last epoch applied. */
@@ -69,13 +81,33 @@ public final class SliceReplica {
         }
         if (chunk.index() == 0) {
             arriving.discard();
+            arrivedParts.clear();
         }
-        byte[] whole = arriving.add(chunk.bytes(), chunk.last());
-        if (whole != null) {
-            WriteSet writeSet = checkArrived(whole, epochBefore, isAtHome);
-            writeSets.skipTo(epochBefore);
-            take(chunk.serial(), writeSet);
+        byte[] part = arriving.add(chunk.bytes(), chunk.last() || chunk.ends() == Chunk.Ends.PART);
+        if (part == null) {
+            return;
         }
+        if (!chunk.last() || arrivedParts.stash() != null) {
+            arrivedParts.add(part);
+        }
+        if (chunk.last()) {
+            try {
+                Stash parts = arrivedParts.stash();
+                WriteSet writeSet = checkArrived(parts == null ? part : parts.get(0), epochBefore, isAtHome);
+                writeSets.skipTo(epochBefore);
+                take(chunk.serial(), writeSet);
+                if (parts != null) {
+                    unappliedParts.startOn(parts, 1);
+                }
+            } finally {
+                arrivedParts.clear();
+            }
+        }
+    }
+
+    /** For the overflow of the write set that it has just taken. */
+    void goOnWith(Stash overflow) {
+        unappliedParts.startOn(overflow, 0);
     }
 
     /** The same for a whole write set that this replica made itself. */
@@ -111,11 +143,15 @@ public final class SliceReplica {
 
     /** While this holds, the records are between two epochs and must not be read. */
     public boolean isMidWriteSet() {
-        return unapplied.hasMore();
+        return unapplied.hasMore() || unappliedParts.stash() != null;
     }
 
     /** Returns how many bytes of the write set were applied. */
     public int applySome(long aboutBytes) {
+        byte[] part = unapplied.hasMore() ? null : unappliedParts.poll();
+        if (part != null) {
+            unapplied = new ByteReader(part);
+        }
         int before = unapplied.remaining();
         records.applySome(unapplied, aboutBytes);
         int applied = before - unapplied.remaining();
@@ -131,13 +167,17 @@ public final class SliceReplica {
     }
 
     /** Chunks are cut anywhere, so a write set can be checked only here, once it is whole. */
-    private WriteSet checkArrived(byte[] whole, long epochBefore, boolean isAtHome) {
+    private WriteSet checkArrived(byte[] firstPart, long epochBefore, boolean isAtHome) {
         try {
-            Mutations.checkWriteSet(WriteSet.read(new ByteReader(whole)).mutations());
+            Mutations.checkWriteSet(WriteSet.read(new ByteReader(firstPart)).mutations());
+            Stash parts = arrivedParts.stash();
+            for (int part = 1; parts != null && part < parts.count(); part++) {
+                Mutations.checkWriteSet(new ByteReader(parts.get(part)));
+            }
         } catch (MalformedException flaw) {
             throw writeSets.reject(epochBefore);
         }
-        WriteSet writeSet = WriteSet.read(new ByteReader(whole));
+        WriteSet writeSet = WriteSet.read(new ByteReader(firstPart));
         // What a shard without a range holds is left over from a lost history, unless a rival home here still uses it.
         boolean mayReplace = writeSet.startsSlice() && !isAtHome;
         if (writeSet.afterEpoch() != epochBefore && writeSet.afterEpoch() != WriteSet.UNSTATED && !mayReplace) {

@@ -24,10 +24,12 @@ public record Chunk(long serial, long attempt, int index, Ends ends, byte[] byte
         return out.varint(serial).i64(attempt).varint(index).constant(ends).blob(bytes);
     }
 
-    /** What ends with a chunk. A write set is one array, and a home is several. The ordinal is stored. */
+    /** What ends with a chunk. A home is several arrays, and a very large write set several parts. The ordinal is stored. */
     public enum Ends {
+        /** In a write set of version 1 it means nothing. */
         ARRAY,
         TRANSFER,
-        NOTHING
+        NOTHING,
+        PART
     }
 }

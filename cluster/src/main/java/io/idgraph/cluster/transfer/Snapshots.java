@@ -1,10 +1,12 @@
 package io.idgraph.cluster.transfer;
 
 import io.idgraph.graph.slice.Scan;
+import io.idgraph.graph.table.Stash;
 import io.idgraph.replication.StateMachine.Snapshot;
 import io.idgraph.wire.ByteWriter;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Builds one snapshot out of many parts, all begun at the same instant. */
@@ -18,6 +20,12 @@ public final class Snapshots {
 
     public static Snapshot of(Scan scan) {
         return of(scan::next, scan::close);
+    }
+
+    /** The parts that the stash has now, from this one on. */
+    public static Snapshot of(Stash stash, int firstPart) {
+        var parts = IntStream.range(firstPart, stash.share().count()).iterator();
+        return of(() -> parts.hasNext() ? stash.get(parts.nextInt()) : null, stash::release);
     }
 
     /** For a state that must not be saved: whoever reads this has to be stopped. */

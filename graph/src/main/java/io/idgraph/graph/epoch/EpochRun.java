@@ -12,6 +12,7 @@ import io.idgraph.graph.state.Home;
 import io.idgraph.graph.state.LookupCoverage;
 import io.idgraph.graph.table.Keys;
 import io.idgraph.graph.table.Memory;
+import io.idgraph.graph.table.Stash;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import java.util.ArrayList;
@@ -44,8 +45,10 @@ public final class EpochRun implements AutoCloseable {
     private final Placement before;
     private final EpochPlan plan;
     private final ScratchSlice scratch;
+    private final int partBytes;
     // Not saved: a restored run makes its write sets from the start.
     private final ByteWriter[] streams;
+    private final SortedMap<Integer, Stash> overflows = new TreeMap<>();
     private @Nullable Iterator<Runnable> writeSetSteps;
 
     private int loadedParts;
@@ -53,11 +56,18 @@ public final class EpochRun implements AutoCloseable {
     private int eventsBeforeBatch;
     private int nextEvent;
 
-    public EpochRun(Home home, Placement placement, Memory memory, EpochPlan plan) {
-        this(home, placement, plan, new ScratchSlice(home.keys(), memory, plan.unsettledEvents()));
+    /** @param partBytes the size of the parts in which its writes leave the heap, if there are many */
+    public EpochRun(Home home, Placement placement, Memory memory, EpochPlan plan, int partBytes) {
+        this(
+                home,
+                placement,
+                plan,
+                new ScratchSlice(home.keys(), memory, plan.unsettledEvents(), partBytes),
+                partBytes);
     }
 
-    private EpochRun(Home home, Placement before, EpochPlan plan, ScratchSlice scratch) {
+    private EpochRun(Home home, Placement before, EpochPlan plan, ScratchSlice scratch, int partBytes) {
+        this.partBytes = partBytes;
         this.home = home;
         this.before = before;
         this.plan = plan;
@@ -76,6 +86,7 @@ public final class EpochRun implements AutoCloseable {
         }
         while (left > 0 && writeSetSteps != null && writeSetSteps.hasNext()) {
             writeSetSteps.next().run();
+            stashFullStreams();
             left -= ScratchSlice.MUTATIONS_PER_STEP / MUTATIONS_PER_WORK;
         }
         return isDone();
@@ -92,6 +103,16 @@ public final class EpochRun implements AutoCloseable {
         return plan.move == null ? writesOfEvents() : writesOf(plan.move);
     }
 
+    /** Some shards' mutations, which then are not among the {@link #writeSets}. They last until this run is closed. */
+    public SortedMap<Integer, Stash> overflows() {
+        return overflows;
+    }
+
+    /** Whether the run is too large to be saved, and has to be finished instead. */
+    public boolean outgrewHeap() {
+        return scratch.outgrewHeap();
+    }
+
     /** The placement after this epoch. */
     public Placement placement() {
         return plan.move == null ? before : before.after(plan.move);
@@ -106,9 +127,13 @@ public final class EpochRun implements AutoCloseable {
         scratch.writeForm(out);
     }
 
-    public static EpochRun read(ByteReader in, Home home, Memory memory) {
-        EpochRun run =
-                new EpochRun(home, Placement.read(in), EpochPlan.read(in), ScratchSlice.read(in, home.keys(), memory));
+    public static EpochRun read(ByteReader in, Home home, Memory memory, int partBytes) {
+        EpochRun run = new EpochRun(
+                home,
+                Placement.read(in),
+                EpochPlan.read(in),
+                ScratchSlice.read(in, home.keys(), memory, partBytes),
+                partBytes);
         run.loadedParts = in.smallVarint();
         run.batchIndex = in.smallVarint();
         run.eventsBeforeBatch = in.smallVarint();
@@ -122,6 +147,25 @@ public final class EpochRun implements AutoCloseable {
     @Override
     public void close() {
         scratch.close();
+        overflows.values().forEach(Stash::release);
+    }
+
+    private void stashFullStreams() {
+        if (overflows.isEmpty()
+                && Arrays.stream(streams).mapToLong(ByteWriter::size).sum() <= heapBytesMax()) {
+            return;
+        }
+        for (int i = 0; i < streams.length; i++) {
+            int shard = before.shards().get(i);
+            boolean isLastPart = isDone() && streams[i].size() > 0 && overflows.containsKey(shard);
+            if (streams[i].size() >= partBytes || isLastPart) {
+                overflows.computeIfAbsent(shard, _ -> new Stash()).take(streams[i]);
+            }
+        }
+    }
+
+    private long heapBytesMax() {
+        return (long) partBytes * Stash.PARTS_ON_HEAP;
     }
 
     private boolean isDone() {
@@ -157,7 +201,7 @@ public final class EpochRun implements AutoCloseable {
     }
 
     private Iterator<Runnable> beginWriteSets() {
-        long bytes = scratch.writeSetBytes() + (long) plan.settledRepeats() * BYTES_PER_RAISE;
+        long bytes = Math.min(heapBytesMax(), scratch.writeSetBytes() + (long) plan.settledRepeats() * BYTES_PER_RAISE);
         // A little over an even share, so that few have to grow.
         Arrays.setAll(streams, _ -> new ByteWriter((int) (bytes * 9 / 8 / streams.length)));
         for (EpochPlan.ShardMarks marks : plan.marks) {
@@ -208,7 +252,7 @@ public final class EpochRun implements AutoCloseable {
     private SortedMap<Integer, ByteReader> writesOfEvents() {
         SortedMap<Integer, ByteReader> writeSets = new TreeMap<>();
         for (int i = 0; i < streams.length; i++) {
-            if (streams[i].size() > 0) {
+            if (streams[i].size() > 0 || overflows.containsKey(before.shards().get(i))) {
                 writeSets.put(before.shards().get(i), streams[i].reader());
             }
         }

@@ -2,10 +2,15 @@ package io.idgraph.graph.epoch;
 
 import io.idgraph.graph.slice.Mutations;
 import io.idgraph.graph.table.Entries;
+import io.idgraph.graph.table.Stash;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
 /** One epoch's write sets, arranged for a {@link CatchUp}. A <i>place</i> says where in them a mutation starts. */
 public final class WriteSetIndex {
@@ -21,17 +26,23 @@ public final class WriteSetIndex {
     /** Profile keys, each with the place of a raising of marks. */
     final Entries marks = new Entries();
 
-    private final List<ByteReader> writeSets;
+    private final List<Supplier<ByteReader>> parts = new ArrayList<>();
     private final Long2LongOpenHashMap records;
 
-    public WriteSetIndex(List<ByteReader> writeSets) {
-        this.writeSets = writeSets;
+    private int lastPartRead = -1;
+    private byte[] lastArrayRead = {};
+
+    public WriteSetIndex(List<ByteReader> writeSets, Collection<Stash> overflows) {
+        writeSets.forEach(writeSet -> parts.add(() -> writeSet));
+        for (Stash overflow : overflows) {
+            IntStream.range(0, overflow.count()).forEach(part -> parts.add(() -> new ByteReader(overflow.get(part))));
+        }
         records = new Long2LongOpenHashMap(
                 writeSets.stream().mapToInt(ByteReader::remaining).sum() / BYTES_PER_PROFILE, 0.5f);
         records.defaultReturnValue(NOWHERE);
-        for (int i = 0; i < writeSets.size(); i++) {
+        for (int i = 0; i < parts.size(); i++) {
             long writeSet = (long) i << Integer.SIZE;
-            Mutations.forEach(writeSets.get(i), (meaning, key, value) -> {
+            Mutations.forEach(parts.get(i).get(), (meaning, key, value) -> {
                 switch (meaning) {
                     case POINTS_AT_HANDLE -> additions.add(key, value);
                     case SETS_ENTRY -> entries.add(key, writeSet | value);
@@ -55,7 +66,11 @@ public final class WriteSetIndex {
     }
 
     void copy(long place, ByteWriter out) {
-        Mutations.copy(
-                writeSets.get((int) ((place & ~RESHAPED) >>> Integer.SIZE)).array(), (int) place, out);
+        int part = (int) ((place & ~RESHAPED) >>> Integer.SIZE);
+        if (part != lastPartRead) {
+            lastPartRead = part;
+            lastArrayRead = parts.get(part).get().array();
+        }
+        Mutations.copy(lastArrayRead, (int) place, out);
     }
 }

@@ -25,6 +25,12 @@ import java.util.function.ObjLongConsumer;
  * </pre>
  */
 public final class Changes {
+    /**
+     * The most that is kept of one position's changes. More would be read whole by every node on its way. What passes
+     * this may lack pieces, and must be dropped.
+     */
+    public static final int AT_ONCE_BYTES_MAX = 16 << 20;
+
     /** No counter has this value. */
     private static final long REMOVED = 1L << 48;
 
@@ -126,6 +132,8 @@ public final class Changes {
         private static final int TAIL_BYTES = 64;
 
         private final ByteWriter out = new ByteWriter();
+        private long lastPosition;
+        private int startOfLastPosition;
 
         public void created(long position, Profile profile) {
             begin(position).varint(0);
@@ -160,7 +168,9 @@ public final class Changes {
 
         /** Adds a piece that has a new ID. */
         public void splitOff(Profile piece) {
-            writeWhole(piece);
+            if (out.size() - startOfLastPosition <= AT_ONCE_BYTES_MAX) {
+                writeWhole(piece);
+            }
         }
 
         public void endSplit() {
@@ -168,6 +178,10 @@ public final class Changes {
         }
 
         private ByteWriter begin(long position) {
+            if (position != lastPosition) {
+                lastPosition = position;
+                startOfLastPosition = out.size();
+            }
             out.reserve(2 * TAIL_BYTES);
             return out.varint(position);
         }
@@ -178,6 +192,7 @@ public final class Changes {
 
         public void clear() {
             out.resize(0);
+            startOfLastPosition = 0;
         }
 
         public byte[] toBytes() {

@@ -5,27 +5,37 @@ import io.idgraph.graph.profile.PackedProfile;
 import io.idgraph.graph.profile.Profile;
 import io.idgraph.graph.table.Keys;
 import io.idgraph.graph.table.LargeRecord;
+import io.idgraph.graph.table.Stash;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The profiles of a {@link ScratchSlice}. They last for one epoch, so they are not packed into tables: a record stays
- * where it lies in the read set until it is written.
+ * where it lies in the read set until it is written. Once the epoch has made many, further new ones leave the heap.
  */
 final class ScratchProfiles {
     private static final byte[] NOTHING = {};
 
+    private static final int ON_HEAP = -1;
+
     private final Keys keys;
+    private final ScratchBytes stashed;
     private final Long2ObjectOpenHashMap<Slot> slots;
     private final List<Slot> changed = new ArrayList<>();
 
-    ScratchProfiles(Keys keys, int expected) {
+    /** How many more bytes of new profiles may stay on the heap. */
+    private long roomForNew;
+
+    ScratchProfiles(Keys keys, int expected, int partBytes) {
         this.keys = keys;
+        stashed = new ScratchBytes(partBytes);
+        roomForNew = (long) partBytes * Stash.PARTS_ON_HEAP;
         slots = new Long2ObjectOpenHashMap<>(expected, 0.5f);
     }
 
@@ -48,10 +58,10 @@ final class ScratchProfiles {
         if (slot.length == 0) {
             return 0;
         }
-        return PackedProfile.isPacked(slot.array, slot.offset)
-                ? PackedProfile.size(slot.array, slot.offset)
-                : Profile.read(keys, new ByteReader(slot.array, slot.offset, slot.length))
-                        .size();
+        ByteReader record = slot.record();
+        return PackedProfile.isPacked(record.array(), record.position())
+                ? PackedProfile.size(record.array(), record.position())
+                : Profile.read(keys, record).size();
     }
 
     /** Not a change. The array is kept, and never written to. An empty record stands for none. */
@@ -62,13 +72,14 @@ final class ScratchProfiles {
     /** Not a change. */
     void loadMarks(long key, ByteReader marks) {
         Slot slot = slot(key);
-        if (slot.live == null && !PackedProfile.isPacked(slot.array, slot.offset)) {
-            slot.live = Profile.read(keys, new ByteReader(slot.array, slot.offset, slot.length));
+        ByteReader record = slot.record();
+        if (slot.live == null && !PackedProfile.isPacked(record.array(), record.position())) {
+            slot.live = Profile.read(keys, record);
         }
         if (slot.live instanceof Profile live) {
             Marks.raise(live, marks);
         } else {
-            Marks.raise(slot.setCopy(slot.array, slot.offset, slot.length), 0, marks);
+            Marks.raise(slot.ownCopy(), 0, marks);
         }
     }
 
@@ -78,12 +89,45 @@ final class ScratchProfiles {
     }
 
     void put(long key, byte[] record, int offset, int length) {
-        noteChange(key, true).setCopy(record, offset, length);
+        boolean stays = staysOnHeap(key, length);
+        Slot slot = noteChange(key, true);
+        if (stays) {
+            slot.setCopy(record, offset, length);
+        } else {
+            slot.stash(out -> out.raw(record, offset, length));
+        }
+    }
+
+    void put(long key, LargeRecord live) {
+        boolean stays = staysOnHeap(key, live.bytes());
+        Slot slot = noteChange(key, true);
+        if (stays) {
+            slot.live = live;
+        } else {
+            slot.stash(live::writeTo);
+        }
+    }
+
+    boolean outgrewHeap() {
+        return roomForNew < 0;
+    }
+
+    void close() {
+        stashed.close();
+    }
+
+    /** One that is written again does, since a stash would keep every version of it. */
+    private boolean staysOnHeap(long key, long bytes) {
+        if (slots.containsKey(key)) {
+            return true;
+        }
+        roomForNew -= bytes;
+        return !outgrewHeap();
     }
 
     void patch(long key, int at, byte[] source, int offset, int length) {
         Slot slot = noteChange(key, false);
-        System.arraycopy(source, offset, slot.setCopy(slot.array, slot.offset, slot.length), at, length);
+        System.arraycopy(source, offset, slot.ownCopy(), at, length);
     }
 
     void delete(long key) {
@@ -113,10 +157,13 @@ final class ScratchProfiles {
         return slots.computeIfAbsent(key, Slot::new);
     }
 
-    static final class Slot {
+    final class Slot {
         final long key;
         boolean isReshaped;
         private byte[] array = NOTHING;
+        /** Unless it is {@link #ON_HEAP}, the offset is within this part of the stashed records. */
+        private int part = ON_HEAP;
+
         private int offset;
         private int length;
         private @Nullable LargeRecord live;
@@ -138,7 +185,8 @@ final class ScratchProfiles {
                 ByteWriter record = new ByteWriter().add(live::writeTo);
                 Mutations.put(out, Table.PROFILES, key, record.array(), 0, record.size());
             } else if (length > 0) {
-                Mutations.put(out, Table.PROFILES, key, array, offset, length);
+                ByteReader record = record();
+                Mutations.put(out, Table.PROFILES, key, record.array(), record.position(), length);
             } else {
                 Mutations.delete(out, Table.PROFILES, key);
             }
@@ -151,12 +199,30 @@ final class ScratchProfiles {
             if (live != null) {
                 live.writeTo(into);
             } else {
-                into.raw(array, offset, length);
+                ByteReader record = record();
+                into.raw(record.array(), record.position(), length);
             }
             return live != null || length > 0;
         }
 
+        private ByteReader record() {
+            return part == ON_HEAP ? new ByteReader(array, offset, length) : stashed.read(part, offset, length);
+        }
+
+        private byte[] ownCopy() {
+            ByteReader record = record();
+            return setCopy(record.array(), record.position(), length);
+        }
+
+        private void stash(Consumer<ByteWriter> record) {
+            ByteWriter out = stashed.forNextItem();
+            int start = out.size();
+            set(NOTHING, start, out.add(record).size() - start);
+            part = stashed.lastPart();
+        }
+
         private void set(byte[] newArray, int newOffset, int newLength) {
+            part = ON_HEAP;
             array = newArray;
             offset = newOffset;
             length = newLength;

@@ -27,15 +27,20 @@ public final class ScratchSlice extends Slice {
     private final ScratchProfiles profiles;
     private final IndexChanges indexChanges = new IndexChanges();
     // Apart, since a slice applies a run of mutations to one table faster.
-    private final Pending idChanges = new Pending();
-    private final Pending entryChanges = new Pending();
+    private final Pending idChanges;
+    private final Pending entryChanges;
     private final LongArrayList handles = new LongArrayList();
     private final ByteWriter mutation = new ByteWriter();
 
-    /** The number of events that will go through the rules only sets the first size of the tables. */
-    public ScratchSlice(Keys keys, Memory memory, int events) {
+    /**
+     * @param events how many will go through the rules. It only sets the first size of the tables
+     * @param partBytes the size of the parts in which writes leave the heap, if there are many
+     */
+    public ScratchSlice(Keys keys, Memory memory, int events, int partBytes) {
         super(keys, memory);
-        profiles = new ScratchProfiles(keys, events);
+        profiles = new ScratchProfiles(keys, events, partBytes);
+        idChanges = new Pending(partBytes);
+        entryChanges = new Pending(partBytes);
         store.expect(Table.INDEX, 0, Keys.END, 2 * events);
     }
 
@@ -75,6 +80,11 @@ public final class ScratchSlice extends Slice {
     @Override
     public void putProfile(long handle, byte[] record, int offset, int length) {
         profiles.put(keys().profile(handle), record, offset, length);
+    }
+
+    @Override
+    public void putProfile(long handle, LargeRecord live) {
+        profiles.put(keys().profile(handle), live);
     }
 
     /** Every replica must take the same path through an epoch, and a read set is bounded. */
@@ -160,14 +170,27 @@ public final class ScratchSlice extends Slice {
         List<ScratchProfiles.Slot> changed = profiles.changed();
         addSteps(steps, changed.size(), i -> changed.get(i).writeTo(streamOfKey.apply(changed.get(i).key)));
         for (Pending pending : List.of(idChanges, entryChanges)) {
-            ByteReader in = pending.bytes.reader();
             addSteps(steps, pending.count, _ -> {
+                ByteReader in = pending.atNext();
                 ByteWriter stream = streamOfKey.apply(in.i64());
                 int length = in.count();
                 stream.raw(in.array(), in.skip(length), length);
             });
         }
         return steps;
+    }
+
+    /** Whether so much has been written that {@link #writeTo} must not be asked to put it in one array. */
+    public boolean outgrewHeap() {
+        return profiles.outgrewHeap() || idChanges.bytes.lastPart() > 0 || entryChanges.bytes.lastPart() > 0;
+    }
+
+    @Override
+    public void close() {
+        super.close();
+        profiles.close();
+        idChanges.bytes.close();
+        entryChanges.bytes.close();
     }
 
     /** Saves the content and what has been recorded, for {@link #read}. */
@@ -183,14 +206,14 @@ public final class ScratchSlice extends Slice {
         out.list(profiles.changed(), (slot, to) -> to.i64(slot.key));
         out.varint(0); // Version 1 had the IDs in the content, and listed them here.
         indexChanges.writeTo(out);
-        out.blob(new ByteWriter()
-                .raw(idChanges.bytes.toBytes())
-                .raw(entryChanges.bytes.toBytes())
-                .toBytes());
+        out.nested(new ByteWriter()
+                .add(idChanges::writeTo)
+                .add(entryChanges::writeTo)
+                .reader());
     }
 
-    public static ScratchSlice read(ByteReader in, Keys keys, Memory memory) {
-        ScratchSlice slice = new ScratchSlice(keys, memory, 0);
+    public static ScratchSlice read(ByteReader in, Keys keys, Memory memory, int partBytes) {
+        ScratchSlice slice = new ScratchSlice(keys, memory, 0, partBytes);
         while (in.bool()) {
             slice.load(in.nested());
         }
@@ -234,12 +257,33 @@ public final class ScratchSlice extends Slice {
 
     /** Mutations in order, each nested and after its key. */
     private static final class Pending {
-        final ByteWriter bytes = new ByteWriter();
+        final ScratchBytes bytes;
         int count;
+        private ByteReader unread = new ByteReader(new byte[0]);
+        private int nextPart;
+
+        Pending(int partBytes) {
+            bytes = new ScratchBytes(partBytes);
+        }
+
+        /** For going through them once, after the last has been taken. */
+        ByteReader atNext() {
+            if (!unread.hasMore()) {
+                unread = bytes.read(nextPart++);
+            }
+            return unread;
+        }
+
+        void writeTo(ByteWriter out) {
+            for (int part = 0; part <= bytes.lastPart(); part++) {
+                ByteReader in = bytes.read(part);
+                out.raw(in.array(), in.position(), in.remaining());
+            }
+        }
 
         /** Leaves the writer empty. */
         void take(long key, ByteWriter mutation) {
-            bytes.i64(key).varint(mutation.size()).raw(mutation.array(), 0, mutation.size());
+            bytes.forNextItem().i64(key).varint(mutation.size()).raw(mutation.array(), 0, mutation.size());
             mutation.resize(0);
             count++;
         }

@@ -33,7 +33,7 @@ final class Native {
 
     private Native() {}
 
-    /** Allocates a power of two of bytes, with any content. */
+    /** Allocates whole cache lines, with any content. */
     static long allocate(long bytes) {
         boolean huge = bytes >= HUGE_PAGE_BYTES;
         long address = (long) call(ALIGNED_ALLOC, (long) (huge ? HUGE_PAGE_BYTES : CACHE_LINE_BYTES), bytes);

@@ -176,7 +176,7 @@ class EpochTest {
         Rules.decide(home, whole, EventBatch.of(List.of(event(Op.LINK, 22, "login:e", "cookie:d"))), 0, null, 1_000);
 
         var saved = new ByteReader(Base64.getMimeDecoder().decode(HALF_RUN_IN_VERSION_1));
-        try (EpochRun run = EpochRun.read(saved, spread.home, spread.memory)) {
+        try (EpochRun run = EpochRun.read(saved, spread.home, spread.memory, Integer.MAX_VALUE)) {
             assertThat(run.step(Long.MAX_VALUE, (_, _, _) -> {})).isTrue();
             run.writeSets().values().forEach(slice::apply);
         }

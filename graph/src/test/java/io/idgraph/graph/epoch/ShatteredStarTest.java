@@ -14,31 +14,28 @@ import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ShatteredStarTest {
-    private static final int MEMBERS = 2000;
-    /** Half of a node's heap is for tenants, and a write set is held more than once. */
-    private static final long WRITE_SET_BYTES_MAX = 128 << 20;
+    private static final int MEMBERS = 4000;
+    private static final int PART_BYTES = 4 << 10;
+    private static final String HUB = "device:" + "~".repeat(500);
 
     @Test
-    @ExpectedToFail(value = "an epoch holds all of an event's writes at once", withExceptions = AssertionError.class)
-    void theWritesOfOneBlockWouldFitTheHeapAtTheLargestProfileSize() {
+    void theWritesOfOneBlockLeaveTheHeap() {
         SpreadTenant tenant = new SpreadTenant(new Keys(1), new Random(1));
         tenant.home.changePolicy(LocalTenant.maxProfileSize(PolicyChange.PROFILE_SIZE_MAX));
         tenant.submit(List.of(EventBatch.of(IntStream.range(0, MEMBERS)
-                .mapToObj(i -> link(1, "device:hub", "cookie:" + "~".repeat(500) + i))
+                .mapToObj(i -> link(1, HUB, "cookie:" + "~".repeat(500) + i))
                 .toList())));
-        EpochPlan plan = tenant.draft(List.of(EventBatch.of(List.of(event(Op.BLOCK, "b", 2, "device:hub")))))
+        EpochPlan plan = tenant.draft(List.of(EventBatch.of(List.of(event(Op.BLOCK, "b", 2, HUB)))))
                 .plan();
 
-        try (EpochRun run = new EpochRun(tenant.home, tenant.placement, tenant.memory, plan)) {
+        try (EpochRun run = new EpochRun(tenant.home, tenant.placement, tenant.memory, plan, PART_BYTES)) {
             run.step(Long.MAX_VALUE, (_, _, _) -> {});
 
-            long bytes = run.writeSets().values().stream()
-                    .mapToLong(ByteReader::remaining)
-                    .sum();
-            assertThat(bytes / MEMBERS * PolicyChange.PROFILE_SIZE_MAX).isLessThan(WRITE_SET_BYTES_MAX);
+            assertThat(run.outgrewHeap()).isTrue();
+            assertThat(run.writeSets().values()).noneMatch(ByteReader::hasMore);
+            assertThat(run.overflows().keySet()).isEqualTo(run.writeSets().keySet());
         }
     }
 }

@@ -22,6 +22,7 @@ import io.idgraph.graph.slice.Table;
 import io.idgraph.graph.state.Home;
 import io.idgraph.graph.table.Keys;
 import io.idgraph.graph.table.Memory;
+import io.idgraph.graph.table.Stash;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import java.util.ArrayList;
@@ -228,16 +229,18 @@ final class SpreadTenant {
         plan.writeTo(entry);
         assertThat(entry.size()).isLessThanOrEqualTo(plan.byteSize());
         Map<Integer, String> ofAnotherReplica = writeSetsOfUnbrokenRun(entry);
-        EpochRun run = new EpochRun(home, placement, memory, EpochPlan.read(entry.reader()));
+        EpochRun run = new EpochRun(home, placement, memory, EpochPlan.read(entry.reader()), partBytes());
         int restartsLeft = 3;
         while (!run.step(1L << random.nextInt(12), (_, _, decided) -> transcript.add(decided))) {
             if (!home.isMidEvent() && random.nextInt(8) == 0 && restartsLeft-- > 0) {
                 run = restartHome(run);
             }
         }
-        assertThat(inHex(run.writeSets())).isEqualTo(ofAnotherReplica);
-        run.writeSets().forEach((shard, mutations) -> slice(shard).apply(mutations));
-        written.add(new WriteSetIndex(List.copyOf(run.writeSets().values())));
+        assertThat(inHex(joinedWriteSets(run))).isEqualTo(ofAnotherReplica);
+        joinedWriteSets(run).forEach((shard, mutations) -> slice(shard).apply(mutations));
+        written.add(new WriteSetIndex(
+                List.copyOf(run.writeSets().values()),
+                run.overflows().values().stream().map(Stash::share).toList()));
         placement = run.placement();
         run.close();
     }
@@ -245,11 +248,27 @@ final class SpreadTenant {
     private Map<Integer, String> writeSetsOfUnbrokenRun(ByteWriter entry) {
         try (Home other = new Home(keys, memory)) {
             LocalTenant.drain(home.scan(), other::restore);
-            try (EpochRun run = new EpochRun(other, placement, memory, EpochPlan.read(entry.reader()))) {
+            try (EpochRun run =
+                    new EpochRun(other, placement, memory, EpochPlan.read(entry.reader()), Integer.MAX_VALUE)) {
                 run.step(Long.MAX_VALUE, (_, _, _) -> {});
                 return inHex(run.writeSets());
             }
         }
+    }
+
+    /** In turn, the writes leave the heap at once, after a while, and never. */
+    private int partBytes() {
+        return List.of(1, 100, Integer.MAX_VALUE).get(Math.floorMod(home.position(), 3));
+    }
+
+    private static Map<Integer, ByteReader> joinedWriteSets(EpochRun run) {
+        Map<Integer, ByteReader> joined = new TreeMap<>(run.writeSets());
+        run.overflows().forEach((shard, overflow) -> {
+            ByteWriter all = new ByteWriter();
+            IntStream.range(0, overflow.count()).forEach(part -> all.raw(overflow.get(part)));
+            joined.put(shard, all.reader());
+        });
+        return joined;
     }
 
     private static Map<Integer, String> inHex(Map<Integer, ByteReader> writeSets) {
@@ -268,7 +287,7 @@ final class SpreadTenant {
         LocalTenant.drain(home.scan(), restored::restore);
         home.close();
         home = restored;
-        return EpochRun.read(new ByteReader(saved.toBytes()), home, memory);
+        return EpochRun.read(new ByteReader(saved.toBytes()), home, memory, partBytes());
     }
 
     private Slice slice(int shard) {

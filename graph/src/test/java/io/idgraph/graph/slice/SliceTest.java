@@ -91,7 +91,7 @@ class SliceTest {
     @Test
     void blindWritesToAScratchSliceHaveTheSameEffectAsDirectOnes() {
         Slice direct = new Slice(keys, memory);
-        ScratchSlice scratch = new ScratchSlice(keys, memory, 0);
+        ScratchSlice scratch = new ScratchSlice(keys, memory, 0, 64);
         for (Slice target : List.of(slice, direct)) {
             target.addToIndex(1, 2);
             target.addToIndex(1, 2);
@@ -117,7 +117,7 @@ class SliceTest {
 
     @Test
     void aStormOfIndexMovesLeavesASmallWriteSet() {
-        ScratchSlice scratch = new ScratchSlice(keys, memory, 0);
+        ScratchSlice scratch = new ScratchSlice(keys, memory, 0, 64);
         slice.addToIndex(1, 0);
         for (int handle = 0; handle < 100_000; handle++) {
             scratch.moveInIndex(1, handle, handle + 1);

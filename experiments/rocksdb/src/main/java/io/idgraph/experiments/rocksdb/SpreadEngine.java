@@ -49,7 +49,8 @@ final class SpreadEngine implements Engine {
         byte[] entry = plan(batches);
         count("bytes of log entry", entry.length);
         Map<Integer, ByteReader> writeSets = timed("ns running at each home replica", () -> {
-            try (EpochRun run = new EpochRun(home, placement, memory, EpochPlan.read(new ByteReader(entry)))) {
+            try (EpochRun run =
+                    new EpochRun(home, placement, memory, EpochPlan.read(new ByteReader(entry)), Integer.MAX_VALUE)) {
                 run.step(Long.MAX_VALUE, (_, _, _) -> {});
                 return run.writeSets();
             }
