@@ -136,7 +136,10 @@ final class IntakeCalls {
         });
     }
 
-    /** The SDKs look at the status alone, but Segment's Java SDK sends the batch again unless it gets an object. */
+    /**
+     * The SDKs look at the status alone, so 200 must mean that nothing was lost. They report a 400 without retrying it.
+     * Segment's Java SDK sends the batch again unless it gets an object.
+     */
     private static Response segmentAnswer(Call call, EventResults.Part saved) {
         Submission submission = saved.submission();
         Outcomes outcomes = saved.outcomes();
@@ -146,7 +149,7 @@ final class IntakeCalls {
                 : IntStream.range(0, outcomes.count())
                         .filter(event -> outcomes.status(event) == Status.HELD)
                         .count();
-        RefusalReason loss = outcomes == null ? firstError(submission) : null;
+        RefusalReason loss = firstError(submission);
         JsonFields counts = json -> {
             json.writeBooleanField("success", loss == null);
             json.writeNumberField("saved", submission.eventCount() - held - refused);
@@ -158,13 +161,17 @@ final class IntakeCalls {
         }
         // Each event is listed already, with its own reason.
         call.request().onAnswer(_ -> {});
-        return HttpError.malformed("no event was saved; one was refused as " + loss.code() + ": " + loss.explanation())
-                .toResponse(counts);
+        String why = "one was refused as " + loss.code() + ": " + loss.explanation();
+        HttpError error = outcomes == null
+                ? HttpError.malformed("no event was saved; " + why)
+                : new HttpError(400, "partly_refused", "only the valid events were saved; " + why);
+        return error.toResponse(counts);
     }
 
     /** An event that names nobody is no error: it has nothing to save. */
     private static @Nullable RefusalReason firstError(Submission submission) {
         return submission.remarks().stream()
+                .filter(Remark::isRefused)
                 .filter(remark -> remark.refusal() != RefusalReason.NO_IDENTIFIERS
                         || !remark.ignored().stream().allMatch(left -> NAMING_NOBODY.contains(left.flaw())))
                 .findFirst()

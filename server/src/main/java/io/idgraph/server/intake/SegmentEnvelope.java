@@ -42,6 +42,11 @@ public final class SegmentEnvelope {
         return SegmentSdk.namedIn(fields, json);
     }
 
+    /** As {@link Timestamps} gives it. */
+    long sentAt() {
+        return fields.seek(json, SegmentField.SENT_AT) ? Timestamps.readIso8601(json) : Timestamps.ABSENT;
+    }
+
     SegmentFields fields() {
         return fields;
     }

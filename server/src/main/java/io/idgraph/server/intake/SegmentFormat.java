@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.idgraph.graph.event.Op;
 import io.idgraph.graph.identifier.Flaw;
+import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.identifier.Kind;
 import io.idgraph.graph.identifier.LowerCase;
 import io.idgraph.graph.identifier.VendorTypes;
@@ -67,6 +68,7 @@ final class SegmentFormat implements EventFormat {
     private final int inheritedBytes;
     private final SegmentCall pathCall;
     private final SegmentSdk sdkOfBatch;
+    private final long batchSentAt;
     private final SegmentFields own = new SegmentFields();
     private final SegmentFields external = new SegmentFields();
     private final Set<Kind> ownKinds = EnumSet.noneOf(Kind.class);
@@ -77,6 +79,7 @@ final class SegmentFormat implements EventFormat {
         this.envelope = inheritedBytes == 0 ? null : envelope;
         this.pathCall = pathCall;
         this.sdkOfBatch = envelope == null ? SegmentSdk.OTHER : envelope.sdk();
+        this.batchSentAt = envelope == null ? Timestamps.ABSENT : envelope.sentAt();
     }
 
     @Override
@@ -163,8 +166,28 @@ final class SegmentFormat implements EventFormat {
             take(own, SegmentField.TRAITS_EMAIL, EMAIL, useOfTraits(call));
             take(own, SegmentField.TRAITS_PHONE, PHONE, useOfTraits(call));
             // Beside the sender's own address it is a friend's, as in an invitation.
-            take(own, SegmentField.PROPERTIES_EMAIL, EMAIL, namesSendersEmail ? Use.REPORT : Use.LINK);
+            boolean isFriends = namesSendersEmail || batchNamesAnotherEmail();
+            take(own, SegmentField.PROPERTIES_EMAIL, EMAIL, isFriends ? Use.REPORT : Use.LINK);
             take(own, SegmentField.PROPERTIES_PHONE, PHONE, Use.REPORT);
+        }
+
+        /** Whether the event would inherit an address other than the one in its properties. */
+        private boolean batchNamesAnotherEmail() {
+            if (envelope == null || !own.readString(json, SegmentField.PROPERTIES_EMAIL)) {
+                return false;
+            }
+            Identifier inProperties = events.valueOf(EMAIL.name, json, true).identifier();
+            return inheritedFrom(envelope.fields()).stream()
+                    .filter(value -> value.field == SegmentField.CONTEXT_EMAIL && inherits(value))
+                    .map(value -> value.value.identifier())
+                    .anyMatch(email -> email != null && !Objects.equals(email, inProperties));
+        }
+
+        private Set<Inherited> inheritedFrom(SegmentFields context) {
+            if (inherited == null) {
+                inherited = normalise(context);
+            }
+            return inherited;
         }
 
         private void takeOfOwnContext(SegmentFields fields, SegmentField field, Type type, Use use) {
@@ -174,10 +197,7 @@ final class SegmentFormat implements EventFormat {
         }
 
         private void inherit(SegmentFields context) {
-            if (inherited == null) {
-                inherited = normalise(context);
-            }
-            for (Inherited value : inherited) {
+            for (Inherited value : inheritedFrom(context)) {
                 if (!inherits(value)) {
                     continue;
                 }
@@ -305,7 +325,10 @@ final class SegmentFormat implements EventFormat {
 
         private SegmentTime time() {
             long receivedAt = time(SegmentField.RECEIVED_AT);
-            long sentAt = receivedAt == Timestamps.ABSENT ? Timestamps.ABSENT : time(SegmentField.SENT_AT);
+            long sentAt = time(SegmentField.SENT_AT);
+            if (receivedAt == Timestamps.ABSENT) {
+                sentAt = Math.max(sentAt, batchSentAt);
+            }
             return new SegmentTime(
                     senders(SegmentField.TIMESTAMP), senders(SegmentField.ORIGINAL_TIMESTAMP), sentAt, receivedAt);
         }

@@ -53,7 +53,8 @@ record SegmentTime(long timestamp, long original, long sentAt, long receivedAt) 
     boolean isUnsure(long nowMillis) {
         long ts = own();
         long receipt = isTime(receivedAt) ? Math.min(receivedAt, nowMillis) : nowMillis;
-        return (ts == original ? Math.max(ts, sentAt) : ts) > receipt + FAST_CLOCK_MILLIS;
+        boolean isBySendersClock = ts == original || receivedAt == ABSENT;
+        return (isBySendersClock ? Math.max(ts, sentAt) : ts) > receipt + FAST_CLOCK_MILLIS;
     }
 
     /** Whether timestamp is the device's time, moved by the difference between the two clocks. */

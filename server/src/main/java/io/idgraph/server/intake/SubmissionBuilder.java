@@ -94,9 +94,12 @@ final class SubmissionBuilder {
         return nowMillis;
     }
 
-    /** Whether an event of this time, or of none, may have been delivered to a release of the first edition. */
+    /**
+     * Whether an event of this time, or of none, may have been delivered to a release of the first edition. Those took
+     * times from fast clocks too.
+     */
     boolean isBeforeUpgrade(long ts) {
-        return firstEditionUntil != 0 && ts < firstEditionUntil;
+        return firstEditionUntil != 0 && (ts < firstEditionUntil || ts - firstEditionUntil <= Event.AHEAD_MILLIS_MAX);
     }
 
     static void requireRoomAfter(int events) {

@@ -290,13 +290,33 @@ class SegmentCallsTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "an SDK reads only the status, and any but 200 makes it drop or repeat the whole batch",
-            withExceptions = AssertionError.class)
     void anSdkHearsOfABatchThatAnErrorHasCostOneEvent() {
-        String batch = "{batch:[" + EVENT + ", {userId:'b', timestamp:'yesterday'}]}";
+        String batch = "{batch:[{userId:'b', timestamp:'yesterday'}, " + EVENT + "]}";
 
-        assertThat(cluster.client(key).post("/v1/batch", batch).status()).isNotEqualTo(200);
+        JsonNode error = cluster.client(key).post("/v1/batch", batch).fails(400, "partly_refused");
+
+        assertThat(error.get("message").asText()).contains("invalid_ts");
+        assertThat(error.get("saved").intValue()).isOne();
+        assertThat(sizeOfProfile()).isEqualTo(2);
+        awaitRefusals("invalid_ts");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"{batch:[{%s}], sentAt:%d}", "{batch:[{%s, sentAt:%d}]}"})
+    void aLateRetryWhoseTimeOfSendingShowsAFastClockDoesNotUndoAnUnlink(String batch) {
+        long deviceTime = System.currentTimeMillis() + Duration.ofHours(1).toMillis();
+        String event = "userId:'a', anonymousId:'c', timestamp:" + deviceTime;
+        cluster.admin()
+                .post(tenant + "/events", "{op:'unlink', id:'u', identifiers:['login:a','cookie:c']}")
+                .ok();
+
+        cluster.client(key)
+                .post(
+                        "/v1/batch",
+                        batch.formatted(event, deviceTime + Duration.ofHours(24).toMillis()))
+                .ok();
+
+        assertThat(sizeOfProfile()).isOne();
     }
 
     private void awaitRefusals(String... reasons) {

@@ -141,7 +141,7 @@ class SegmentFormatTest {
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
             "type":"identify","traits":{"email":"own@b.c"}   | email:own@b.c, device:batch
-            "properties":{"email":"own@b.c"}                 | email:own@b.c, device:batch
+            "properties":{"email":"own@b.c"}                 | device:batch
             "type":"identify","traits":{"email":"none"}      | device:batch
             "context":{"externalIds":[{"id":"h","type":"email_sha256","collection":"users"}]}  | email_sha256:h, device:batch
             "context":{"device":{"advertisingId":"ad","adTrackingEnabled":true}} | email:batch@b.c, device:ad
@@ -200,6 +200,19 @@ class SegmentFormatTest {
         Submission parsed = batch("""
                 {"batch":[{"type":"track","properties":{"email":"abel@b.c"},"context":{"traits":{"email":"%s"}}}]}""".formatted(senders));
         assertThat(only(parsed).identifiers()).hasToString("[email:" + expected + "]");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            mara@b.c | [login:u]
+            Abel@b.c | [login:u, email:abel@b.c]
+            null     | [login:u, email:abel@b.c]
+            """)
+    void soItIsIfTheBatchNamesAnother(String batchs, String expected) {
+        Submission parsed = batch("""
+                {"context":{"traits":{"email":"%s"}},
+                 "batch":[{"type":"track","userId":"u","properties":{"email":"abel@b.c"}}]}""".formatted(batchs));
+        assertThat(only(parsed).identifiers()).hasToString(expected);
     }
 
     @Test

@@ -8,14 +8,19 @@ import io.idgraph.graph.identifier.Spelling;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A redelivery must not name what the release that first took the event left out. */
 class UpgradedTenantTest {
     private static final long UPGRADED_AT = 5_000;
 
     @ParameterizedTest
-    @ValueSource(strings = {"\"timestamp\":4999,", ""})
+    @ValueSource(
+            strings = {
+                "\"timestamp\":4999,",
+                "",
+                "\"originalTimestamp\":6000,\"sentAt\":6000,\"receivedAt\":4000,",
+                "\"timestamp\":86405000,"
+            })
     void anEventThatMayBeFromBeforeTheUpgradeNamesOnlyWhatWasReadThen(String time) {
         Submission parsed = parse(time);
 
@@ -26,19 +31,9 @@ class UpgradedTenantTest {
     }
 
     @Test
-    void aLaterEventNamesAll() {
-        assertThat(parse("\"timestamp\":5000,").batch().events().getFirst().identifiers())
+    void anEventTooLateToHaveBeenTakenThenNamesAll() {
+        assertThat(parse("\"timestamp\":86405001,").batch().events().getFirst().identifiers())
                 .hasToString("[login:u, email:batch@b.c, device:d, cookie:p]");
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "only the event's own time is compared with the upgrade",
-            withExceptions = AssertionError.class)
-    void anOldEventFromAFastClockNamesOnlyWhatWasReadThen() {
-        Submission parsed = parse("\"originalTimestamp\":6000,\"sentAt\":6000,\"receivedAt\":4000,");
-
-        assertThat(parsed.batch().events().getFirst().identifiers()).hasToString("[login:u]");
     }
 
     private static Submission parse(String time) {
@@ -46,7 +41,7 @@ class UpgradedTenantTest {
             {"context":{"traits":{"email":"batch@b.c"}},
              "batch":[{%s"type":"alias","userId":"u","previousId":"p","context":{"traits":{"email":""},
                        "externalIds":[{"id":"d","type":"ios.id","collection":"users"}]}}]}""".formatted(time).getBytes(UTF_8);
-        return new EventParser(body, body.length, new Spelling(null, false), UPGRADED_AT, 10_000)
+        return new EventParser(body, body.length, new Spelling(null, false), UPGRADED_AT, 86_410_000)
                 .segmentBatch(new SegmentEnvelope(body, body.length));
     }
 }
