@@ -9,11 +9,9 @@ import io.idgraph.control.api.ShardLoad;
 import io.idgraph.platform.Network;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What the control leader decides when it is new, and when a move gets nowhere though every node reports. */
 class MovesUnderFaultsTest {
@@ -121,10 +119,10 @@ class MovesUnderFaultsTest {
                 view -> view.nodes().stream().noneMatch(node -> node.id().equals(leaving)));
     }
 
-    @Test
-    @ExpectedToFail("a control leader that is leaving keeps the group, since handing it back could go on for ever")
-    void theControlLeadersOwnDrainEndsThoughItCannotReachAMemberThatStays() {
-        var cluster = new BareCluster(1).up(5);
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4, 5, 6})
+    void theControlLeadersOwnDrainEndsThoughItCannotReachAMemberThatStays(long seed) {
+        var cluster = new BareCluster(seed).up(5);
         cluster.world.runFor(30_000);
         String leaving = cluster.ask("n4", Administration::cluster).controlLeader();
         cluster.world.network().cut(leaving, leaving.equals("n0") ? "n1" : "n0");
@@ -133,5 +131,6 @@ class MovesUnderFaultsTest {
         cluster.ask("n4", admin -> admin.decommission(leaving));
 
         cluster.awaitView("n4", 180_000, view -> !view.controlReplicas().contains(leaving));
+        cluster.awaitView("n4", 120_000, view -> view.nodes().stream().noneMatch(node -> node.id().equals(leaving)));
     }
 }

@@ -3,6 +3,7 @@ package io.idgraph.control.leader;
 import io.idgraph.control.api.ControlSettings;
 import io.idgraph.control.catalog.Catalog;
 import io.idgraph.control.catalog.Change;
+import io.idgraph.control.placement.MoveWatch;
 import io.idgraph.platform.Loop;
 import io.idgraph.replication.Group;
 import io.idgraph.replication.StateMachine;
@@ -27,6 +28,7 @@ public final class ControlMachine implements StateMachine {
 
     private ByteWriter restored = new ByteWriter();
     private Catalog catalog = new Catalog();
+    private MoveWatch moves = new MoveWatch();
     private @Nullable Group group;
     private @Nullable Coordinator coordinator;
 
@@ -95,7 +97,8 @@ public final class ControlMachine implements StateMachine {
     public void leadershipChanged(boolean leading) {
         close();
         if (leading) {
-            coordinator = new Coordinator(loop, settings, Objects.requireNonNull(group), catalog);
+            moves = moves.next();
+            coordinator = new Coordinator(loop, settings, Objects.requireNonNull(group), catalog, moves);
             onElected.accept(coordinator);
         }
     }

@@ -47,7 +47,7 @@ public final class Coordinator {
     private final Group group;
     private final Catalog catalog;
     private final Reports reports;
-    private final MoveWatch moves = new MoveWatch();
+    private final MoveWatch moves;
     private final PlanningGate repairs = new PlanningGate();
     private final PlanningGate balances = new PlanningGate();
     private final Map<Integer, LeaderTransfer> handovers = new HashMap<>();
@@ -67,7 +67,8 @@ public final class Coordinator {
     private Roster roster = Roster.NONE;
     private long nextRoster = Long.MIN_VALUE;
 
-    Coordinator(Loop loop, ControlSettings settings, Group group, Catalog catalog) {
+    Coordinator(Loop loop, ControlSettings settings, Group group, Catalog catalog, MoveWatch moves) {
+        this.moves = moves;
         this.loop = loop;
         this.settings = settings;
         this.group = group;

@@ -146,9 +146,11 @@ final class Host {
         return fullness() > fill.share;
     }
 
-    /** One that is away cannot say what it holds, so the sizes of its shards must do. */
+    /** One that is away cannot say what it holds, so the sizes of its shards must do, if those are known. */
     boolean hasRoomFor(Weight weight, Fill fill) {
-        return (measured || !isReporting()) && peakWith(weight) <= fill.share;
+        boolean isKnown = measured
+                || (!isReporting() && shards.stream().allMatch(shard -> shard.isMeasured() || !shard.entry.open()));
+        return isKnown && peakWith(weight) <= fill.share;
     }
 
     /** A change that adds nothing is welcome however full the node is. */

@@ -110,7 +110,7 @@ final class Layout {
 
     private void startCopy(PlannedShard shard, Host to) {
         shard.moving = true;
-        if (shard.isDead()) {
+        if (shard.isDead() || delays.leaderless().contains(shard.id())) {
             return; // Nothing is sent, perhaps for good, so it must not keep others from the target.
         }
         to.receiving++;

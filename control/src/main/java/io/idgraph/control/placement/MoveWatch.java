@@ -26,8 +26,16 @@ public final class MoveWatch {
     /** Each failure doubles a shard's time, so that a copy which is merely slow ends at last. */
     private static final int DOUBLINGS_MAX = 8;
 
+    private static final int DOUBLINGS_PER_RETREAT = 3;
+    private static final int RETREATS_COUNTED_MAX = 4;
+
     private final Map<Integer, Move> moves = new TreeMap<>();
     private final Map<String, Long> shunnedUntil = new HashMap<>();
+
+    /** In how many earlier terms this node handed on the control group that it is leaving, and whether it does in this one. */
+    private int retreats;
+
+    private boolean isRetreating;
 
     /**
      * What the planner is told.
@@ -35,15 +43,17 @@ public final class MoveWatch {
      * @param overdue the shards whose moves take too long
      * @param hopeless those of them for which nothing is left to try
      * @param shunned the nodes that such moves have lately been heading for
+     * @param leaderless the moving shards that have had no leader for longer than an election or a restart takes
      */
-    public record Delays(Set<Integer> overdue, Set<Integer> hopeless, Set<String> shunned) {
-        public static final Delays NONE = new Delays(Set.of(), Set.of(), Set.of());
+    public record Delays(Set<Integer> overdue, Set<Integer> hopeless, Set<String> shunned, Set<Integer> leaderless) {
+        public static final Delays NONE = new Delays(Set.of(), Set.of(), Set.of(), Set.of());
     }
 
     /** To be called regularly. */
     public Delays look(Catalog catalog, Observations seen, long now) {
         Set<Integer> overdue = new HashSet<>();
         Set<Integer> hopeless = new HashSet<>();
+        Set<Integer> leaderless = new HashSet<>();
         for (ShardEntry shard : catalog.groups()) {
             Move move = follow(shard, now);
             if (move != null && shard.isMoving()) {
@@ -55,10 +65,20 @@ public final class MoveWatch {
                 if (move.hopeless || move.turns > 0) {
                     overdue.add(shard.id());
                 }
+                if (now - move.ledAt > PATIENCE_MILLIS) {
+                    leaderless.add(shard.id());
+                }
             }
         }
         shunnedUntil.values().removeIf(end -> end <= now);
-        return new Delays(overdue, hopeless, new HashSet<>(shunnedUntil.keySet()));
+        return new Delays(overdue, hopeless, new HashSet<>(shunnedUntil.keySet()), leaderless);
+    }
+
+    /** For this node's next term as the control leader, in which every wait begins afresh. */
+    public MoveWatch next() {
+        var next = new MoveWatch();
+        next.retreats = Math.min(RETREATS_COUNTED_MAX, retreats + (isRetreating ? 1 : 0));
+        return next;
     }
 
     /** The handover that the shard's leader is to make, which is given only once. */
@@ -84,10 +104,11 @@ public final class MoveWatch {
         });
     }
 
-    private static final class Move {
+    private final class Move {
         private final ShardEntry shard;
         private final int failures;
         private long lookedAt;
+        private long ledAt;
         private long ledMillis;
         private long unwellMillis;
         private int turns;
@@ -98,6 +119,7 @@ public final class MoveWatch {
             this.shard = shard;
             this.failures = failures;
             lookedAt = now;
+            ledAt = now;
         }
 
         List<String> targets() {
@@ -111,6 +133,7 @@ public final class MoveWatch {
             if (lead == null) {
                 return;
             }
+            ledAt = now;
             ledMillis += passed;
             boolean isUnwell = targets().stream().anyMatch(node -> seen.healthOf(node) == Health.RECOVERING);
             unwellMillis = isUnwell ? unwellMillis + passed : 0;
@@ -122,20 +145,34 @@ public final class MoveWatch {
                 turns++;
             }
             if (shard.id() == ShardEntry.CONTROL_GROUP) {
-                nextLeader = hopeless ? null : nextControlLeader(lead.node());
+                nextLeader = shard.wanted().contains(lead.node())
+                        ? nextControlLeader(lead.node())
+                        : successorOfLeaver(seen);
             }
         }
 
         /**
-         * A new control leader begins every wait afresh, so the group is handed on only by a node that stays and to one that
-         * does not or is new, which cannot go on for ever. The leaving node comes after the shards have had their turns.
+         * A new control leader begins every wait afresh, so a node that stays hands the group only to one that
+         * does not or is new. The leaving node comes after the shards have had their turns.
          */
         private @Nullable String nextControlLeader(String leader) {
-            if (!shard.staysOn(leader) || ledMillis < 2 * TURN_MILLIS) {
+            if (hopeless || !shard.staysOn(leader) || ledMillis < 2 * TURN_MILLIS) {
                 return null;
             }
             return (turns < TURNS ? shard.wanted() : shard.replicas())
                     .stream().filter(node -> !shard.staysOn(node)).findFirst().orElse(null);
+        }
+
+        /** The group may come back, so it is kept longer each time, and every wait ends at last. */
+        private @Nullable String successorOfLeaver(Observations seen) {
+            List<String> staying = shard.wanted().stream()
+                    .filter(node -> shard.staysOn(node) && seen.healthOf(node) == Health.UP)
+                    .toList();
+            if (staying.isEmpty() || ledMillis < (2 * TURN_MILLIS) << (DOUBLINGS_PER_RETREAT * retreats)) {
+                return null;
+            }
+            isRetreating = true;
+            return staying.get((int) (ledMillis / TURN_MILLIS % staying.size()));
         }
 
         /** Every other turn is the target's, which can lead only once the turn before has made it a voter. */

@@ -42,8 +42,10 @@ final class PlannedTenant {
     PlannedShard home;
     List<PlannedShard> slices;
 
+    /** The part of it that can be spread. The rest, such as giant profiles, stays with its home. */
+    final Weight slicesSize;
+
     private final Weight homeSize;
-    private final Weight slicesSize;
 
     PlannedTenant(TenantRecord record, @Nullable Usage usage, Map<Integer, PlannedShard> shards) {
         TenantEntry entry = record.entry();

@@ -23,6 +23,8 @@ final class TenantPlacement {
     private static final int SLICES_FOR_LOAD_MIN = 4;
 
     private static final double FULL_SHARE = 0.9;
+    private static final double SHARE_AFTER_SHEDDING = 0.5;
+    private static final int PARTS_SHED_MAX = 4;
     private static final double HOT_SHARE_OF_CORE = 0.1;
 
     private static final double TIMES_AVERAGE_WHEN_OUTSTANDING = 1.25;
@@ -82,7 +84,7 @@ final class TenantPlacement {
                 .sorted(Comparator.comparingDouble(shard -> -shard.contents.strain()))
                 .toList();
         for (PlannedShard shard : crowded) {
-            if (allowance > 0 && relieve(shard)) {
+            if (allowance > 0 && shed(shard)) {
                 allowance--;
             }
         }
@@ -144,7 +146,18 @@ final class TenantPlacement {
         double limit = tenant.isWhole()
                 ? layout.sizing.wholeTenantBytes()
                 : SLICE_SHARE_MAX * shardBytes * tenant.slices.size();
-        return tenant.bytes <= limit ? 1 : (int) Math.ceil(tenant.bytes / (SLICE_SHARE_AFTER_WIDENING * shardBytes));
+        double bytes = Math.max(tenant.bytes, asMemory(tenant.slicesSize));
+        return bytes <= limit ? 1 : (int) Math.ceil(bytes / (SLICE_SHARE_AFTER_WIDENING * shardBytes));
+    }
+
+    /** The memory that would fill the cell's nodes as much as this does, which may fill their heaps first. */
+    private double asMemory(Weight size) {
+        return size.heap() == 0
+                ? size.bytes()
+                : cell.members().stream()
+                        .mapToDouble(host -> host.shareOf(size) * host.capacity.bytes())
+                        .average()
+                        .orElse(0);
     }
 
     /** Only as far as there are other nodes to take the work. */
@@ -192,11 +205,25 @@ final class TenantPlacement {
         double hotWork = Math.max(
                 HOT_SHARE_OF_CORE * layout.settings.eventsPerCore(),
                 TIMES_AVERAGE_WHEN_OUTSTANDING * total.work() / openShards.size());
-        return load.bytes() > FULL_SHARE * layout.sizing.shardBytes()
+        return isAbove(shard, FULL_SHARE)
                 || shard.hosts.stream()
                         .anyMatch(host -> host.isAbove(Fill.AMPLE)
                                 || host.effort.hot()
                                 || (host.effort.mayShedWork() && load.work() > hotWork));
+    }
+
+    private boolean isAbove(PlannedShard shard, double share) {
+        return shard.contents.load().bytes() > share * layout.sizing.shardBytes();
+    }
+
+    /** A full shard makes room to grow, since a tenant that grows fast would outrun one move a round. */
+    private boolean shed(PlannedShard shard) {
+        int most = isAbove(shard, FULL_SHARE) ? PARTS_SHED_MAX : 1;
+        int moved = 0;
+        while (moved < most && (moved == 0 || isAbove(shard, SHARE_AFTER_SHEDDING)) && relieve(shard)) {
+            moved++;
+        }
+        return moved > 0;
     }
 
     /** Moves one part away. The heaviest stays, so a giant ends up with the shard to itself and is never copied. */

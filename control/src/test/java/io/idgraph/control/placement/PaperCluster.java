@@ -43,6 +43,9 @@ final class PaperCluster {
     /** How much larger a tenant is once it is spread. */
     double spreadGrowth = 1;
 
+    /** Whether what tenants have on the heap is giant profiles. Only whole tenants are modelled so. */
+    boolean heapIsAtHome;
+
     long heapBytesMax = Long.MAX_VALUE;
     Set<String> members = Set.of();
 
@@ -196,7 +199,7 @@ final class PaperCluster {
                     tenant.id(),
                     new Usage(
                             new Footprint((long) bytes, (long) heap),
-                            0,
+                            heapIsAtHome ? (long) heap : 0,
                             rate,
                             tenantLookups.getOrDefault(tenant.name(), 0.0),
                             tenant.wantedShards()));

@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Full nodes, and what is done about them. */
 class RoomTest {
@@ -80,6 +81,62 @@ class RoomTest {
         assertThat(cluster.problems()).isEmpty();
     }
 
+    @ParameterizedTest
+    @CsvSource({"512, 0.1", "4096, 0.32"})
+    void aTenantThatFillsThreeNodesWithLargeProfilesIsSpread(long heapMebibytes, double shareOfNode) {
+        fillHeaps(heapMebibytes, shareOfNode);
+
+        cluster.addNodes(3, 1).settle();
+
+        assertThat(fullest()).isLessThan(0.9 * shareOfNode);
+        assertThat(cluster.problems()).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail("giant profiles stay at their tenant's home")
+    void newNodesHelpATenantThatFillsTheHeapWithGiants() {
+        cluster.heapIsAtHome = true;
+        fillHeaps(512, 0.1);
+
+        cluster.addNodes(3, 1).settle();
+
+        assertThat(cluster.problems()).isEmpty();
+    }
+
+    @Test
+    void aFullShardShedsSeveralTenantsAtOnce() {
+        cluster.addNodes(5, 1).settle();
+        for (int i = 0; i < 4; i++) {
+            cluster.catalog.apply(new Change.TenantAsked("t" + i, i, 1, 1));
+            cluster.tenantBytes.put("t" + i, (i == 0 ? 0.16 : 0.02) * NODE_BYTES);
+        }
+
+        Plan plan = Planner.repairOrBalance(cluster.catalog, cluster.observe(), cluster.settings);
+
+        assertThat(plan.changes()).filteredOn(Change.PlacementWanted.class::isInstance).hasSize(3);
+    }
+
+    @Test
+    void aCopyOfAStalledShardKeepsNothingElseFromItsTarget() {
+        cluster.addNodes(3, 1).settle();
+        fill(4, 0.05);
+        cluster.addNodes(1, 1);
+        remove("n2", false);
+        cluster.catalog.apply(new Change.ReplicasWanted(1, List.of("n0", "n1", "n3")));
+        Observations seen = cluster.observe();
+        seen.leaders().remove(1);
+        seen.shardSizes().remove(1);
+        var watch = new MoveWatch();
+
+        assertThat(Planner.repair(cluster.catalog, seen.with(watch.look(cluster.catalog, seen, 0)), cluster.settings))
+                .isEmpty();
+        assertThat(Planner.repair(
+                        cluster.catalog, seen.with(watch.look(cluster.catalog, seen, 60_000)), cluster.settings))
+                .hasSize(2)
+                .allMatch(change -> change instanceof Change.ReplicasWanted wish
+                        && wish.nodes().contains("n3"));
+    }
+
     @Test
     void partitionsWaitForRoom() {
         cluster.spreadGrowth = 1.5;
@@ -142,6 +199,14 @@ class RoomTest {
     private void fill(int tenants, double shareOfNode) {
         cluster.addTenants(tenants);
         IntStream.range(0, tenants).forEach(i -> cluster.tenantBytes.put("t" + i, shareOfNode * NODE_BYTES));
+    }
+
+    private void fillHeaps(long heapMebibytes, double shareOfNode) {
+        cluster.spreadGrowth = 1.5;
+        cluster.heapBytesMax = heapMebibytes << 20;
+        cluster.addNodes(3, 1).settle();
+        fill(1, shareOfNode);
+        cluster.tenantHeapShares.put("t0", 1.0);
     }
 
     private void remove(String node, boolean killed) {
