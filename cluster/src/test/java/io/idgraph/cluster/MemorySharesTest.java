@@ -55,6 +55,20 @@ class MemorySharesTest {
         assertThat(graphBytes(cluster)).isBetween(4L << 20, partitions == 1 ? 9L << 20 : 10L << 20);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {1, 4})
+    void aRepeatedLinkNeedsRoomOnlyOnce(int partitions) {
+        var cluster = new TestCluster(NodeSettings.defaults(), 20 << 20);
+        TenantEntry tenant = cluster.put("shop", partitions);
+        Event[] repeats = IntStream.range(0, 100)
+                .mapToObj(ts -> link(ts, wide("login", 0, 500)))
+                .toArray(Event[]::new);
+
+        assertThat(cluster.write("n0", tenant, repeats).status(99)).isEqualTo(Status.HELD);
+
+        assertThat(graphBytes(cluster)).isLessThan((20 << 20) / 5 * 4);
+    }
+
     @Test
     void aSpreadTenantsLastEpochCountsUntilItIsIdleAndIsThenFreed() {
         var cluster = new TestCluster(NodeSettings.defaults());

@@ -19,6 +19,7 @@ public final class Write {
     private final String spelling;
     private final long arrivedAt;
     private final long weight;
+    private final long growth;
     private final List<Outcomes> outcomes = new ArrayList<>();
     private final CompletableFuture<Outcomes> result = new CompletableFuture<>();
     private int taken;
@@ -30,6 +31,7 @@ public final class Write {
         this.spelling = spelling;
         this.arrivedAt = arrivedAt;
         weight = EventWeight.of(batch);
+        growth = weight == 0 ? 0 : EventWeight.withoutRepeats(batch);
     }
 
     /** Shares outcomes, which come in pieces and in order, among the parts they are for. */
@@ -80,6 +82,11 @@ public final class Write {
     /** See {@link EventWeight}. */
     public long weight() {
         return weight;
+    }
+
+    /** The part of its weight that can stay in the tables. */
+    public long growth() {
+        return growth;
     }
 
     Part take(int eventsMax, long weightMax) {

@@ -45,12 +45,12 @@ public final class WriteQueue {
      * Throws unless the batch may wait here, and the worst that it and the writes before it can take fits in the room.
      * A tenant may reserve no more than it leaves.
      */
-    public void requireRoomFor(EventBatch batch, long weight, long room) {
+    public void requireRoomFor(EventBatch batch, long weight, long growth, long room) {
         if (room <= 0) {
             throw Capacity.outOfRoom();
         }
         Lane lane = laneOf(batch);
-        if (weight > 0 && room - budget.weight - weight < lane.weight + weight) {
+        if (growth > 0 && room - budget.weight - growth < lane.growth + growth) {
             throw new ServiceException(
                     Failure.OVERLOADED,
                     "a shard of this tenant has no room for so many pairs; send fewer at a time, or add nodes");
@@ -143,13 +143,14 @@ public final class WriteQueue {
 
     private void charge(Write write) {
         int bytes = write.batch().byteSize();
-        budget.charge(bytes, write.weight());
+        budget.charge(bytes, write.growth());
         Lane lane = laneOf(write);
-
         lane.weight += write.weight();
+        lane.growth += write.growth();
         Futures.whenDone(write.result(), (_, _) -> {
-            budget.charge(-bytes, -write.weight());
+            budget.charge(-bytes, -write.growth());
             lane.weight -= write.weight();
+            lane.growth -= write.growth();
         });
     }
 
@@ -190,6 +191,8 @@ public final class WriteQueue {
 
         /** Of the writes that wait here or are under way. */
         private long weight;
+
+        private long growth;
 
         /** Passes over writes that have failed while waiting. */
         @Nullable

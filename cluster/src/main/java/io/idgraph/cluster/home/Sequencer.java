@@ -98,15 +98,15 @@ public final class Sequencer {
 
     /** Reads only the batch's header, so a refusal costs next to nothing. */
     void requireRoomFor(EventBatch batch) {
-        requireRoomFor(batch, 0);
+        requireRoomFor(batch, 0, 0);
     }
 
-    private void requireRoomFor(EventBatch batch, long weight) {
+    private void requireRoomFor(EventBatch batch, long weight, long growth) {
         context.capacity().requireDiskFor(shard.id());
         long room = Math.min(
                 context.capacity().room(shard.id(), tenant.ref().id(), batch.hasLinks()),
                 sender.rooms().least(tenant.ownership().require(), batch.hasLinks()));
-        queue.requireRoomFor(batch, weight, room);
+        queue.requireRoomFor(batch, weight, growth, room);
     }
 
     /** If so, the caller must propose the batch at once, and call {@link #batchEnded}. */
@@ -132,7 +132,7 @@ public final class Sequencer {
 
     CompletableFuture<Outcomes> write(EventBatch batch, RequestPart request, String spelling) {
         var write = new Write(batch, request, spelling, context.loop().millis());
-        requireRoomFor(batch, write.weight());
+        requireRoomFor(batch, write.weight(), write.growth());
         queue.add(write);
         eagerTicks = EAGER_TICKS;
         advance();

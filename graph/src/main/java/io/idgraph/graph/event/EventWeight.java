@@ -1,5 +1,9 @@
 package io.idgraph.graph.event;
 
+import java.nio.ByteBuffer;
+import java.util.HashSet;
+import java.util.Set;
+
 /**
  * The most memory that events can take beyond what ordinary ones do. An event of 16 identifiers has 120 pairs, and a
  * pair that is held or retracted stores both ends twice, so its size says little. An ordinary event weighs nothing.
@@ -33,5 +37,21 @@ public final class EventWeight {
             weight += of(event);
         }
         return weight;
+    }
+
+    /** The same, without the events that repeat an earlier one's identifiers, since those store no new pair. */
+    public static long withoutRepeats(EventBatch batch) {
+        Set<ByteBuffer> seen = new HashSet<>();
+        long weight = 0;
+        for (EventCursor event = batch.cursor(); event.next(); ) {
+            long own = of(event);
+            weight += own > 0 && seen.add(identifiersOf(event)) ? own : 0;
+        }
+        return weight;
+    }
+
+    private static ByteBuffer identifiersOf(EventCursor event) {
+        int start = event.identifierOffset(0);
+        return ByteBuffer.wrap(event.array(), start, event.identifierOffset(event.identifierCount()) - start);
     }
 }
