@@ -274,5 +274,5 @@ Every changed or deleted test was read against its earlier form. Most follow a c
 | `SharedValuesTest`, deleted | `import` no longer looks for a filler that recurs in a column that it reads | Stays: it now reads only known or named columns |
 
 A second reader went through the six changes that were made to the check after it had failed, and accepted five. The sixth let every key for all
-tenants get 404 where only the `admin` scope should, and now demands 403 of the others again. Two remarks stay open: the check allows 410 for any
-position that is not in the log, not only for those that a restore lost, and no test covers a drain that waits for room.
+tenants get 404 where only the `admin` scope should, and now demands 403 of the others again. Two remarks were met in 0.4.0: the check now allows 410 only
+within the leap that follows a reboot or a loss, and `MovesUnderFaultsTest` has a drain that waits for room.

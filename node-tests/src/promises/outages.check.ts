@@ -51,7 +51,7 @@ test("three nodes through outages and lost disks", async (context) => {
     assert.ok(history);
     for (const [topic, forge] of FORGERIES) {
       const verdict = new Verdict();
-      judge(forge(history), nodes.pauses, verdict);
+      judge(forge(history), nodes.pauses, [], verdict);
       assert.ok(
         verdict.findings.some((finding) => finding.topic === topic),
         topic,

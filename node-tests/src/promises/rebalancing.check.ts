@@ -21,7 +21,7 @@ async function nextMove(nodes: Nodes): Promise<void> {
   await sleep(below(700));
 }
 
-test("five to eight small nodes through faults while they rebalance", async (context) => {
+test("five to seven small nodes through faults while they rebalance", async (context) => {
   const nodes = await Nodes.start(1, 5, ["--memory=128m", "--rebuild-after=15"]);
   const trial = await Trial.begin(context, nodes, 100);
   const { home: crowded } = await nodes.ask<TenantInfo>("/v1/tenants/ballast", { method: "PUT", body: {} });
@@ -38,8 +38,7 @@ test("five to eight small nodes through faults while they rebalance", async (con
     await clients.insist({ kind: "events", events: times(20, ballast(1200).events).flat() });
   }
   const widening = await trial.addTenant(spread, { partitions: 2 }, villages(true));
-  // A shard sheds a tenant about every 15 seconds, so it must be crowded for twice that before the ballast is spread.
-  await trial.addTenant("ballast", {}, ballast(62_000), 350);
+  await trial.addTenant("ballast", {}, ballast(62_000));
 
   await trial.step("kill the crowded shard's leader during a move", async () => {
     await nextMove(nodes);
@@ -57,14 +56,14 @@ test("five to eight small nodes through faults while they rebalance", async (con
     await widening.insist({ kind: "policy", change: { partitions: 6 } });
     await restart(nodes, [await nodes.leaderOf(spread)]);
   });
+  // The ballast has by now nearly filled five nodes, which would soon refuse it.
+  await trial.step("add two nodes and kill all", async () => {
+    await nodes.up(7);
+    await restart(nodes, nodes.all());
+  });
   await trial.step("write checkpoints", async () =>
     forceCheckpoints(nodes, await tenantOn(nodes, (await nodes.tenant(giant)).home, "spare")),
   );
-  // A drain waits for room, and by then the data needs seven of these nodes.
-  await trial.step("add three nodes and kill all", async () => {
-    await nodes.up(8);
-    await restart(nodes, nodes.all());
-  });
   await trial.step("wipe a leader", async () => loseDisk(nodes, await nodes.leaderOf(giant), "empty"));
   await trial.step("roll a leader's disk back", async () =>
     loseDisk(nodes, await nodes.leaderOf(spread), "old, rolled back"),

@@ -144,6 +144,7 @@ export class Trial {
     this.resume();
     await Promise.all([sleep(3000), ...this.tenants.map((clients) => clients.awaitWrite())]);
     const lost = await this.settle();
+    this.nodes.setbacks.push(performance.now());
     this.tenants.forEach((clients, index) => {
       const loss = { kept: kept[index], lost: lost[index] } as Loss;
       this.losses.push(loss);
@@ -169,7 +170,7 @@ export class Trial {
     await this.nodes.down();
     const branches = [...this.losses.map(({ lost }) => lost), ...histories];
     for (const history of branches) {
-      judge(history, this.nodes.pauses, verdict);
+      judge(history, this.nodes.pauses, this.nodes.setbacks, verdict);
       judgeService(history, this.services, verdict);
     }
     this.losses.forEach((loss, index) => {

@@ -10,9 +10,18 @@ function editReplies(history: History, kind: Exchange["question"]["kind"], patte
   return { ...history, exchanges };
 }
 
+/** Has one page of the log refused, as if it had asked for a position past the end and been told that this was lost. */
+function loseWhatNeverWas(history: History): History {
+  const page = history.exchanges.find(({ question }) => question.kind === "log") as Exchange;
+  const question = { ...page.question, after: Number.MAX_SAFE_INTEGER };
+  const reply = { ...page.reply, status: 410, text: '{"error":"gone"}' };
+  return { ...history, exchanges: [...history.exchanges, { ...page, question, reply }] };
+}
+
 /** Ways to falsify a real history. The judge must notice each, under the promise that it breaks. */
 export const FORGERIES: [Topic, (history: History) => History][] = [
   ["saved", (history) => ({ ...history, log: history.log.filter((_, index) => index % 500 !== 499) })],
+  ["saved", loseWhatNeverWas],
   ["once", (history) => editReplies(history, "events", /"duplicate"/, '"applied"')],
   ["prefix", (history) => editReplies(history, "resolve", /"version":\d+/, '"version":1')],
   ["fresh", (history) => editReplies(history, "explain", /"as_of":\d+/, '"as_of":1')],

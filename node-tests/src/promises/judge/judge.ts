@@ -10,11 +10,12 @@ import type { Verdict } from "./verdict.js";
 
 const GIANT_MEMBERS = 1024;
 
-export function judge(history: History, pauses: Pauses, verdict: Verdict): void {
+/** `setbacks` are the times of reboots and losses. Only the leap that follows one has positions that may get 410. */
+export function judge(history: History, pauses: Pauses, setbacks: number[], verdict: Verdict): void {
   verdict.tenant = history.tenant;
   judgeManners(history, pauses, verdict);
   judgeDelivery(history, verdict);
-  judgeOrder(history, verdict);
+  judgeOrder(history, setbacks, verdict);
   replay(history, verdict);
 }
 

@@ -5,7 +5,7 @@ import type { Verdict } from "./verdict.js";
 const MOST_LAG_MS = 10_000;
 
 /** Holds each answer's position against those of the calls that had ended before it began. */
-export function judgeOrder({ exchanges, log, changes }: History, verdict: Verdict): void {
+export function judgeOrder({ exchanges, log, changes }: History, setbacks: number[], verdict: Verdict): void {
   const answered = exchanges.flatMap((exchange) => {
     const position = positionOf(exchange);
     return position === undefined ? [] : { ...exchange, position };
@@ -31,11 +31,13 @@ export function judgeOrder({ exchanges, log, changes }: History, verdict: Verdic
       verdict.count(`at_least answers with status ${reply.status}`);
     }
   }
-  const positions = new Set([0, ...log.map(({ position }) => position)]);
+  const leaps = setbacks.map((time) => ({ time, ...firstGap(log, seenBefore(time)) }));
   for (const exchange of exchanges) {
     const { question, reply } = exchange;
     judgePositionsAhead(exchange, seenBefore(reply.began), verdict);
-    const mayBeGone = "after" in question && !positions.has(question.after);
+    const mayBeGone =
+      "after" in question &&
+      leaps.some(({ time, from, to }) => time < reply.ended && from < question.after && question.after < to);
     verdict.require("saved", reply.status !== 410 || mayBeGone, () => `${describeCall(exchange)} gave ${reply.text}`);
     if ((question.kind === "log" || question.kind === "changes") && reply.text.endsWith(":[]}\n")) {
       const next = (question.kind === "log" ? log : changes).find(({ position }) => position > question.after);
@@ -44,6 +46,12 @@ export function judgeOrder({ exchanges, log, changes }: History, verdict: Verdic
       verdict.count("empty pages");
     }
   }
+}
+
+/** The first two entries from this position on that have unused positions between them. */
+function firstGap(log: History["log"], start: number): { from: number; to: number } {
+  const index = log.findIndex(({ position }, at) => position > start && position > (log[at - 1]?.position ?? 0) + 1);
+  return { from: log[index - 1]?.position ?? 0, to: log[index]?.position ?? 0 };
 }
 
 /** A position that anybody had been told of is never beyond the end of the log. */

@@ -89,9 +89,8 @@ export async function cutOffLeader(nodes: Nodes, tenant: string): Promise<void> 
  * run would only ever recover from the log.
  */
 export async function forceCheckpoints(nodes: Nodes, tenant: string): Promise<void> {
-  // It has no pairs, since a nearly full node takes only what would fit if all its pairs were new.
-  const link = { ts: 1, id: "i".repeat(512), identifiers: [`cookie:${"\u00e9".repeat(256)}`] };
-  const body = JSON.stringify(times(7000, () => link));
+  const link = { ts: 1, identifiers: times(4, (index) => `cookie:${index}${"\u00e9".repeat(250)}`) };
+  const body = JSON.stringify(times(3500, () => link));
   await eventually("checkpoints", async () => {
     await nodes.ask(`/v1/tenants/${tenant}/events`, { body });
     const { home } = await nodes.tenant(tenant);

@@ -34,6 +34,8 @@ export class Nodes {
   size = 0;
   key = "";
   readonly pauses: { node: number; began: number; ended: number }[] = [];
+  /** When machines were rebooted, or writes were lost. */
+  readonly setbacks: number[] = [];
 
   private constructor(
     readonly directory: string,
@@ -104,6 +106,7 @@ export class Nodes {
     const notes = await Promise.all(nodes.map((node) => this.note(node)));
     await this.kill(...nodes);
     await Promise.all(notes.map((note) => rm(note)));
+    this.setbacks.push(performance.now());
   }
 
   async whilePaused(node: number, action: () => Promise<unknown>): Promise<void> {

@@ -131,6 +131,9 @@ class MovesUnderFaultsTest {
         cluster.ask("n4", admin -> admin.decommission(leaving));
 
         cluster.awaitView("n4", 180_000, view -> !view.controlReplicas().contains(leaving));
-        cluster.awaitView("n4", 120_000, view -> view.nodes().stream().noneMatch(node -> node.id().equals(leaving)));
+        cluster.awaitView(
+                "n4",
+                120_000,
+                view -> view.nodes().stream().noneMatch(node -> node.id().equals(leaving)));
     }
 }

@@ -145,9 +145,8 @@ public final class MoveWatch {
                 turns++;
             }
             if (shard.id() == ShardEntry.CONTROL_GROUP) {
-                nextLeader = shard.wanted().contains(lead.node())
-                        ? nextControlLeader(lead.node())
-                        : successorOfLeaver(seen);
+                nextLeader =
+                        shard.wanted().contains(lead.node()) ? nextControlLeader(lead.node()) : successorOfLeaver(seen);
             }
         }
 

@@ -113,7 +113,9 @@ class RoomTest {
 
         Plan plan = Planner.repairOrBalance(cluster.catalog, cluster.observe(), cluster.settings);
 
-        assertThat(plan.changes()).filteredOn(Change.PlacementWanted.class::isInstance).hasSize(3);
+        assertThat(plan.changes())
+                .filteredOn(Change.PlacementWanted.class::isInstance)
+                .hasSize(3);
     }
 
     @Test
