@@ -44,6 +44,7 @@ import io.idgraph.rpc.GroupCalls;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /** One node's protocol code, put together and started. It runs until its loop stops. */
@@ -118,6 +119,11 @@ public final class Node {
     /** Whether clients should be sent here. Any thread. */
     public boolean isReady() {
         return health().isReady();
+    }
+
+    /** See {@link Control#startOnlyOnce}. Call it in the task that made the node. */
+    public void startOnlyOnce(BooleanSupplier listens) {
+        control.startOnlyOnce(listens);
     }
 
     /** Begins an orderly stop: the node is no longer ready, and hands over what it leads. It still serves. */

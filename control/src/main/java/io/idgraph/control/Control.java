@@ -47,6 +47,7 @@ import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -151,6 +152,11 @@ public final class Control {
 
     public Administration administration() {
         return administration;
+    }
+
+    /** Keeps the node from being listed as up, and so from getting clients, until it takes their connections. */
+    public void startOnlyOnce(BooleanSupplier listens) {
+        readiness.startOnlyOnce(listens);
     }
 
     /** Sends clients and leaderships elsewhere, for the rest of this process's life. */

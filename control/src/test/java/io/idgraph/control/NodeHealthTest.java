@@ -4,12 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.idgraph.control.api.Administration;
+import io.idgraph.control.api.ClusterView;
 import io.idgraph.control.api.NodeHealth;
 import io.idgraph.replication.Group;
 import io.idgraph.rpc.ServiceException;
 import io.idgraph.simulated.Machine;
 import io.idgraph.simulated.World;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -44,6 +46,20 @@ class NodeHealthTest {
         world.runFor(5_000);
 
         assertThat(health("n2").isReady()).isFalse();
+    }
+
+    @Test
+    void aNodeIsNotListedAsUpBeforeItListens() {
+        var listens = new AtomicBoolean();
+        world.machine("n2").kill();
+        cluster.start("n2");
+        cluster.control("n2").startOnlyOnce(listens::get);
+
+        world.runFor(20_000);
+        cluster.awaitView("n0", 1_000, view -> BareCluster.count(view, ClusterView.State.RECOVERING) == 1);
+
+        listens.set(true);
+        cluster.awaitView("n0", 5_000, view -> BareCluster.count(view, ClusterView.State.UP) == 3);
     }
 
     @Test

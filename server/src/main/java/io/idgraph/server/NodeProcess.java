@@ -43,6 +43,7 @@ public final class NodeProcess implements AutoCloseable {
     private final NodeOptions options;
     private final SystemLoop loop = new SystemLoop();
     private final HttpListener listener;
+    private volatile boolean listens;
     private final CountDownLatch closed = new CountDownLatch(1);
     private @Nullable FileDisk disk;
     private @Nullable Drain drain;
@@ -187,6 +188,7 @@ public final class NodeProcess implements AutoCloseable {
                 node.service(), node.administration(), node.health(), credentials.adminKey(), options.openMetrics());
         Rehearsal.run(listener, backend);
         listener.bind(options.http(), tls, new Api(backend, metrics));
+        listens = true;
     }
 
     /** The other process has made promises in this node's name, so the note may no longer vouch for this disk. */
@@ -205,7 +207,9 @@ public final class NodeProcess implements AutoCloseable {
                 Runtime.getRuntime().availableProcessors(),
                 usableBytes(options.memoryBytes()));
         try {
-            return new Node(platform, self, options.seeds(), options.settings());
+            Node node = new Node(platform, self, options.seeds(), options.settings());
+            node.startOnlyOnce(() -> listens);
+            return node;
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
@@ -75,18 +76,23 @@ public final class TestCluster implements AutoCloseable {
         }
     }
 
-    static List<InetSocketAddress> freeAddresses(int count) throws IOException {
-        List<ServerSocket> sockets = new ArrayList<>();
-        List<InetSocketAddress> addresses = new ArrayList<>();
-        for (int i = 0; i < count; i++) {
-            sockets.add(new ServerSocket(0, 1, getLoopbackAddress()));
-            addresses.add(new InetSocketAddress(
-                    getLoopbackAddress(), sockets.getLast().getLocalPort()));
+    /** Below the range from which Linux hands out ports, so that no other socket takes one before its node does. */
+    static List<InetSocketAddress> freeAddresses(int count) {
+        return new Random()
+                .ints(18_600, 19_000)
+                .distinct()
+                .filter(TestCluster::isFree)
+                .limit(count)
+                .mapToObj(port -> new InetSocketAddress(getLoopbackAddress(), port))
+                .toList();
+    }
+
+    private static boolean isFree(int port) {
+        try (var _ = new ServerSocket(port, 1, getLoopbackAddress())) {
+            return true;
+        } catch (IOException taken) {
+            return false;
         }
-        for (ServerSocket socket : sockets) {
-            socket.close();
-        }
-        return addresses;
     }
 
     NodeProcess node(int index) {

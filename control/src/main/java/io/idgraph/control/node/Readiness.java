@@ -4,6 +4,7 @@ import io.idgraph.control.api.NodeHealth;
 import io.idgraph.platform.Loop;
 import io.idgraph.platform.Problem;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +31,7 @@ public final class Readiness implements NodeHealth {
     private final ClusterClock clock;
     private volatile @Nullable String obstacle = "this node is starting";
     private volatile boolean leaving;
+    private BooleanSupplier listens = () -> true;
     private boolean warm;
     private long catchUpEnd;
 
@@ -42,6 +44,10 @@ public final class Readiness implements NodeHealth {
 
     public void start(LocalReplicas replicas) {
         loop.every(TICK_MILLIS, () -> obstacle = findObstacle(replicas));
+    }
+
+    public void startOnlyOnce(BooleanSupplier listens) {
+        this.listens = listens;
     }
 
     public void leave() {
@@ -83,6 +89,9 @@ public final class Readiness implements NodeHealth {
             }
             if (!replicas.allWithin(CAUGHT_UP_MILLIS) && loop.millis() < catchUpEnd) {
                 return "this node is catching up";
+            }
+            if (!listens.getAsBoolean()) {
+                return "this node is starting";
             }
             warm = true;
         }

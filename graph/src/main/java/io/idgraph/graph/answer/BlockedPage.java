@@ -12,12 +12,12 @@ import org.jspecify.annotations.Nullable;
  * @param cursor where the next page starts; null at the end
  */
 public record BlockedPage(
-        List<Identifier> blocked, @Nullable String cursor) {
+        long asOf, List<Identifier> blocked, @Nullable String cursor) {
     public static BlockedPage read(ByteReader in) {
-        return new BlockedPage(in.list(Identifier::read), in.optional(ByteReader::string));
+        return new BlockedPage(in.varint(), in.list(Identifier::read), in.optional(ByteReader::string));
     }
 
     public void writeTo(ByteWriter out) {
-        out.list(blocked, Identifier::writeTo).optionalString(cursor);
+        out.varint(asOf).list(blocked, Identifier::writeTo).optionalString(cursor);
     }
 }

@@ -12,18 +12,24 @@ import org.jspecify.annotations.Nullable;
  * @param cursor where the next page starts; null at the end
  * @param lastBlock if the pairs are one identifier's, its last block, for {@link Hold#isDueToBlock}
  * @param blocked if the pairs are one identifier's, whether that block is in force
+ * @param newestShown no part of the page was read at a later position, though a spread tenant's may be from earlier ones
  */
 public record HeldPage(
-        List<Hold> held, @Nullable String cursor, @Nullable Long lastBlock, boolean blocked) {
+        List<Hold> held, @Nullable String cursor, @Nullable Long lastBlock, boolean blocked, long newestShown) {
     public static HeldPage read(ByteReader in) {
         return new HeldPage(
-                in.list(Hold::read), in.optional(ByteReader::string), in.optional(ByteReader::zigzag), in.bool());
+                in.list(Hold::read),
+                in.optional(ByteReader::string),
+                in.optional(ByteReader::zigzag),
+                in.bool(),
+                in.varint());
     }
 
     public void writeTo(ByteWriter out) {
         out.list(held, Hold::writeTo)
                 .optionalString(cursor)
                 .optional(lastBlock, (block, to) -> to.zigzag(block))
-                .bool(blocked);
+                .bool(blocked)
+                .varint(newestShown);
     }
 }

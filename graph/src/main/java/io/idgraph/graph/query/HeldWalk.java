@@ -108,7 +108,12 @@ public final class HeldWalk {
         if (overtaken || !found.areProven()) {
             throw new OvertakenException();
         }
-        return new HeldPage(found.respelt(), nextKey == Keys.END ? null : Cursors.text(nextKey), lastBlock, blocked);
+        return new HeldPage(
+                found.respelt(),
+                nextKey == Keys.END ? null : Cursors.text(nextKey),
+                lastBlock,
+                blocked,
+                rounds.newestShown());
     }
 
     /** Answers {@link ReadOp#HELD_PAIRS}: the pairs, the key to go on from, and whether the page is full. */

@@ -50,8 +50,7 @@ public final class ReadResponder {
             switch (in.constant(QUESTIONS)) {
                 case PROFILE -> giants.answer(in, out);
                 case BLOCKED_PAGE ->
-                    blockedPage(home.blocklist(), in.smallVarint(), in.smallVarint())
-                            .writeTo(out);
+                    blockedPage(home, in.smallVarint(), in.smallVarint()).writeTo(out);
                 case IS_BLOCKED -> out.bool(home.blocklist().isBlocked(Identifier.read(in)));
                 case LAST_BLOCK -> out.zigzag(home.blocklist().lastBlockOf(Identifier.read(in)));
                 case HOTSPOTS -> hotspots(home).writeTo(out);
@@ -88,13 +87,14 @@ public final class ReadResponder {
         out.optional(value == null ? null : PairRecord.hold(name, value), Hold::writeTo);
     }
 
-    private static BlockedPage blockedPage(Blocklist blocklist, int from, int limit) {
+    private static BlockedPage blockedPage(Home home, int from, int limit) {
+        Blocklist blocklist = home.blocklist();
         List<Identifier> page = new ArrayList<>();
         int next = blocklist.nextBlocked(from);
         for (; next >= 0 && page.size() < limit; next = blocklist.nextBlocked(next + 1)) {
             page.add(blocklist.get(next));
         }
-        return new BlockedPage(page, next < 0 ? null : Cursors.text(next));
+        return new BlockedPage(home.position(), page, next < 0 ? null : Cursors.text(next));
     }
 
     private static Hotspots hotspots(Home home) {

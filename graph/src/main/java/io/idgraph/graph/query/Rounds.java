@@ -34,6 +34,7 @@ public final class Rounds {
     private final List<Runnable> afterRound = new ArrayList<>();
     private SortedMap<Integer, Message> next = new TreeMap<>();
     private SortedMap<Integer, Message> sent = new TreeMap<>();
+    private long newestShown;
 
     Rounds(Keys keys, Placement placement, long position) {
         this.keys = keys;
@@ -57,6 +58,11 @@ public final class Rounds {
         afterRound.add(step);
     }
 
+    /** No reply so far has shown a later position. */
+    long newestShown() {
+        return newestShown;
+    }
+
     public <R> ScatterGather<R> gather(Supplier<R> result) {
         return new ScatterGather<>() {
             @Override
@@ -69,6 +75,7 @@ public final class Rounds {
                 ByteReader in = new ByteReader(reply);
                 // A slice that is behind the position has had no write since, so it is exact there too.
                 long exactAt = Math.max(position, slicePosition);
+                newestShown = Math.max(newestShown, exactAt);
                 Objects.requireNonNull(sent.get(shard)).replies.forEach(taker -> taker.take(in, exactAt));
             }
 

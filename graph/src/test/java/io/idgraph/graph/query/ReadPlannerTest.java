@@ -66,7 +66,7 @@ class ReadPlannerTest {
         BlockedPage last = tenant.read(reads -> reads.blocked(first.cursor(), 2));
 
         assertThat(first.blocked()).map(Identifier::toString).containsExactly("cookie:a", "cookie:c");
-        assertThat(last).isEqualTo(new BlockedPage(List.of(Identifier.of("cookie:d")), null));
+        assertThat(last).isEqualTo(new BlockedPage(tenant.home.position(), List.of(Identifier.of("cookie:d")), null));
         assertThatIllegalArgumentException().isThrownBy(() -> tenant.read(reads -> reads.blocked("ffffffffff", 2)));
         assertThatIllegalArgumentException().isThrownBy(() -> tenant.read(reads -> reads.held(null, "-1", 2)));
     }

@@ -147,7 +147,7 @@ public final class LocalTenant {
     /** All held pairs, or all of one identifier's, read in pages. */
     public List<HeldPair> held(Identifier identifier, int pageSize) {
         List<HeldPair> held = new ArrayList<>();
-        HeldPage page = new HeldPage(List.of(), "", null, false);
+        HeldPage page = new HeldPage(List.of(), "", null, false, 0);
         while (page.cursor() != null) {
             String cursor = page.cursor();
             page = read(reads -> reads.held(identifier, cursor, pageSize));

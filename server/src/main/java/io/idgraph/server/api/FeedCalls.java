@@ -4,7 +4,9 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import io.idgraph.cluster.api.HistoryPage;
+import io.idgraph.cluster.api.IdentityService;
 import io.idgraph.cluster.history.LogEntry;
+import io.idgraph.control.api.TenantEntry;
 import io.idgraph.graph.event.Event;
 import io.idgraph.graph.event.Flags;
 import io.idgraph.graph.identifier.Identifier;
@@ -16,6 +18,7 @@ import io.netty.handler.codec.http.HttpHeaderValues;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.ToLongFunction;
 
 /** The calls with which a consumer keeps a copy: the log, the changes and the export. */
 record FeedCalls(Tenants tenants, ReadShares shares, Authenticator authenticator) {
@@ -31,6 +34,8 @@ record FeedCalls(Tenants tenants, ReadShares shares, Authenticator authenticator
 
     private static final long UNPACKED_BYTES_MAX = 12 << 20;
 
+    private record TenantPage<T>(TenantEntry tenant, HistoryPage<T> entries) {}
+
     List<Route> routes() {
         return List.of(
                 Route.get(Route.TENANT + "/log", Access.READ, this::log),
@@ -41,34 +46,47 @@ record FeedCalls(Tenants tenants, ReadShares shares, Authenticator authenticator
     private CompletableFuture<Response> log(Call call) {
         long after = call.number("after", 0, 0);
         int limit = call.limit(DEFAULT_PAGE, PAGE_MAX);
-        return tenants.onLoop(call, (service, tenant) -> service.log(tenant, after, limit))
-                .thenApply(page ->
-                        answer(page, json -> JsonParts.objects(json, "events", page, entry -> write(json, entry))));
+        ReadFloors floors = tenants.floors().of(call);
+        return tenants.onLoop(
+                        call,
+                        (service, tenant) -> service.log(tenant, after, limit)
+                                .thenApply(entries -> new TenantPage<>(tenant, entries)))
+                .thenApply(page -> answer(
+                        page,
+                        floors,
+                        LogEntry::position,
+                        json -> JsonParts.objects(json, "events", page.entries(), entry -> write(json, entry))));
     }
 
     private CompletableFuture<Response> changes(Call call) {
         long after = call.number("after", 0, 0);
         int limit = call.limit(DEFAULT_PAGE, PAGE_MAX);
         long waitMillis = 1000 * Math.min(call.number("wait", 0, 0), WAIT_SECONDS_MAX);
+        ReadFloors floors = tenants.floors().of(call);
         return ReadShares.ifRoom(
                 call.request(),
                 poll(call, after, limit, after, waitMillis)
                         .thenCompose(page -> authenticator.ifKeyStands(call, () -> completedFuture(page)))
                         .thenApply(page -> answer(
                                 page,
-                                json -> JsonParts.objects(json, "changes", page, change -> write(json, change)))));
+                                floors,
+                                Change::position,
+                                json -> JsonParts.objects(
+                                        json, "changes", page.entries(), change -> write(json, change)))));
     }
 
     /** A poll holds no turn while it waits, and takes a new one when it is woken. */
-    private CompletableFuture<HistoryPage<Change>> poll(Call call, long after, int limit, long seen, long waitMillis) {
-
+    private CompletableFuture<TenantPage<Change>> poll(Call call, long after, int limit, long seen, long waitMillis) {
         return shares.step(
                         call,
                         () -> tenants.onLoop(
-                                call, waitMillis, (service, tenant) -> service.changes(tenant, after, limit)))
+                                call,
+                                waitMillis,
+                                (service, tenant) -> service.changes(tenant, after, limit)
+                                        .thenApply(entries -> new TenantPage<>(tenant, entries))))
                 .thenCompose(page -> {
                     long left = waitMillis - call.request().ageMillis();
-                    if (!page.isEmpty() || left <= 0) {
+                    if (!page.entries().isEmpty() || left <= 0) {
                         return completedFuture(page);
                     }
                     return tenants.onLoop(
@@ -78,8 +96,16 @@ record FeedCalls(Tenants tenants, ReadShares shares, Authenticator authenticator
                 });
     }
 
-    private static Response answer(HistoryPage<?> page, JsonFields fields) {
-        long packed = page.packedBytes();
+    /** The floor is raised as the answer is written, since only then are the entries unpacked. */
+    private static <T> Response answer(
+            TenantPage<T> page, ReadFloors floors, ToLongFunction<T> position, JsonFields entries) {
+        JsonFields fields = json -> {
+            if (!page.entries().isEmpty()) {
+                floors.raise(page.tenant(), position.applyAsLong(page.entries().getLast()));
+            }
+            entries.write(json);
+        };
+        long packed = page.entries().packedBytes();
         long heldBytes = 2 * packed + Math.min(UNPACKED_PER_BYTE * packed, UNPACKED_BYTES_MAX);
         return packed <= SHORT_PAGE_BYTES
                 ? Response.json(heldBytes, fields)
@@ -91,10 +117,8 @@ record FeedCalls(Tenants tenants, ReadShares shares, Authenticator authenticator
         ReadFloors floors = tenants.floors().of(call);
         return tenants.onLoop(
                         call,
-                        (service, tenant) -> service.export(tenant).thenApply(export -> {
-                            floors.raise(tenant, export.asOf());
-                            return export;
-                        }))
+                        (service, tenant) ->
+                                floors.noting(tenant, service.export(tenant), IdentityService.Export::asOf))
                 .thenApply(export -> {
                     ByteWriter firstLine = new ByteWriter();
                     JsonFields asOf = json -> json.writeNumberField("as_of", export.asOf());

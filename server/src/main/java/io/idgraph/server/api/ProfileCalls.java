@@ -1,7 +1,9 @@
 package io.idgraph.server.api;
 
 import io.idgraph.cluster.api.Query;
+import io.idgraph.graph.answer.BlockedPage;
 import io.idgraph.graph.answer.Explanation;
+import io.idgraph.graph.answer.HeldPage;
 import io.idgraph.graph.answer.Hotspots;
 import io.idgraph.graph.answer.ProfileAnswer;
 import io.idgraph.graph.answer.ProfileLinks;
@@ -80,7 +82,10 @@ record ProfileCalls(Tenants tenants) {
     private CompletableFuture<Response> held(Call call, Tenant tenant) {
         Identifier only = call.text("identifier") == null ? null : tenant.identifier(call, "identifier");
         boolean details = call.flag("details");
-        return read(call, Query.held(only, call.text("cursor"), call.limit(DEFAULT_PAGE, PAGE_MAX)))
+        return read(
+                        call,
+                        Query.held(only, call.text("cursor"), call.limit(DEFAULT_PAGE, PAGE_MAX)),
+                        HeldPage::newestShown)
                 .thenApply(page -> Response.json(json -> {
                     JsonParts.holds(json, page, details);
                     if (details && only != null) {
@@ -91,8 +96,9 @@ record ProfileCalls(Tenants tenants) {
     }
 
     private CompletableFuture<Response> blocked(Call call) {
-        return read(call, Query.blocked(call.text("cursor"), call.limit(DEFAULT_PAGE, PAGE_MAX)))
+        return read(call, Query.blocked(call.text("cursor"), call.limit(DEFAULT_PAGE, PAGE_MAX)), BlockedPage::asOf)
                 .thenApply(page -> Response.json(json -> {
+                    json.writeNumberField("as_of", page.asOf());
                     JsonParts.texts(json, "blocked", page.blocked());
                     json.writeStringField("cursor", page.cursor());
                 }));
@@ -112,11 +118,6 @@ record ProfileCalls(Tenants tenants) {
                         json.writeBooleanField("blocked", hub.blocked());
                     });
                 }));
-    }
-
-    /** For pages, which name no position. */
-    private <R> CompletableFuture<R> read(Call call, Query<R> query) {
-        return read(call, query, _ -> 0);
     }
 
     private <R> CompletableFuture<R> read(Call call, Query<R> query, ToLongFunction<R> asOf) {

@@ -94,6 +94,11 @@ final class ReadFloors {
         });
     }
 
+    /** For a read that is always of the newest position. */
+    <R> CompletableFuture<R> noting(TenantEntry tenant, CompletableFuture<R> read, ToLongFunction<R> asOf) {
+        return read(tenant, IdentityService.LATEST, _ -> read, asOf);
+    }
+
     synchronized void raise(TenantEntry tenant, long position) {
         int id = tenant.id();
         if (hasEnded || position <= byTenant.get(id)) {

@@ -34,7 +34,11 @@ record TenantCalls(Tenants tenants) {
     }
 
     private CompletableFuture<Response> describe(Call call) {
-        return tenants.onLoop(call, IdentityService::describe).thenApply(info -> tenant(call, info));
+        ReadFloors floors = tenants.floors().of(call);
+        return tenants.onLoop(
+                        call,
+                        (service, tenant) -> floors.noting(tenant, service.describe(tenant), TenantInfo::position))
+                .thenApply(info -> tenant(call, info));
     }
 
     /** The field is required, so that the caller says what may become of the tenant's data. */

@@ -153,7 +153,8 @@ class GraphCallsTest {
                 .isTrue();
         assertThat(get("/explain?from=login:nobody&to=login:a").get("path").isNull())
                 .isTrue();
-        assertThat(get("/blocked")).isEqualTo(json("{blocked:['cookie:hub'], cursor:null}"));
+        assertThat(get("/blocked"))
+                .isEqualTo(json("{as_of:" + get("").get("position") + ", blocked:['cookie:hub'], cursor:null}"));
         assertThat(get("/hotspots").at("/largest_profiles/0/size").intValue()).isEqualTo(201);
     }
 

@@ -3,12 +3,21 @@ package io.idgraph.server.api;
 import static io.idgraph.server.api.StandInNode.request;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.params.provider.Arguments.arguments;
 
+import io.idgraph.cluster.api.HistoryPage;
+import io.idgraph.cluster.api.TenantInfo;
+import io.idgraph.cluster.history.LogEntry;
+import io.idgraph.graph.answer.BlockedPage;
+import io.idgraph.graph.answer.HeldPage;
 import io.idgraph.graph.answer.Resolution;
 import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.identifier.Normaliser;
 import io.idgraph.graph.identifier.Spelling;
+import io.idgraph.graph.policy.Policy;
 import io.idgraph.graph.profile.ProfileView;
+import io.idgraph.graph.result.Change;
+import io.idgraph.graph.result.Counts;
 import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.ServiceException;
 import io.idgraph.server.http.RawClient;
@@ -16,14 +25,19 @@ import java.io.IOException;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A read is of one position, by the policy of that position, and no older than its connection's last. */
 class ReadPositionsTest {
+    private static final long SEEN = 41;
     private static final String MIXED =
             "{\"lookups\":[{\"tenant\":\"t\",\"identifier\":\"email:a@b.c\",\"at_least\":1}]}";
     private static final List<String> LOOKUPS = List.of(
@@ -60,6 +74,34 @@ class ReadPositionsTest {
         }
 
         assertThat(asked).containsExactly(1L, 10L, 20L, 30L, 1L);
+    }
+
+    static Stream<Arguments> otherReads() {
+        var change = new Change(SEEN, Change.Kind.CREATED, List.of(), List.of("p"), Map.of(), List.of());
+        var entry = new LogEntry.OfPolicy(SEEN, Policy.DEFAULT, false);
+        return Stream.of(
+                arguments("/changes", "changes", new HistoryPage<>(1, () -> List.of(change))),
+                arguments("/log", "log", new HistoryPage<>(1, () -> List.of(entry))),
+                arguments("/blocked", "read", new BlockedPage(SEEN, List.of(), null)),
+                arguments("/held", "read", new HeldPage(List.of(), null, null, false, SEEN)),
+                arguments("", "describe", new TenantInfo(Policy.DEFAULT, SEEN, new Counts(0, 0, 0), 1, List.of(1))));
+    }
+
+    @ParameterizedTest
+    @MethodSource("otherReads")
+    void aLookupIsNoOlderThanAnyOtherReadOfItsConnection(String path, String method, Object answer) throws IOException {
+        node.returns.put(method, completedFuture(answer));
+        node.answer("resolve", arguments -> completedFuture(resolution((Long) arguments[3], null)));
+
+        try (RawClient connection = node.connect()) {
+            assertThat(connection
+                            .send(request("GET", "/v1/tenants/t" + path, "key", ""))
+                            .read()
+                            .status())
+                    .isEqualTo(200);
+
+            assertThat(connection.send(LOOKUPS.getFirst()).read().body()).contains("\"as_of\":" + SEEN);
+        }
     }
 
     @ParameterizedTest
