@@ -57,6 +57,12 @@ public interface Group {
     /** A follower may hear of commits some tens of milliseconds late. This asks for them at once, for a short while. */
     void hurry();
 
+    /**
+     * A leader's followers hear at once of what it has committed. One whose disk is all that is left then knows that
+     * the entries have taken effect elsewhere.
+     */
+    void announceCommits();
+
     /** Returns the same future, having called {@link #hurry} if it has to wait. */
     default <T> CompletableFuture<T> hurryFor(CompletableFuture<T> progress) {
         if (!progress.isDone()) {

@@ -26,7 +26,7 @@ public interface StateMachine {
 
     /**
      * The entries that come next, up to {@link #resumeAfterLoss}, are not known to be committed. A lost leader may have
-     * put others in their place, and given out what these would.
+     * put others in their place, and given out what these would. Their work is done before the next snapshot.
      *
      * @param seconds as for that call
      */

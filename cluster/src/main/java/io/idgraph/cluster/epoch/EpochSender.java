@@ -1,5 +1,6 @@
 package io.idgraph.cluster.epoch;
 
+import io.idgraph.cluster.shard.Shard;
 import io.idgraph.cluster.admission.SliceRooms;
 import io.idgraph.cluster.state.HomeReplica;
 import io.idgraph.cluster.state.Outbox;
@@ -12,7 +13,7 @@ public final class EpochSender {
     private static final long NONE = 0;
 
     private final LeaderContext context;
-    private final int shard;
+    private final Shard shard;
     private final TenantRef tenant;
     private final SliceRooms rooms;
     private CompletableFuture<Void> allButLast = CompletableFuture.completedFuture(null);
@@ -20,7 +21,7 @@ public final class EpochSender {
     private long begunEpoch = NONE;
     private long deliveredEpoch = NONE;
 
-    public EpochSender(LeaderContext context, int shard, TenantRef tenant) {
+    public EpochSender(LeaderContext context, Shard shard, TenantRef tenant) {
         this.context = context;
         this.shard = shard;
         this.tenant = tenant;
@@ -68,7 +69,8 @@ public final class EpochSender {
     }
 
     private CompletableFuture<Void> send(Outbox outbox) {
-        return new Delivery(context).send(shard, tenant, outbox).thenAccept(low -> {
+        shard.group().announceCommits();
+        return new Delivery(context).send(shard.id(), tenant, outbox).thenAccept(low -> {
             rooms.noteLow(low);
             deliveredEpoch = outbox.epoch();
         });

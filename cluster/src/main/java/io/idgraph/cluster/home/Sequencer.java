@@ -84,7 +84,7 @@ public final class Sequencer {
         this.tenant = tenant;
         turns = task -> context.loop().execute(() -> supervise(task));
         queue = new WriteQueue(context.loop(), budget);
-        sender = new EpochSender(context, shard.id(), tenant.ref());
+        sender = new EpochSender(context, shard, tenant.ref());
         epochs = new Epochs(context, shard, tenant, queue, sender, turns, this::epochsProgressed);
         repairer = new Repairer(context.loop(), tenant.ref(), this, queue);
         giantThreshold = new GiantThreshold(context, tenant.ref(), this::commitExclusively);

@@ -165,15 +165,16 @@ final class CommandRunner {
         if (own.lastMove() != lastMoveSeen || !winner.outranks(own)) {
             throw new ServiceException(Failure.OVERTAKEN, "the home has moved on since it was found to be a rival");
         }
+        long position = ownership.position();
         ownership.giveWay(shard, winner, slice);
-        if (!winner.formerHomes().contains(new FormerHome(shard, own.position()))) {
+        if (!winner.formerHomes().contains(new FormerHome(shard, position))) {
             // What is kept here is not the winner's, or lacks its end.
             histories.dropThrough(
                     tenant,
                     winner.formerHomes().stream()
                             .filter(former -> former.shard() == shard)
                             .mapToLong(FormerHome::throughPosition)
-                            .reduce(own.position(), Math::max));
+                            .reduce(position, Math::max));
         }
     }
 
@@ -281,7 +282,7 @@ final class CommandRunner {
             ownership.owe(Leap.read(rest));
         }
         HomeReplica home = ownership.requireOrCreate();
-        home.receipts().requireNoPolicyAfter(positionSeen);
+        home.requireNoPolicyAfter(positionSeen);
         Home rules = home.rules();
         String objection = rules.objectionTo(change);
         if (objection != null) {

@@ -266,6 +266,8 @@ public final class Shard implements StateMachine {
 
     @Override
     public void beforeUncertainEntries(int seconds) {
+        Leap next = new Leap(seconds).after(leap);
+        tenants.values().forEach(tenant -> tenant.ownership().expectUncertainCommandsAfter(next));
         leapPast(seconds);
         leaptBeforeReopening = true;
     }

@@ -33,6 +33,8 @@ public final class HomeOwnership {
     /** That of a loss on this shard, for the home that is next made here or arrives: it may have been here before. */
     private @Nullable Leap owedLeap;
 
+    private @Nullable Leap leapBeforeUncertainCommands;
+
     /** The last that is known here of a home that is elsewhere, in case that home is lost. */
     private @Nullable Policy policyElsewhere;
 
@@ -108,9 +110,16 @@ public final class HomeOwnership {
 
     public void resumeAfterLoss(Leap leap, SliceReplica own) {
         owe(leap);
-        if (phase == Phase.ACTIVE) {
+        if (phase == Phase.ACTIVE && leap.equals(leapBeforeUncertainCommands)) {
+            require().resumeBeforeUncertainCommands(leap, own);
+        } else if (phase == Phase.ACTIVE) {
             require().resumeAfterLoss(leap, own);
         }
+    }
+
+    /** The commands that follow this leap were proposed before the loss. */
+    public void expectUncertainCommandsAfter(Leap leap) {
+        leapBeforeUncertainCommands = leap;
     }
 
     /** That of the home, wherever it is, as far as this shard knows. */
@@ -128,11 +137,16 @@ public final class HomeOwnership {
                 ? Standing.without(shard, lastMove(), movedTo)
                 : new Standing(
                         shard,
-                        home.rules().position(),
+                        home.rank(),
                         lastMove(),
                         movedTo,
                         home.view().placement().shards(),
                         List.copyOf(home.formerHomes()));
+    }
+
+    /** Of the home, or zero if it is not here. */
+    public long position() {
+        return home == null || phase == Phase.ARRIVING ? 0 : home.rules().position();
     }
 
     /** Drops what this shard has of a rival history, and sends callers to the winner. */

@@ -36,6 +36,12 @@ public final class HomeReplica {
     /** Waits for the next entry, so that the tenant's position is always that of an entry. */
     private @Nullable Leap pendingLeap;
 
+    /** Not stored: a reopening runs every command that needs it before it saves the state, and then loads that. */
+    private Shift shift = Shift.NONE;
+
+    /** What a leap added to the position, while the only entries since are from before the loss. */
+    private long unearnedPositions;
+
     private boolean ledgerRestored;
     private int users = 1;
 
@@ -52,9 +58,14 @@ public final class HomeReplica {
         view = new View(0, leap.pastEpoch(0), 0, view.placement(), view.sliceEpochs());
     }
 
-    /** Whether it has taken no entry since a loss. */
+    /** Whether it has taken no new entry since a loss. */
     public boolean hasPendingLeap() {
-        return pendingLeap != null;
+        return pendingLeap != null || unearnedPositions != 0;
+    }
+
+    /** The position by which it compares with a rival. Entries from before a loss count as they were given out. */
+    long rank() {
+        return rules.position() - unearnedPositions;
     }
 
     public long bytes() {
@@ -114,19 +125,28 @@ public final class HomeReplica {
 
     /** Reads the rest of an epoch's entry, and gives its plan for the present state. */
     public EpochPlan beginEpoch(EpochHeader header, ByteReader entry, long freshAt) {
-        requireAt(header);
+        requireAt(new EpochHeader(
+                shift.epoch(header.afterEpoch()),
+                shift.position(header.afterPosition()),
+                header.losing(),
+                header.gaining()));
         view = view();
         EpochPlan plan = EpochPlan.read(entry);
-        if (entry.hasMore()) {
-            Overlap overlap = Overlap.read(entry);
-            if (overlap.missed() > recent.size() || view.epoch() - overlap.missed() < view.placedEpoch()) {
+        Overlap overlap = entry.hasMore() ? Overlap.read(entry) : null;
+        long plannedAfter = header.afterEpoch() - (overlap == null ? 0 : overlap.missed());
+        if (shift.hasReplaced(plannedAfter)) {
+            throw outdated();
+        }
+        if (overlap != null) {
+            long missed = (long) overlap.missed() + shift.addedEpochs();
+            if (missed > recent.size() || plannedAfter < view.placedEpoch()) {
                 throw outdated();
             }
-            plan = new EpochDraft(plan, overlap.footprint()).finish(rules.keys(), recent.last(overlap.missed()));
+            plan = new EpochDraft(plan, overlap.footprint()).finish(rules.keys(), recent.last((int) missed));
             recent.forgetThrough(overlap.neededAfter());
             recent.began(view(), positionAfter(plan.events()), overlap.footprint(), freshAt);
         } else {
-            recent.forgetThrough(view.epoch());
+            recent.forgetThrough(plannedAfter);
         }
         if (header.losing() == EpochHeader.NO_SHARD && !plan.fillsLookupTable()) {
             takePendingLeap();
@@ -153,6 +173,18 @@ public final class HomeReplica {
         Map<Integer, ByteReader> nothing = new TreeMap<>();
         view.placement().shards().forEach(slice -> nothing.put(slice, noMutations()));
         addEpoch(Outbox.empty(leap.pastEpoch(view.epoch())), EpochHeader.after(view()), view.placement(), nothing, own);
+    }
+
+    /** The same, when the commands that follow were proposed before the loss. They keep their effect. */
+    void resumeBeforeUncertainCommands(Leap leap, SliceReplica own) {
+        long epoch = view.epoch();
+        long next = positionAfter(0);
+        resumeAfterLoss(leap, own);
+        shift = new Shift(epoch, view.epoch() - epoch, rules.position(), positionAfter(0) - next);
+    }
+
+    public void requireNoPolicyAfter(long positionSeen) {
+        receipts.requireNoPolicyAfter(shift.position(Math.min(positionSeen, Long.MAX_VALUE - shift.positions())));
     }
 
     /** Where the tenant will be after its next entries. */
@@ -189,6 +221,7 @@ public final class HomeReplica {
             throw new ServiceException(Failure.GONE, "the log lacks what follows position " + after);
         }
         pendingLeap = leap;
+        shift = Shift.NONE;
     }
 
     /** By shard, the epochs that its slice can be at, oldest first: the last one delivered, and those still owed. */
@@ -209,6 +242,7 @@ public final class HomeReplica {
 
     /** To be called before anything that takes a position. */
     public void takePendingLeap() {
+        unearnedPositions = shift.positions();
         if (pendingLeap != null) {
             lost.add(rules.position(), positionAfter(0));
             pendingLeap.applyTo(rules);
@@ -279,6 +313,7 @@ public final class HomeReplica {
         ledger.optional(pendingLeap, Leap::writeTo);
         lost.writeTo(ledger);
         Snapshot overflows = recent.saveOverflows(ledger);
+        ledger.varint(unearnedPositions);
         users++;
         return Snapshots.concat(
                 List.of(Snapshots.of(ledger), overflows, Snapshots.of(rules.scan()), Snapshots.onClose(this::release)));
@@ -315,6 +350,7 @@ public final class HomeReplica {
         }
         if (in.hasMore()) { // Version 3 ends here.
             recent.expectOverflows(in);
+            unearnedPositions = in.varint();
         }
     }
 

@@ -9,7 +9,7 @@ import java.util.List;
  * What one shard has of a tenant's home. A shard that goes back to before it handed the home on has it in office again,
  * and the two are then rivals.
  *
- * @param position the home's, or {@link #NO_HOME}
+ * @param position the home's, less any leap that no new entry has followed, or {@link #NO_HOME}
  * @param lastMove see {@link HomeOwnership#lastMove}
  * @param successor where the home has gone, or {@link EpochHeader#NO_SHARD} if it has not left
  * @param slices the shards that hold its records

@@ -163,16 +163,21 @@ public final class GroupStore {
     public void commit(long index, int window) {
         if (index > commitIndex) {
             commitIndex = index;
-            if (!isCommitQueued) {
-                isCommitQueued = true;
-                shared.addToNextFrame(this::writeQueuedCommit);
-            }
+            queueCommit();
             StoredEntry change = log.lastMemberChange(index);
             if (index / window != settled.index() / window
                     || log.appendedWeight() - weightAtSettling > UNSETTLED_WEIGHT_MAX
                     || (change != null && change.index() > settled.index())) {
                 settle();
             }
+        }
+    }
+
+    /** Raises {@link #lastKnownCommit} alone. */
+    public void learnOfCommit(long index) {
+        if (index > lastKnownCommit()) {
+            recordedCommit = index;
+            queueCommit();
         }
     }
 
@@ -255,6 +260,13 @@ public final class GroupStore {
     /** For a log that did not record its commits, whose end is far more likely acknowledged than overwritten. */
     void presumeCommitted(long index) {
         recordedCommit = index;
+    }
+
+    private void queueCommit() {
+        if (!isCommitQueued) {
+            isCommitQueued = true;
+            shared.addToNextFrame(this::writeQueuedCommit);
+        }
     }
 
     private void writeQueuedCommit(ByteWriter out) {

@@ -107,7 +107,7 @@ public record Envelope(int group, Run run, Message message) {
             case Pull m -> writePull(m, out.constant(Kind.PULL));
             case Pulled m -> {
                 m.previous().write(writePull(m.pull(), out.constant(Kind.PULLED)));
-                out.varint(m.commitIndex()).list(m.entries(), Entry::write);
+                out.varint(m.commitIndex()).varint(m.lastKnownCommit()).list(m.entries(), Entry::write);
             }
             case FetchCheckpoint m ->
                 out.constant(Kind.FETCH).varint(m.minIndex()).i64(m.fileId()).varint(m.offset());
@@ -160,7 +160,7 @@ public record Envelope(int group, Run run, Message message) {
             case RECALL -> new Recall(in.i64());
             case RECALLED -> new Recalled(in.i64());
             case PULL -> readPull(in);
-            case PULLED -> new Pulled(readPull(in), EntryId.read(in), index(in), in.list(Entry::read));
+            case PULLED -> new Pulled(readPull(in), EntryId.read(in), index(in), index(in), in.list(Entry::read));
             case FETCH -> new FetchCheckpoint(index(in), in.i64(), index(in));
             case CHUNK -> new CheckpointChunk(in.i64(), index(in), index(in), in.blob());
         };

@@ -94,8 +94,12 @@ public sealed interface Message {
     /** Asks a replica that need not lead for its next entries, if its log reaches the target. */
     record Pull(EntryId target, long afterIndex) implements Message {}
 
-    /** Entries to follow {@code previous}, which is later than was asked for if the log no longer goes back so far. */
-    record Pulled(Pull pull, EntryId previous, long commitIndex, List<Entry> entries) implements Message {}
+    /**
+     * Entries to follow {@code previous}, which is later than was asked for if the log no longer goes back so far.
+     *
+     * @param lastKnownCommit for a reopening only, since it may be presumed
+     */
+    record Pulled(Pull pull, EntryId previous, long commitIndex, long lastKnownCommit, List<Entry> entries) implements Message {}
 
     /** Asks for one frame of a checkpoint. Offset zero opens any checkpoint from {@code minIndex} on. */
     record FetchCheckpoint(long minIndex, long fileId, long offset) implements Message {}

@@ -121,6 +121,20 @@ final class AppendSender {
         }
     }
 
+    /** A follower that has not been sent the entries will get the news with them. */
+    void announceCommits() {
+        for (Follower follower : followers.values()) {
+            long index = Math.min(store.commitIndex(), follower.sentIndex);
+            if (index > follower.toldCommitIndex
+                    && index >= store.log().oldestKnownIndex()
+                    && owner.isAnswering(follower.node)) {
+                follower.toldCommitIndex = index;
+                EntryId committed = store.log().idAt(index);
+                owner.send(follower.node, new Message.Append(store.term(), committed, index, 0, false, List.of()));
+            }
+        }
+    }
+
     /** Lets lost news of a commit be sent again after the next heartbeat. */
     void commitReported(String follower, long commitIndex) {
         Follower state = follower(follower);

@@ -167,6 +167,12 @@ public final class RaftCore {
         }
     }
 
+    public void announceCommits() {
+        if (sender != null && sender.isCurrent()) {
+            sender.announceCommits();
+        }
+    }
+
     /** On a follower: asks the leader for {@link #hurry}. If that is lost, the next beat comes soon enough. */
     public void askToHurry() {
         String leader = leader();

@@ -55,8 +55,9 @@ public final class LogCopy {
         long last = log.endOfRun(previous, log.lastIndex(), PULL_BYTES);
         EntryId previousId = log.idAt(previous);
         long commitIndex = store.commitIndex();
+        long lastKnownCommit = store.lastKnownCommit();
         owner.readRun(previous, last, entries -> {
-            Pulled answer = new Pulled(pull, previousId, commitIndex, entries);
+            Pulled answer = new Pulled(pull, previousId, commitIndex, lastKnownCommit, entries);
             context.store().log().afterSync(() -> context.send(node, store.id(), answer));
         });
     }
@@ -108,6 +109,7 @@ public final class LogCopy {
             }
         }
         store.commit(Math.min(answer.commitIndex(), index), context.settings().windowEntries());
+        store.learnOfCommit(Math.min(answer.lastKnownCommit(), index));
         owner.applied().wake();
         copiedIndex = index;
         if (!answer.entries().isEmpty()) {

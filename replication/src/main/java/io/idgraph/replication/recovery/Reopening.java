@@ -55,6 +55,7 @@ final class Reopening {
         StateMachine machine = applier.machine();
         if (machine != null
                 && applier.appliedIndex() == store.log().lastIndex()
+                && !machine.hasBacklog()
                 && !checkpoints.isWriting()
                 && context.now() >= notBeforeMillis) {
             machine.resumeAfterLoss(seconds);

@@ -264,6 +264,12 @@ final class Replica implements RaftOwner, CheckpointOwner, RecoveryOwner {
         store.log().readRun(previous, last, context.store().io(), then, this::loseEntry);
     }
 
+    void announceCommits() {
+        if (raft != null) {
+            raft.announceCommits();
+        }
+    }
+
     void askToHurry() {
         if (raft != null) {
             raft.askToHurry();

@@ -102,6 +102,11 @@ final class ReplicaGroup implements Group {
     }
 
     @Override
+    public void announceCommits() {
+        replica.announceCommits();
+    }
+
+    @Override
     public boolean isSettled() {
         Membership members = store.members();
         Leadership leadership = replica.openLeadership();

@@ -1,0 +1,107 @@
+package io.idgraph.cluster;
+
+import static io.idgraph.cluster.TestCluster.link;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.idgraph.cluster.api.IdentityService;
+import io.idgraph.control.api.TenantEntry;
+import io.idgraph.graph.event.EventBatch;
+import io.idgraph.graph.policy.PolicyChange;
+import io.idgraph.rpc.Futures;
+import io.idgraph.simulated.Machine;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A lone disk holds the last writes, but may not know that they were committed. */
+class UncertainTailTest extends LossFixture {
+    @ParameterizedTest
+    @ValueSource(ints = {0, 3, 10, 30})
+    void aSpreadTenantServesItsLastWriteHoweverSoonTheNodesDie(int millis) {
+        TenantEntry tenant = tenantWithHistory(4);
+        String leader = cluster.leaderOfHome(tenant);
+        String survivor = others(leader).getFirst();
+        cluster.world.machine(others(leader).getLast()).kill();
+        cluster.world.runFor(5_000);
+        cluster.write(leader, tenant, link(1, "login:last", "cookie:kept"));
+        cluster.world.runFor(millis);
+
+        keepOnly(survivor);
+
+        assertThat(idOf(tenant, "login:last")).isNotNull().isEqualTo(idOf(tenant, "cookie:kept"));
+        write(tenant, "cookie:new");
+    }
+
+    @Test
+    void overlappingEpochsThatNobodyKnowsToBeCommittedAllRun() {
+        TenantEntry tenant = tenantWithHistory(4);
+        String leader = cluster.leaderOfHome(tenant);
+        cluster.starve(node -> !node.equals(leader), shard -> shard == tenant.home());
+        for (int batch = 0; batch < 2; batch++) {
+            String login = "login:" + "ab".charAt(batch) + "-".repeat(100);
+            var events = IntStream.range(0, 2)
+                    .mapToObj(i -> link(1, "cookie:kept", "cookie:shared", "device:" + i + login))
+                    .toList();
+            Futures.detach(cluster.service(leader).write(tenant, "", EventBatch.of(events)));
+            cluster.world.runFor(1);
+        }
+        cluster.world.runFor(200);
+
+        keepOnly(leader);
+
+        var profile = cluster.resolve("n0", tenant, IdentityService.LATEST, "cookie:shared")
+                .profiles()
+                .getFirst();
+        assertThat(profile).isNotNull();
+        assertThat(profile.size()).isEqualTo(6);
+        write(tenant, "cookie:new");
+    }
+
+    @Test
+    void theLastTwoPoliciesBothCount() {
+        TenantEntry tenant = tenantWithHistory(1);
+        String leader = cluster.leaderOfHome(tenant);
+        cluster.world.machine(others(leader).getLast()).kill();
+        cluster.world.runFor(5_000);
+        for (int size : List.of(50, 60)) {
+            cluster.call(leader, service -> service.putTenant("t", new PolicyChange(size, null, null, null, null, null)));
+        }
+
+        keepOnly(others(leader).getFirst());
+
+        assertThat(cluster.call("n0", service -> service.describe(tenant))
+                        .policy()
+                        .maxProfileSize())
+                .isEqualTo(60);
+    }
+
+    @Test
+    void anUncertainWriteDoesNotLetAFormerHomeOutrankItsSuccessor() {
+        TenantEntry tenant = tenantWithHistory(1);
+        String leader = cluster.leaderOfHome(tenant);
+        String survivor = others(leader).getFirst();
+        cluster.starve(others(leader).getLast(), shard -> shard == tenant.home());
+        write(tenant, "cookie:uncertain");
+        cluster.starve(survivor, shard -> shard == tenant.home());
+        int successor = tenant.home() % 4 + 1;
+        cluster.moveHome(tenant, successor, List.of(successor));
+        write(tenant, "cookie:after");
+        cluster.world.runFor(1000);
+
+        keepOnly(survivor);
+        write(tenant, "cookie:since");
+        cluster.world.runFor(10_000);
+
+        assertThat(List.of("cookie:uncertain", "cookie:after", "cookie:since"))
+                .allMatch(identifier -> idOf(tenant, identifier) != null);
+    }
+
+    private void keepOnly(String survivor) {
+        cluster.nodeMachines().stream().filter(Machine::isRunning).forEach(Machine::kill);
+        cluster.starve(survivor, _ -> false);
+        loseDisksAndAccept(others(survivor));
+        cluster.startStopped();
+    }
+}
