@@ -1,7 +1,9 @@
-# A replica believes a wrong entry from its leader
+# A replica believed a wrong entry from its leader
 
 - **Found by** the developers' fuzz tests.
-- **It showed** as a follower that answered with another identifier than its leader, after one bit of an entry was flipped before it was sent. This takes a bug or bad memory.
-- **Cause:** an entry has no checksum from its proposal to its application, and replicas never compare their state.
-- **Open, with no fix tried:** such a checksum changes the protocol, and would not cover records that were wrong when they were made.
-- **Test:** `WrongEntryTest.aFollowerThatWasSentAFlippedBitDoesNotAnswerFromIt`, expected to fail.
+- **It showed** as a follower that answered with another identifier than its leader, after one bit of an entry was flipped before it was sent. This takes bad memory.
+- **Cause:** an entry had no checksum from its proposal to its application.
+- **Fix:** it gets one when it is proposed. A follower drops an entry that fails it, and is sent it again. A node that finds its own copy in memory damaged stops, and reads its disk at the next start.
+- **Cost:** 4 bytes for each entry in a message, and a CRC each time that one is sent, stored or applied.
+- **Tests:** `WrongEntryTest.aFollowerThatWasSentAFlippedBitDoesNotAnswerFromIt`, `GroupLogTest.anEntryThatIsDamagedInMemoryIsNeitherSentNorApplied`.
+- **Still open** for a bit that flips before the proposal, or in the tables. Each further checksum only moves that point: requests are parsed and records are made in memory that nothing checks. Closing it takes replicas that each do that work and vote on every answer. `WrongEntryTest.aBitThatFlipsBeforeTheProposalIsNotSaved` is expected to fail.

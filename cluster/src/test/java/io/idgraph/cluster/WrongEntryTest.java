@@ -1,5 +1,8 @@
 package io.idgraph.cluster;
 
+import io.idgraph.cluster.api.IdentityService;
+import io.idgraph.simulated.Message;
+import java.util.function.Predicate;
 import static io.idgraph.cluster.TestCluster.link;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -13,30 +16,37 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A leader with a bug or bad memory hands out a wrong entry. */
 class WrongEntryTest {
+    private static final String VALUE = "~".repeat(20);
+
     private final TestCluster cluster = new TestCluster(NodeSettings.defaults());
     private final TenantEntry tenant = cluster.put("t", 1);
 
     @Test
-    @ExpectedToFail(value = "replicas never compare what they hold", withExceptions = AssertionError.class)
     void aFollowerThatWasSentAFlippedBitDoesNotAnswerFromIt() {
         String leader = cluster.leaderOfHome(tenant);
-        String follower = leader.equals("n0") ? "n1" : "n0";
-        String value = "~".repeat(20);
-        cluster.world.network().setFilter(sent -> {
-            int at = new String(sent.bytes(), ISO_8859_1).indexOf(value);
-            if (at >= 0 && sent.lane() == Network.Lane.REPLICATION && sent.to().equals(follower)) {
-                sent.bytes()[at] ^= 2;
-            }
-            return true;
-        });
+        String follower = followerOf(leader);
+        flipValueIn(sent -> sent.lane() == Network.Lane.REPLICATION && sent.to().equals(follower));
 
-        long position = cluster.write(leader, tenant, link(1, "login:a", "cookie:" + value))
+        long position = cluster.write(leader, tenant, link(1, "login:a", "cookie:" + VALUE))
                 .position(0);
-        cluster.world.network().setFilter(_ -> true);
+        flipValueIn(_ -> false);
         cluster.world.runFor(10_000);
 
         assertThat(cluster.resolve(follower, tenant, position, "login:a").profiles())
                 .isEqualTo(cluster.resolve(leader, tenant, position, "login:a").profiles());
+    }
+
+    @Test
+    @ExpectedToFail(value = "only an entry of the log has a checksum", withExceptions = AssertionError.class)
+    void aBitThatFlipsBeforeTheProposalIsNotSaved() {
+        String leader = cluster.leaderOfHome(tenant);
+        flipValueIn(sent -> sent.lane() != Network.Lane.REPLICATION && sent.to().equals(leader));
+        cluster.write(followerOf(leader), tenant, link(1, "login:a", "cookie:" + VALUE));
+        flipValueIn(_ -> false);
+
+        assertThat(cluster.resolve(leader, tenant, IdentityService.LATEST, "cookie:" + VALUE)
+                        .profiles())
+                .doesNotContainNull();
     }
 
     @Test
@@ -53,5 +63,19 @@ class WrongEntryTest {
         cluster.world.runFor(5_000);
 
         assertThat(cluster.nodeMachines()).allMatch(Machine::isRunning);
+    }
+
+    private static String followerOf(String leader) {
+        return leader.equals("n0") ? "n1" : "n0";
+    }
+
+    private void flipValueIn(Predicate<Message> isDamaged) {
+        cluster.world.network().setFilter(sent -> {
+            int at = new String(sent.bytes(), ISO_8859_1).indexOf(VALUE);
+            if (at >= 0 && isDamaged.test(sent)) {
+                sent.bytes()[at] ^= 2;
+            }
+            return true;
+        });
     }
 }

@@ -17,6 +17,12 @@ public interface Disk {
     /** Opens a file, creating it empty if there is none. */
     DiskFile open(String name) throws IOException;
 
+    /**
+     * Opens a file to read what the disk holds, and not the kernel's copy, where the file system allows that. It must be
+     * opened, read and closed within one {@link #offLoop} call.
+     */
+    DiskFile openUncached(String name) throws IOException;
+
     /** Writes on from this position of a file whose bytes up to there are synced. Open handles see what it wrote. */
     Appender appendTo(String name, long position) throws IOException;
 

@@ -78,6 +78,28 @@ class MembershipTest {
         assertThat(write).isCompletedExceptionally();
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"b", "c", "d"})
+    void aCutThatHalvesFourVotersCommitsNothingOnEitherSide(String withLeader) {
+        cluster.lead("a");
+        Group group = cluster.group("a", 0);
+        group.moveTo(List.of("a", "b", "d"));
+        cluster.await("four voters", () -> group.voters().size() == 4);
+        group.moveTo(List.of());
+        cluster.write(3);
+
+        cluster.world.network().isolate(List.of("a", withLeader));
+        CompletableFuture<Object> write = cluster.propose("a", 0, 10);
+        cluster.world.runFor(10_000);
+
+        assertThat(write).isCompletedExceptionally();
+        assertThat(cluster.leaders(0)).isEmpty();
+        cluster.world.network().heal();
+        cluster.move(0, List.of("a", "b", "d"));
+        cluster.write(1);
+        cluster.awaitAgreement();
+    }
+
     @Test
     void aDeadVoterIsReplacedAndDeletesItsReplicaWhenItReturns() {
         cluster.write(50);

@@ -1,5 +1,8 @@
 package io.idgraph.replication;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.List;
 import static io.idgraph.replication.TestCluster.ABC;
 
 import java.time.Duration;
@@ -22,7 +25,6 @@ class SecondFaultTest {
     }
 
     @Test
-    @ExpectedToFail(value = "files are read only at a start or for a peer", withExceptions = AssertionError.class)
     void aDamagedCheckpointIsMendedBeforeTheNextCopyRots() {
         TestCluster cluster = TestCluster.ofThree(ReplicationSettings.tiny());
         cluster.write(0, 100, 1000);
@@ -32,6 +34,29 @@ class SecondFaultTest {
             cluster.world.runFor(Duration.ofMinutes(10).toMillis());
         }
 
+        ABC.forEach(node -> cluster.machine(node).kill());
+        ABC.forEach(cluster::start);
+
+        cluster.awaitAgreement();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void soIsADamagedSegment(boolean isNewest) {
+        TestCluster cluster = TestCluster.ofThree(ReplicationSettings.defaults());
+        ABC.forEach(node -> cluster.machine(node).kill());
+        ABC.forEach(cluster::start);
+        cluster.write(20);
+        cluster.world.runFor(10_000);
+
+        for (String node : ABC) {
+            List<String> segments = cluster.drive(node).fileNames().stream()
+                    .filter(name -> name.startsWith("log-"))
+                    .toList();
+            String segment = segments.get(segments.size() - (isNewest ? 1 : 2));
+            cluster.drive(node).corrupt(segment, cluster.drive(node).lastNonZeroByte(segment) / 2);
+            cluster.world.runFor(Duration.ofMinutes(2).toMillis());
+        }
         ABC.forEach(node -> cluster.machine(node).kill());
         ABC.forEach(cluster::start);
 

@@ -40,6 +40,11 @@ final class SimulatedDisk implements Disk {
     }
 
     @Override
+    public DiskFile openUncached(String name) throws IOException {
+        return new OpenFile(existing(name));
+    }
+
+    @Override
     public Appender appendTo(String name, long position) throws IOException {
         return new PaddingAppender(new OpenFile(existing(name)), position);
     }

@@ -1,5 +1,7 @@
 package io.idgraph.platform.system;
 
+import java.util.HashSet;
+import java.util.Set;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
@@ -65,8 +67,13 @@ public final class FileDisk implements Disk, AutoCloseable {
     }
 
     @Override
+    public DiskFile openUncached(String name) throws IOException {
+        return new UncachedFile(openPastCache(path(name), READ));
+    }
+
+    @Override
     public Appender appendTo(String name, long position) throws IOException {
-        return new BlockAppender(openPastCache(path(name)), position, threads);
+        return new BlockAppender(openPastCache(path(name), READ, WRITE), position, threads);
     }
 
     @Override
@@ -155,15 +162,17 @@ public final class FileDisk implements Disk, AutoCloseable {
     }
 
     /** Direct I/O spares the kernel a new page and a copy for every block. Not every file system has it. */
-    private FileChannel openPastCache(Path file) throws IOException {
+    private FileChannel openPastCache(Path file, OpenOption... options) throws IOException {
         try {
             if (BlockAppender.BLOCK_BYTES % Files.getFileStore(file).getBlockSize() == 0) {
-                return FileChannel.open(file, READ, WRITE, directOption());
+                Set<OpenOption> direct = new HashSet<>(List.of(options));
+                direct.add(directOption());
+                return FileChannel.open(file, direct);
             }
         } catch (IOException | UnsupportedOperationException e) {
-            LOG.debug("Writing through the page cache", e);
+            LOG.debug("Going through the page cache", e);
         }
-        return FileChannel.open(file, READ, WRITE);
+        return FileChannel.open(file, options);
     }
 
     /** The JDK exports it, but javac warns of any use by name, and @SuppressWarnings does not stop it. */

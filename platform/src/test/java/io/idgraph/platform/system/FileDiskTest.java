@@ -53,6 +53,23 @@ class FileDiskTest {
     }
 
     @Test
+    void readsAnyPartOfAFilePastTheCacheAndCreatesNone() throws IOException {
+        byte[] written = new byte[300_001];
+        new SplittableRandom(3).nextBytes(written);
+        disk.open("log").write(0, written, 0, written.length);
+        byte[] read = new byte[written.length];
+
+        DiskFile file = disk.openUncached("log");
+        file.read(4_097, read, 4_097, read.length - 4_097);
+        file.read(0, read, 0, 4_097);
+
+        assertThat(read).isEqualTo(written);
+        assertThatIOException().isThrownBy(() -> file.read(1, read, 0, read.length));
+        assertThatIOException().isThrownBy(() -> disk.openUncached("missing"));
+        file.close();
+    }
+
+    @Test
     void appendsOfAnySizeFollowOneAnotherAndLeaveOnlyZerosAfter() throws IOException {
         byte[] written = new byte[4_000_000];
         new SplittableRandom(2).nextBytes(written);

@@ -1,5 +1,7 @@
 package io.idgraph.replication.checkpoint;
 
+import io.idgraph.replication.log.FileCheck;
+import java.util.stream.Stream;
 import io.idgraph.platform.Disk;
 import io.idgraph.replication.log.CorruptFileException;
 import io.idgraph.replication.log.GroupStore;
@@ -42,11 +44,32 @@ public final class CheckpointFiles {
         }
     }
 
+    /** For the checkpoints as they are now. */
+    public static Stream<FileCheck> checks(NodeStore store) {
+        return store.groups().stream()
+                .filter(group -> group.checkpointIndex() > 0)
+                .map(CheckpointFiles::check);
+    }
+
+    private static FileCheck check(GroupStore group) {
+        long index = group.checkpointIndex();
+        return FileCheck.ofWhole(name(group.id()), damage -> {
+            if (group.checkpointIndex() == index) {
+                warnOf(group, damage);
+                group.checkpointDamaged();
+            }
+        });
+    }
+
+    private static void warnOf(GroupStore group, CorruptFileException damage) {
+        LOG.warn("{} is damaged ({}) and will be replaced", name(group.id()), damage.getMessage());
+    }
+
     private static void recoverOne(Disk disk, NodeStore store, GroupStore group) throws IOException {
         try (CheckpointReader reader = CheckpointReader.open(disk, group.id())) {
             group.checkpointed(reader.position(), reader.size());
         } catch (CorruptFileException e) {
-            LOG.warn("{} is damaged ({}) and will be replaced", name(group.id()), e.getMessage());
+            warnOf(group, e);
             if (group.isSaved() && !group.hasLog()) {
                 store.discard(name(group.id())); // The group has left.
             }

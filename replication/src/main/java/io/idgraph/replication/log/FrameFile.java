@@ -49,7 +49,10 @@ public final class FrameFile {
     }
 
     public static FrameFile open(Disk disk, String name) throws IOException {
-        DiskFile file = disk.open(name);
+        return of(disk.open(name), name);
+    }
+
+    static FrameFile of(DiskFile file, String name) throws IOException {
         try {
             byte[] header = read(file, 0, HEADER_BYTES);
             if (LittleEndian.getInt(header, 0) != MAGIC

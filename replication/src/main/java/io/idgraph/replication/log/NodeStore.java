@@ -1,5 +1,6 @@
 package io.idgraph.replication.log;
 
+import java.util.stream.Stream;
 import io.idgraph.platform.Disk;
 import io.idgraph.platform.Loop;
 import io.idgraph.platform.Platform;
@@ -30,6 +31,7 @@ public final class NodeStore {
 
     private static final int SHORT_BELOW_RESERVES = 4;
     private static final int RESERVES_KEPT_FROM_CHECKPOINTS = 2;
+    private static final long BEYOND_ANY_LIMIT = Long.MAX_VALUE / 2;
 
     /** Reads the files that lie beside the log, once the log has been read. */
     public interface OtherFiles {
@@ -46,6 +48,7 @@ public final class NodeStore {
 
     private Trust trustInNewGroups = Trust.UNPROVEN;
     private Run run = new Run(Run.NONE, Run.NONE);
+    private long lastDamagedSegment = Segment.NO_NUMBER;
     private boolean hasDamagedFiles;
     private long freeBytes;
     private boolean isFull;
@@ -174,9 +177,20 @@ public final class NodeStore {
         return Math.min(settings.logBytesMax(), share);
     }
 
-    /** How much of the log must stay on disk for the sake of this group's entries after the index. */
+    /**
+     * How much of the log must stay on disk for the sake of this group's entries after the index. A damaged segment
+     * counts as more than any limit, so that every group lets go of it.
+     */
     public long bytesPinnedBy(GroupStore group, long index) {
-        return bytesFrom(group.log().segmentAfter(index));
+        long first = group.log().segmentAfter(index);
+        return first <= lastDamagedSegment ? BEYOND_ANY_LIMIT : bytesFrom(first);
+    }
+
+    /** For the segments as they are now. */
+    public Stream<FileCheck> segmentChecks() {
+        return log.segments().stream()
+                .map(segment -> new FileCheck(
+                        Segment.name(segment.number), segment.length, damage -> segmentDamaged(segment, damage)));
     }
 
     /** Deletes the segments that hold no entry after the index that each group names. */
@@ -204,6 +218,18 @@ public final class NodeStore {
             disk.delete(name);
         } catch (IOException e) {
             LOG.warn("Cannot delete {}: {}", name, e.toString());
+        }
+    }
+
+    private void segmentDamaged(Segment segment, CorruptFileException damage) {
+        if (segment.number < record.firstSegment) {
+            return;
+        }
+        LOG.warn("{} is damaged ({}) and will be replaced", Segment.name(segment.number), damage.getMessage());
+        lastDamagedSegment = Math.max(lastDamagedSegment, segment.number);
+        if (segment.equals(log.segments().getLast())) {
+            log.leaveLastSegment();
+            record.write(log.record());
         }
     }
 

@@ -54,6 +54,7 @@ public final class SharedLog {
     private @Nullable Segment draft;
     private @Nullable Appender appender;
     private long nextNumber;
+    private long leftSegment = Segment.NO_NUMBER;
     private boolean hasOwnSegment;
     private boolean failing;
     private boolean crowded;
@@ -152,6 +153,11 @@ public final class SharedLog {
         return segments;
     }
 
+    /** The next frame begins a new segment. */
+    void leaveLastSegment() {
+        leftSegment = segments.getLast().number;
+    }
+
     /** A sync costs as much CPU as a hundred events, so while writers have company it pays to wait for more. */
     private void flushSoon() {
         long waitMillis = crowded ? flushedAtMillis + settings.syncIntervalMillis() - loop.millis() : 0;
@@ -175,7 +181,9 @@ public final class SharedLog {
             gathering.frame = spareFrame;
             spareFrame = null;
         }
-        boolean startsSegment = !hasOwnSegment || segments.getLast().length >= settings.segmentBytes();
+        boolean startsSegment = !hasOwnSegment
+                || segments.getLast().length >= settings.segmentBytes()
+                || segments.getLast().number == leftSegment;
         if (startsSegment) {
             writeAllStates.accept(batch.frame);
         }

@@ -4,7 +4,6 @@ import io.idgraph.platform.Disk;
 import io.idgraph.replication.model.Entry;
 import io.idgraph.replication.model.EntryId;
 import io.idgraph.replication.model.Membership;
-import io.idgraph.wire.Checksum;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -31,7 +30,7 @@ public final class StoredEntry {
         this.kind = entry.kind();
         this.payload = entry.payload();
         this.length = entry.payload().length;
-        this.checksum = Checksum.of(entry.payload(), 0, length);
+        this.checksum = entry.checksum();
         this.members = kind == Entry.Kind.MEMBERS ? entry.members() : null;
     }
 
@@ -68,11 +67,16 @@ public final class StoredEntry {
         }
         FrameFile file = Objects.requireNonNull(segment).file;
         long position = offset;
-        return () -> new Entry(term, kind, file.readChecked(position, length, checksum));
+        return () -> new Entry(term, kind, file.readChecked(position, length, checksum), checksum);
     }
 
+    /** Bad memory stops the node, whose next start reads its disk. */
     public Entry cached() {
-        return new Entry(term, kind, Objects.requireNonNull(payload));
+        Entry entry = new Entry(term, kind, Objects.requireNonNull(payload), checksum);
+        if (!entry.isIntact()) {
+            throw new IllegalStateException("entry " + index + " has been damaged in this node's memory");
+        }
+        return entry;
     }
 
     public boolean isCached() {

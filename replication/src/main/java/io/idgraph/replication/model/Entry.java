@@ -1,12 +1,17 @@
 package io.idgraph.replication.model;
 
+import io.idgraph.wire.Checksum;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import io.idgraph.wire.MalformedException;
 import java.util.List;
 
-/** The content of one log entry. */
-public record Entry(int term, Kind kind, byte[] payload) {
+/**
+ * The content of one log entry.
+ *
+ * @param checksum of the payload as it was proposed. It travels with the entry, so damage on the way is never believed
+ */
+public record Entry(int term, Kind kind, byte[] payload, int checksum) {
     private static final Kind[] KINDS = Kind.values();
 
     /** Only proposals reach the state machine, and the {@link Doubt} that a new term may carry. */
@@ -14,6 +19,10 @@ public record Entry(int term, Kind kind, byte[] payload) {
         PROPOSAL,
         NEW_TERM,
         MEMBERS
+    }
+
+    public Entry(int term, Kind kind, byte[] payload) {
+        this(term, kind, payload, Checksum.of(payload, 0, payload.length));
     }
 
     public static Entry of(int term, Membership members) {
@@ -24,7 +33,11 @@ public record Entry(int term, Kind kind, byte[] payload) {
         return Membership.read(new ByteReader(payload));
     }
 
-    /** The payload comes last, so that the log can find it again. */
+    public boolean isIntact() {
+        return checksum == Checksum.of(payload, 0, payload.length);
+    }
+
+    /** For the log, whose frames have checksums. The payload comes last, so that the log can find it again. */
     public void write(ByteWriter out) {
         writeHead(out).raw(payload);
     }
@@ -35,8 +48,14 @@ public record Entry(int term, Kind kind, byte[] payload) {
         if (entries.isEmpty()) {
             return out.toBytes();
         }
-        entries.subList(0, entries.size() - 1).forEach(entry -> entry.write(out));
-        return entries.getLast().writeHead(out).followedBy(new ByteReader(entries.getLast().payload));
+        entries.subList(0, entries.size() - 1).forEach(entry -> entry.write(out.i32(entry.checksum)));
+        Entry last = entries.getLast();
+        return last.writeHead(out.i32(last.checksum)).followedBy(new ByteReader(last.payload));
+    }
+
+    static Entry readFromMessage(ByteReader in) {
+        int checksum = in.i32();
+        return wellFormed(new Entry(in.smallVarint(), in.constant(KINDS), in.blob(), checksum));
     }
 
     private ByteWriter writeHead(ByteWriter out) {
@@ -44,7 +63,10 @@ public record Entry(int term, Kind kind, byte[] payload) {
     }
 
     public static Entry read(ByteReader in) {
-        Entry entry = new Entry(in.smallVarint(), in.constant(KINDS), in.blob());
+        return wellFormed(new Entry(in.smallVarint(), in.constant(KINDS), in.blob()));
+    }
+
+    private static Entry wellFormed(Entry entry) {
         if (entry.kind == Kind.MEMBERS && entry.members().voters().isEmpty()) {
             throw new MalformedException("a group needs a voter");
         }

@@ -107,7 +107,7 @@ public record Envelope(int group, Run run, Message message) {
             case Pull m -> writePull(m, out.constant(Kind.PULL));
             case Pulled m -> {
                 m.previous().write(writePull(m.pull(), out.constant(Kind.PULLED)));
-                out.varint(m.commitIndex()).varint(m.lastKnownCommit()).list(m.entries(), Entry::write);
+                return Entry.endWith(m.entries(), out.varint(m.commitIndex()).varint(m.lastKnownCommit()));
             }
             case FetchCheckpoint m ->
                 out.constant(Kind.FETCH).varint(m.minIndex()).i64(m.fileId()).varint(m.offset());
@@ -160,7 +160,7 @@ public record Envelope(int group, Run run, Message message) {
             case RECALL -> new Recall(in.i64());
             case RECALLED -> new Recalled(in.i64());
             case PULL -> readPull(in);
-            case PULLED -> new Pulled(readPull(in), EntryId.read(in), index(in), index(in), in.list(Entry::read));
+            case PULLED -> new Pulled(readPull(in), EntryId.read(in), index(in), index(in), in.list(Entry::readFromMessage));
             case FETCH -> new FetchCheckpoint(index(in), in.i64(), index(in));
             case CHUNK -> new CheckpointChunk(in.i64(), index(in), index(in), in.blob());
         };
@@ -173,7 +173,7 @@ public record Envelope(int group, Run run, Message message) {
     }
 
     private static Append readAppend(ByteReader in) {
-        return new Append(in.smallVarint(), EntryId.read(in), index(in), in.varint(), in.bool(), in.list(Entry::read));
+        return new Append(in.smallVarint(), EntryId.read(in), index(in), in.varint(), in.bool(), in.list(Entry::readFromMessage));
     }
 
     private static long index(ByteReader in) {

@@ -167,7 +167,7 @@ final class Replica implements RaftOwner, CheckpointOwner, RecoveryOwner {
     }
 
     void receive(String from, Message message) {
-        if (rescue.isReopening() || isFromEarlierHistory(message)) {
+        if (rescue.isReopening() || isFromEarlierHistory(message) || hasDamagedEntry(from, message)) {
             return;
         }
         switch (message) {
@@ -382,6 +382,22 @@ final class Replica implements RaftOwner, CheckpointOwner, RecoveryOwner {
             default -> store.commitIndex();
         };
         return EntryId.isFarBehind(index, store.commitIndex());
+    }
+
+    /** The sender asks again, as after any lost message. */
+    private boolean hasDamagedEntry(String from, Message message) {
+        List<Entry> entries = switch (message) {
+            case Message.Append m -> m.entries();
+            case Message.Pulled m -> m.entries();
+            default -> List.of();
+        };
+        for (Entry entry : entries) {
+            if (!entry.isIntact()) {
+                LOG.warn("Dropped a damaged entry of group {} from {}. Check that machine's memory", store.id(), from);
+                return true;
+            }
+        }
+        return false;
     }
 
     private void probed(String leader, Message.Probe probe) {

@@ -1,5 +1,7 @@
 package io.idgraph.replication.replica;
 
+import io.idgraph.replication.log.Scrub;
+import io.idgraph.replication.log.FileCheck;
 import io.idgraph.platform.Disk;
 import io.idgraph.platform.Network;
 import io.idgraph.platform.Platform;
@@ -66,6 +68,7 @@ public final class ReplicaHost implements Replicas {
             network.listen(Network.Lane.REPLICATION, (from, bytes) -> receive(from, Envelope.decode(bytes)));
             network.onUnreachable(node -> all().forEach(replica -> replica.suspect(node)));
             context.loop().every(context.settings().heartbeatMillis(), this::heartbeat);
+            new Scrub(store.io(), this::fileChecks).start();
         });
     }
 
@@ -175,6 +178,10 @@ public final class ReplicaHost implements Replicas {
         all().forEach(Replica::heartbeat);
         store.tidy(group -> replica(group.id()).checkpoints().keepAfterIndex());
         startMostUrgentCheckpoint();
+    }
+
+    private List<FileCheck> fileChecks() {
+        return Stream.concat(store.segmentChecks(), CheckpointFiles.checks(store)).toList();
     }
 
     private void startMostUrgentCheckpoint() {

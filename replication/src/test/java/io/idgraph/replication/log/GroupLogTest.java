@@ -1,5 +1,7 @@
 package io.idgraph.replication.log;
 
+import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
+import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.idgraph.replication.ReplicationSettings;
@@ -37,5 +39,15 @@ class GroupLogTest {
         world.runFor(100);
 
         assertThat(blamed).containsExactly(isRewritten ? EntryId.NONE : new EntryId(1, 2));
+    }
+
+    @Test
+    void anEntryThatIsDamagedInMemoryIsNeitherSentNorApplied() {
+        byte[] payload = new byte[10];
+        var stored = new StoredEntry(2, new Entry(1, Entry.Kind.PROPOSAL, payload));
+
+        payload[3] ^= 2;
+
+        assertThatIllegalStateException().isThrownBy(stored::cached);
     }
 }
