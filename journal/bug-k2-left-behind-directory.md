@@ -11,10 +11,19 @@ A run that does not follow from that one is asked to account for it, and its mes
 run becomes old at once. Numbers follow the clock, so that a peer that was long away does not condemn a disk that has since been replaced and
 has caught up. Remembering only incarnations was rejected, since they have no order and do not change at a restart.
 
-**Cost.** 16 bytes in each replication message, and a round trip when a peer has missed a run.
+A snapshot of a running machine is of the run that its peers know, so that fix missed it however old it was. A run therefore also has
+a progress, which rises at most every 5 seconds, and only with commits: a machine that has gone back cannot catch up by waiting.
 
-**Still open.** If the snapshot of disk and memory was taken after the lagging node last heard from that machine, the two are in exactly the
-state that they would be in had no write been acknowledged since. They must serve in that case, so no rule can make them wait in this one.
+**Cost.** About 18 bytes in each replication message, a round trip when a peer has missed a run, and under writes a record every 5 seconds
+for the node and for each peer.
 
-**Tests.** `DiskEvidenceTest.aDiskThatGoesBackWithItsNoteIsCaughtByAPeerThatKnewALaterRun`, and for what is open
+**Still open** if the snapshot was taken after the lagging node last heard of any progress on that machine. The two are then in exactly the
+state that they would be in had no write been acknowledged since, and they must serve in that case.
+
+Clocks cannot settle it. A hypervisor that moves the guest's clocks on makes a restore look like a pause, which must be survived. One that
+does not makes it look like a pause of the whole machine. A step of the wall clock comes from NTP, after the node has served, and
+would also stop a shard with one node down whenever a clock is set.
+
+**Tests.** `DiskEvidenceTest.aDiskThatGoesBackWithItsNoteIsCaughtByAPeerThatKnewALaterRun`,
+`soIsOneWhoseSnapshotWasTakenEarlierInTheRunThatThePeerKnew`, and for what is open
 `soIsOneWhoseSnapshotWasTakenAfterThatPeerHadStopped`, which is expected to fail.

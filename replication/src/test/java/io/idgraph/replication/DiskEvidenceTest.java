@@ -107,6 +107,26 @@ class DiskEvidenceTest {
     }
 
     @Test
+    void soIsOneWhoseSnapshotWasTakenEarlierInTheRunThatThePeerKnew() {
+        cluster = TestCluster.ofThree(ReplicationSettings.tiny());
+        cluster.lead("b");
+        cluster.world.runFor(10_000);
+        Drive.Image snapshot = cluster.drive("b").copy();
+        byte[] note = cluster.drive("b").note();
+        cluster.write(1);
+        cluster.world.runFor(1000);
+        writeWithoutCAndStop(0);
+
+        cluster.drive("b").restore(snapshot, true);
+        setNote("b", note);
+        cluster.start("b");
+        cluster.start("c");
+        cluster.world.runFor(1000);
+
+        cluster.assertWaitsForAAndLosesNothing();
+    }
+
+    @Test
     @ExpectedToFail("No running node has seen anything that the snapshot lacks")
     void soIsOneWhoseSnapshotWasTakenAfterThatPeerHadStopped() {
         cluster = TestCluster.ofThree(ReplicationSettings.tiny());

@@ -123,6 +123,11 @@ public final class Drive {
         replaceFiles(copyOf(image.files, sameIdentities));
     }
 
+    /** What the machine's memory holds for this drive. */
+    public byte[] note() {
+        return note.clone();
+    }
+
     public List<String> fileNames() {
         return new ArrayList<>(files.keySet());
     }

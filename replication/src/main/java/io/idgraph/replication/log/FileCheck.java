@@ -48,10 +48,6 @@ public final class FileCheck {
         }
     }
 
-    long checkedBytes() {
-        return offset;
-    }
-
     void damaged(CorruptFileException damage) {
         onDamage.accept(damage);
     }

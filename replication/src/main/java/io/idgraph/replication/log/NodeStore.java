@@ -47,7 +47,7 @@ public final class NodeStore {
     private final Map<Integer, GroupStore> groups = new TreeMap<>();
 
     private Trust trustInNewGroups = Trust.UNPROVEN;
-    private Run run = new Run(Run.NONE, Run.NONE);
+    private Run run = new Run(Run.NONE, Run.NONE, 0);
     private long lastDamagedSegment = Segment.NO_NUMBER;
     private boolean hasDamagedFiles;
     private long freeBytes;
@@ -120,7 +120,7 @@ public final class NodeStore {
     }
 
     /** Whether this disk holds, or has made up for, all that its node promised in that run. */
-    public boolean accountsFor(long ownRun) {
+    public boolean accountsFor(Run.Point ownRun) {
         return record.runs.accountsFor(ownRun);
     }
 
@@ -130,13 +130,20 @@ public final class NodeStore {
         distrust(Trust.OLD);
     }
 
-    /** The newest that this node has known of a peer, or {@link Run#NONE}. */
-    public long runOf(String peer) {
+    /** The newest that this node has known of a peer, if any. */
+    public Run.Point runOf(String peer) {
         return record.runs.ofPeer(peer);
     }
 
-    public void recordRunOf(String peer, long number) {
-        record.runs.recordPeer(peer, number, log.record());
+    public void recordRunOf(String peer, Run.Point point) {
+        record.runs.recordPeer(peer, point, log.record());
+    }
+
+    /** Peers hear of it only once it is durable, so that no crash can look like a disk that went back. */
+    public void recordProgress() {
+        long progress = record.runs.advance();
+        record.runs.writeOwn(log.record());
+        log.afterSync(() -> run = new Run(run.number(), run.previous(), Math.max(run.progress(), progress)));
     }
 
     /** No disk can be sure that it has not held the group before. */

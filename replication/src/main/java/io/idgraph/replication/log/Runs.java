@@ -18,7 +18,8 @@ final class Runs {
     private static final long UNNUMBERED = 1;
 
     private final List<Long> own = new ArrayList<>(List.of(UNNUMBERED));
-    private final Map<String, Long> peers = new TreeMap<>();
+    private final Map<String, Run.Point> peers = new TreeMap<>();
+    private long progress;
 
     /**
      * @param isProven whether the new run holds all that the last one did
@@ -27,7 +28,7 @@ final class Runs {
     Run begin(Loop loop, boolean isProven, long after) {
         long last = own.getLast();
         long least = Math.max(Math.max(last, after), loop.wallMillis() << RANDOM_BITS);
-        Run run = new Run(least + 1 + loop.random().nextInt(1 << RANDOM_BITS), isProven ? last : Run.NONE);
+        Run run = new Run(least + 1 + loop.random().nextInt(1 << RANDOM_BITS), isProven ? last : Run.NONE, progress);
         own.subList(0, isProven ? Math.max(0, own.size() - OWN_KEPT) : own.size())
                 .clear();
         own.add(run.number());
@@ -35,21 +36,25 @@ final class Runs {
     }
 
     /** A start without proof makes up for every run before it, whichever disk that had. */
-    boolean accountsFor(long run) {
-        return run < own.getFirst() || own.contains(run);
+    boolean accountsFor(Run.Point run) {
+        return run.number() < own.getFirst() || (own.contains(run.number()) && run.progress() <= progress);
     }
 
-    long ofPeer(String node) {
-        return peers.getOrDefault(node, Run.NONE);
+    long advance() {
+        return ++progress;
     }
 
-    void recordPeer(String node, long run, ByteWriter out) {
+    Run.Point ofPeer(String node) {
+        return peers.getOrDefault(node, Run.Point.UNKNOWN);
+    }
+
+    void recordPeer(String node, Run.Point run, ByteWriter out) {
         peers.put(node, run);
         writePeer(node, run, out);
     }
 
     void writeOwn(ByteWriter out) {
-        out.constant(RecordKind.OWN_RUNS).list(own, (run, item) -> item.i64(run));
+        out.constant(RecordKind.OWN_RUNS).list(own, (run, item) -> item.i64(run)).varint(progress);
     }
 
     void writeAll(ByteWriter out) {
@@ -59,6 +64,7 @@ final class Runs {
 
     void readOwn(ByteReader in) {
         List<Long> read = in.list(ByteReader::i64);
+        progress = in.varint();
         if (!read.isEmpty()) {
             own.clear();
             own.addAll(read);
@@ -66,10 +72,10 @@ final class Runs {
     }
 
     void readPeer(ByteReader in) {
-        peers.put(in.string(), in.i64());
+        peers.put(in.string(), Run.Point.read(in));
     }
 
-    private static void writePeer(String node, long run, ByteWriter out) {
-        out.constant(RecordKind.PEER_RUN).string(node).i64(run);
+    private static void writePeer(String node, Run.Point run, ByteWriter out) {
+        run.write(out.constant(RecordKind.PEER_RUN).string(node));
     }
 }

@@ -12,49 +12,45 @@ import org.slf4j.LoggerFactory;
 public final class Scrub {
     private static final Logger LOG = LoggerFactory.getLogger(Scrub.class);
     private static final long PAUSE_MILLIS = 60_000;
-    private static final int STEP_BYTES = 256 << 10;
-
-    /** About a megabyte a second. */
-    private static final int BYTES_PER_MILLI = 1 << 10;
+    private static final int HEARTBEAT_BYTES = 256 << 10;
 
     private final BackgroundIo io;
     private final Supplier<List<FileCheck>> allFiles;
     private final Deque<FileCheck> unchecked = new ArrayDeque<>();
+    private long nextPassMillis;
+    private boolean isReading;
 
+    /** The first pass waits too, since a start reads every file. */
     public Scrub(BackgroundIo io, Supplier<List<FileCheck>> allFiles) {
         this.io = io;
         this.allFiles = allFiles;
+        pause();
     }
 
-    /** The first pass waits too, since a start reads every file. */
-    public void start() {
-        io.loop().schedule(PAUSE_MILLIS, () -> {
+    public void heartbeat() {
+        if (unchecked.isEmpty() && io.loop().millis() >= nextPassMillis) {
             unchecked.addAll(allFiles.get());
-            step();
-        });
-    }
-
-    private void step() {
-        FileCheck file = unchecked.peekFirst();
-        if (file == null) {
-            start();
-            return;
         }
-        long before = file.checkedBytes();
-        io.run(
-                () -> file.readSome(io.disk(), STEP_BYTES),
-                hasMore -> rest(file.checkedBytes() - before, hasMore),
-                failure -> {
-                    failed(file, failure);
-                    rest(STEP_BYTES, false);
-                });
+        FileCheck file = unchecked.peekFirst();
+        if (file != null && !isReading) {
+            isReading = true;
+            io.run(() -> file.readSome(io.disk(), HEARTBEAT_BYTES), this::wasRead, failure -> {
+                failed(file, failure);
+                wasRead(false);
+            });
+        }
     }
 
-    private void rest(long bytesRead, boolean fileHasMore) {
+    private void wasRead(boolean fileHasMore) {
+        isReading = false;
         if (!fileHasMore) {
             unchecked.removeFirst();
+            pause();
         }
-        io.loop().schedule(1 + bytesRead / BYTES_PER_MILLI, this::step);
+    }
+
+    private void pause() {
+        nextPassMillis = io.loop().millis() + PAUSE_MILLIS;
     }
 
     private static void failed(FileCheck file, IOException failure) {

@@ -54,8 +54,8 @@ public record Envelope(int group, Run run, Message message) {
     }
 
     public byte[] encode() {
-        ByteWriter out =
-                new ByteWriter().u8(VERSION).i32(group).i64(run.number()).i64(run.previous());
+        ByteWriter out = new ByteWriter().u8(VERSION).i32(group);
+        out.i64(run.number()).i64(run.previous()).varint(run.progress());
         switch (message) {
             case Append m -> {
                 return endWith(m, out.constant(Kind.APPEND));
@@ -102,8 +102,8 @@ public record Envelope(int group, Run run, Message message) {
                 m.state().write(out.constant(Kind.ANSWER).i64(m.nonce()));
                 m.hint().write(out.bool(m.releases()));
             }
-            case Recall m -> out.constant(Kind.RECALL).i64(m.run());
-            case Recalled m -> out.constant(Kind.RECALLED).i64(m.run());
+            case Recall m -> m.run().write(out.constant(Kind.RECALL));
+            case Recalled m -> m.run().write(out.constant(Kind.RECALLED));
             case Pull m -> writePull(m, out.constant(Kind.PULL));
             case Pulled m -> {
                 m.previous().write(writePull(m.pull(), out.constant(Kind.PULLED)));
@@ -126,7 +126,7 @@ public record Envelope(int group, Run run, Message message) {
         if (in.u8() != VERSION) {
             throw new MalformedException("unknown version of the replication protocol");
         }
-        Envelope envelope = new Envelope(in.i32(), new Run(in.i64(), in.i64()), readMessage(in));
+        Envelope envelope = new Envelope(in.i32(), new Run(in.i64(), in.i64(), in.varint()), readMessage(in));
         if (in.hasMore()) {
             throw new MalformedException("bytes follow the message");
         }
@@ -157,8 +157,8 @@ public record Envelope(int group, Run run, Message message) {
             case HURRY -> new Hurry();
             case CALL -> new Call(in.i64(), ReplicaState.read(in));
             case ANSWER -> new Answer(in.i64(), ReplicaState.read(in), in.bool(), Hint.read(in));
-            case RECALL -> new Recall(in.i64());
-            case RECALLED -> new Recalled(in.i64());
+            case RECALL -> new Recall(Run.Point.read(in));
+            case RECALLED -> new Recalled(Run.Point.read(in));
             case PULL -> readPull(in);
             case PULLED -> new Pulled(readPull(in), EntryId.read(in), index(in), index(in), in.list(Entry::readFromMessage));
             case FETCH -> new FetchCheckpoint(index(in), in.i64(), index(in));

@@ -86,10 +86,10 @@ public sealed interface Message {
     record Answer(long nonce, ReplicaState state, boolean releases, Hint hint) implements Message {}
 
     /** Asks a node to account for the newest {@link Run} that the sender has known of it. */
-    record Recall(long run) implements Message {}
+    record Recall(Run.Point run) implements Message {}
 
     /** The sender's disk has seen that run, or it has given up its proof. */
-    record Recalled(long run) implements Message {}
+    record Recalled(Run.Point run) implements Message {}
 
     /** Asks a replica that need not lead for its next entries, if its log reaches the target. */
     record Pull(EntryId target, long afterIndex) implements Message {}

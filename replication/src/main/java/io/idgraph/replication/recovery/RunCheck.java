@@ -1,5 +1,8 @@
 package io.idgraph.replication.recovery;
 
+import io.idgraph.replication.log.GroupStore;
+import java.util.HashMap;
+import java.util.Map;
 import io.idgraph.replication.log.NodeStore;
 import io.idgraph.replication.model.Envelope;
 import io.idgraph.replication.model.Message.Recall;
@@ -11,19 +14,31 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Catches a disk that went back together with its note, such as a directory that its node left behind. A peer that knew
- * a later run takes nothing from the node until that has accounted for the run, or has given up its proof.
+ * a later run, or more progress, takes nothing from the node until that has accounted for it, or has given up its proof.
  */
 public final class RunCheck {
     private static final Logger LOG = LoggerFactory.getLogger(RunCheck.class);
+    private static final long PROGRESS_MILLIS = 5_000;
 
     private final NodeContext context;
     private final NodeStore store;
     private final Runnable onProofLost;
 
+    /** When each peer last showed all the progress that is known of it. */
+    private final Map<String, Long> currentAtMillis = new HashMap<>();
+
+    private long committedAtProgress;
+    private long nextProgressMillis;
+
     public RunCheck(NodeContext context, Runnable onProofLost) {
         this.context = context;
         this.store = context.store();
         this.onProofLost = onProofLost;
+    }
+
+    /** Once the disk has been read. */
+    public void start() {
+        committedAtProgress = committed();
     }
 
     /** Whether the message should go to its replica. */
@@ -33,22 +48,47 @@ public final class RunCheck {
             context.send(from, envelope.group(), new Recalled(recall.run()));
             return false;
         }
-        long known = store.runOf(from);
-        boolean isAccountedFor = known == Run.NONE
-                || envelope.run().follows(known)
-                || (envelope.message() instanceof Recalled recalled && recalled.run() == known);
-        if (!isAccountedFor) {
+        Run.Point known = store.runOf(from);
+        Run run = envelope.run();
+        boolean isAccountedFor = known.equals(Run.Point.UNKNOWN)
+                || run.follows(known)
+                || (envelope.message() instanceof Recalled recalled && recalled.run().equals(known));
+        if (isAccountedFor) {
+            currentAtMillis.put(from, context.now());
+            if (!known.equals(run.point())) {
+                store.recordRunOf(from, run.point());
+            }
+        } else if (!wasOvertaken(from, run, known)) {
             context.send(from, envelope.group(), new Recall(known));
-        } else if (known != envelope.run().number()) {
-            store.recordRunOf(from, envelope.run().number());
+            return false;
         }
-        return isAccountedFor && !(envelope.message() instanceof Recalled);
+        return !(envelope.message() instanceof Recalled);
     }
 
-    private void recall(String peer, long run) {
+    /** Only commits count, so a node that has gone back cannot catch up with its lost self while it is alone. */
+    public void heartbeat() {
+        long committed = committed();
+        if (committed != committedAtProgress && context.now() >= nextProgressMillis && store.canWrite()) {
+            committedAtProgress = committed;
+            nextProgressMillis = context.now() + PROGRESS_MILLIS;
+            store.recordProgress();
+        }
+    }
+
+    private long committed() {
+        return store.groups().stream().mapToLong(GroupStore::lastKnownCommit).sum();
+    }
+
+    /** Probes pass other messages on the way. No machine is restored that quickly. */
+    private boolean wasOvertaken(String from, Run run, Run.Point known) {
+        Long current = currentAtMillis.get(from);
+        return run.number() == known.number() && current != null && context.now() - current < PROGRESS_MILLIS;
+    }
+
+    private void recall(String peer, Run.Point run) {
         if (!store.accountsFor(run)) {
             LOG.warn("{} has known this node on a newer disk, so this one is out of date", peer);
-            store.wentBackFrom(run);
+            store.wentBackFrom(run.number());
             onProofLost.run();
         }
     }

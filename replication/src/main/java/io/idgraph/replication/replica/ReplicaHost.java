@@ -36,11 +36,13 @@ public final class ReplicaHost implements Replicas {
     private final NodeStore store;
     private final Map<Integer, Replica> replicas = new TreeMap<>();
     private final RunCheck runCheck;
+    private final Scrub scrub;
     private @Nullable Member self;
 
     public ReplicaHost(Platform platform, ReplicationSettings settings, StateMachineFactory machines) {
         this.context = new NodeContext(platform, settings, machines);
         this.store = context.store();
+        this.scrub = new Scrub(store.io(), this::fileChecks);
         this.runCheck = new RunCheck(context, () -> {
             self = new Member(context.self(), store.incarnation());
             all().forEach(Replica::proofLost);
@@ -62,13 +64,13 @@ public final class ReplicaHost implements Replicas {
         store.recover(logIsSound -> CheckpointFiles.recover(context.platform().disk(), store, logIsSound), () -> {
             self = new Member(context.self(), store.incarnation());
             store.groups().forEach(group -> replica(group.id()));
+            runCheck.start();
             all().forEach(Replica::start);
             LoadOrder.arrange(replicas.values());
             Network network = context.platform().network();
             network.listen(Network.Lane.REPLICATION, (from, bytes) -> receive(from, Envelope.decode(bytes)));
             network.onUnreachable(node -> all().forEach(replica -> replica.suspect(node)));
             context.loop().every(context.settings().heartbeatMillis(), this::heartbeat);
-            new Scrub(store.io(), this::fileChecks).start();
         });
     }
 
@@ -176,6 +178,8 @@ public final class ReplicaHost implements Replicas {
             context.availability().finishedLoading();
         }
         all().forEach(Replica::heartbeat);
+        runCheck.heartbeat();
+        scrub.heartbeat();
         store.tidy(group -> replica(group.id()).checkpoints().keepAfterIndex());
         startMostUrgentCheckpoint();
     }

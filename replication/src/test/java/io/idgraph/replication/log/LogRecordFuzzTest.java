@@ -1,5 +1,6 @@
 package io.idgraph.replication.log;
 
+import io.idgraph.replication.model.Run;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.idgraph.platform.Disk;
@@ -42,7 +43,7 @@ class LogRecordFuzzTest {
         var out = new ByteWriter();
         new DiskRecord(1).write(out);
         new Runs().writeOwn(out);
-        new Runs().recordPeer("b", 7, out);
+        new Runs().recordPeer("b", new Run.Point(7, 2), out);
         out.constant(RecordKind.OLD_DISK)
                 .i64(1)
                 .zigzag(2)
