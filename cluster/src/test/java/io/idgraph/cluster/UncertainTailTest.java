@@ -66,7 +66,8 @@ class UncertainTailTest extends LossFixture {
         cluster.world.machine(others(leader).getLast()).kill();
         cluster.world.runFor(5_000);
         for (int size : List.of(50, 60)) {
-            cluster.call(leader, service -> service.putTenant("t", new PolicyChange(size, null, null, null, null, null)));
+            cluster.call(
+                    leader, service -> service.putTenant("t", new PolicyChange(size, null, null, null, null, null)));
         }
 
         keepOnly(others(leader).getFirst());

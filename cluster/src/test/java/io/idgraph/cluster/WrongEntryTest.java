@@ -1,16 +1,16 @@
 package io.idgraph.cluster;
 
-import io.idgraph.cluster.api.IdentityService;
-import io.idgraph.simulated.Message;
-import java.util.function.Predicate;
 import static io.idgraph.cluster.TestCluster.link;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.idgraph.cluster.api.IdentityService;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.platform.Network;
 import io.idgraph.simulated.Machine;
+import io.idgraph.simulated.Message;
 import io.idgraph.wire.ByteWriter;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 

@@ -63,7 +63,14 @@ class DiskEvidenceTest {
 
         cluster.start("b");
         cluster.start("c");
-        cluster.assertWaitsForAAndLosesNothing();
+        assertThat(cluster.world.runUntil(() -> !cluster.leaders(0).isEmpty() || cluster.group("b", 0) != null, 20_000))
+                .as("serving without a")
+                .isFalse();
+        cluster.start("a");
+        cluster.world.runFor(5_000);
+        cluster.acceptLoss(List.of()); // a may notice that c has gone back too.
+        cluster.awaitAgreement();
+        cluster.write(1);
     }
 
     @Test

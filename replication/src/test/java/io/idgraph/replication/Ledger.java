@@ -17,6 +17,7 @@ final class Ledger implements StateMachine {
     private boolean started;
     private boolean closed;
     private boolean leading;
+    private boolean hasBacklog;
     private int restored;
     private long replayBytes;
 
@@ -63,6 +64,15 @@ final class Ledger implements StateMachine {
     @Override
     public long replayBytes() {
         return replayBytes;
+    }
+
+    void setBacklog(boolean has) {
+        hasBacklog = has;
+    }
+
+    @Override
+    public boolean hasBacklog() {
+        return hasBacklog;
     }
 
     boolean isClosed() {

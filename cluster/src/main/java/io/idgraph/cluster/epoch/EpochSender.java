@@ -1,7 +1,7 @@
 package io.idgraph.cluster.epoch;
 
-import io.idgraph.cluster.shard.Shard;
 import io.idgraph.cluster.admission.SliceRooms;
+import io.idgraph.cluster.shard.Shard;
 import io.idgraph.cluster.state.HomeReplica;
 import io.idgraph.cluster.state.Outbox;
 import io.idgraph.cluster.state.TenantRef;

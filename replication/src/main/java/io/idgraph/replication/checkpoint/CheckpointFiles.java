@@ -1,13 +1,13 @@
 package io.idgraph.replication.checkpoint;
 
-import io.idgraph.replication.log.FileCheck;
-import java.util.stream.Stream;
 import io.idgraph.platform.Disk;
 import io.idgraph.replication.log.CorruptFileException;
+import io.idgraph.replication.log.FileCheck;
 import io.idgraph.replication.log.GroupStore;
 import io.idgraph.replication.log.NodeStore;
 import java.io.IOException;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

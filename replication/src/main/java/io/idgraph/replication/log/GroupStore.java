@@ -223,8 +223,8 @@ public final class GroupStore {
         }
     }
 
-    /** Drops the log of a replica whose removal is committed at this position. */
-    public void dismiss(CommitPoint position) {
+    /** Drops the log of a replica, whose removal is committed at this position if it has left. */
+    public void dismiss(@Nullable CommitPoint position) {
         removal = position;
         trust = Trust.LOST;
         settled = CommitPoint.NONE;

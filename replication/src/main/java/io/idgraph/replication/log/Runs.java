@@ -54,7 +54,9 @@ final class Runs {
     }
 
     void writeOwn(ByteWriter out) {
-        out.constant(RecordKind.OWN_RUNS).list(own, (run, item) -> item.i64(run)).varint(progress);
+        out.constant(RecordKind.OWN_RUNS)
+                .list(own, (run, item) -> item.i64(run))
+                .varint(progress);
     }
 
     void writeAll(ByteWriter out) {

@@ -1,8 +1,8 @@
 package io.idgraph.replication.model;
 
-import io.idgraph.wire.Checksum;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
+import io.idgraph.wire.Checksum;
 import io.idgraph.wire.MalformedException;
 import java.util.List;
 

@@ -18,6 +18,7 @@ import io.idgraph.replication.model.Message.Pulled;
 import io.idgraph.replication.model.Message.Recall;
 import io.idgraph.replication.model.Message.Recalled;
 import io.idgraph.replication.model.Message.Refused;
+import io.idgraph.replication.model.Message.Reopening;
 import io.idgraph.replication.model.Message.Stamp;
 import io.idgraph.replication.model.Message.TakeOver;
 import io.idgraph.replication.model.Message.Vote;
@@ -50,7 +51,8 @@ public record Envelope(int group, Run run, Message message) {
         FORWARD,
         FORWARDED,
         RECALL,
-        RECALLED
+        RECALLED,
+        REOPENING
     }
 
     public byte[] encode() {
@@ -102,6 +104,7 @@ public record Envelope(int group, Run run, Message message) {
                 m.state().write(out.constant(Kind.ANSWER).i64(m.nonce()));
                 m.hint().write(out.bool(m.releases()));
             }
+            case Reopening _ -> out.constant(Kind.REOPENING);
             case Recall m -> m.run().write(out.constant(Kind.RECALL));
             case Recalled m -> m.run().write(out.constant(Kind.RECALLED));
             case Pull m -> writePull(m, out.constant(Kind.PULL));
@@ -157,10 +160,12 @@ public record Envelope(int group, Run run, Message message) {
             case HURRY -> new Hurry();
             case CALL -> new Call(in.i64(), ReplicaState.read(in));
             case ANSWER -> new Answer(in.i64(), ReplicaState.read(in), in.bool(), Hint.read(in));
+            case REOPENING -> new Reopening();
             case RECALL -> new Recall(Run.Point.read(in));
             case RECALLED -> new Recalled(Run.Point.read(in));
             case PULL -> readPull(in);
-            case PULLED -> new Pulled(readPull(in), EntryId.read(in), index(in), index(in), in.list(Entry::readFromMessage));
+            case PULLED ->
+                new Pulled(readPull(in), EntryId.read(in), index(in), index(in), in.list(Entry::readFromMessage));
             case FETCH -> new FetchCheckpoint(index(in), in.i64(), index(in));
             case CHUNK -> new CheckpointChunk(in.i64(), index(in), index(in), in.blob());
         };
@@ -173,7 +178,8 @@ public record Envelope(int group, Run run, Message message) {
     }
 
     private static Append readAppend(ByteReader in) {
-        return new Append(in.smallVarint(), EntryId.read(in), index(in), in.varint(), in.bool(), in.list(Entry::readFromMessage));
+        return new Append(
+                in.smallVarint(), EntryId.read(in), index(in), in.varint(), in.bool(), in.list(Entry::readFromMessage));
     }
 
     private static long index(ByteReader in) {

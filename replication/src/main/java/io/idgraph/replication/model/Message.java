@@ -85,6 +85,9 @@ public sealed interface Message {
      */
     record Answer(long nonce, ReplicaState state, boolean releases, Hint hint) implements Message {}
 
+    /** Answers a roll call in place of a replica that is reopening the group, and so has no state to count. */
+    record Reopening() implements Message {}
+
     /** Asks a node to account for the newest {@link Run} that the sender has known of it. */
     record Recall(Run.Point run) implements Message {}
 
@@ -99,7 +102,8 @@ public sealed interface Message {
      *
      * @param lastKnownCommit for a reopening only, since it may be presumed
      */
-    record Pulled(Pull pull, EntryId previous, long commitIndex, long lastKnownCommit, List<Entry> entries) implements Message {}
+    record Pulled(Pull pull, EntryId previous, long commitIndex, long lastKnownCommit, List<Entry> entries)
+            implements Message {}
 
     /** Asks for one frame of a checkpoint. Offset zero opens any checkpoint from {@code minIndex} on. */
     record FetchCheckpoint(long minIndex, long fileId, long offset) implements Message {}

@@ -32,8 +32,9 @@ public record Run(long number, long previous, long progress) {
 
     /** Whether a peer that last knew the node at that point can tell that nothing has been forgotten unawares. */
     public boolean follows(Point known) {
-        return number == known.number || previous == known.number
-                ? progress >= known.progress
-                : previous == NONE && number > known.number;
+        if (number == known.number || previous == known.number) {
+            return progress >= known.progress;
+        }
+        return previous == NONE && number > known.number;
     }
 }

@@ -93,6 +93,11 @@ public final class Admission {
         invitedBy(leader);
     }
 
+    /** A leader is on its way, so the group is not stalled, and nobody else may reopen it. */
+    public void heardOfReopening() {
+        contact.expectLeader();
+    }
+
     public void heartbeat() {
         boolean wasWanted = isWanted();
         contact.heartbeat(owner.isRaftLeader());
@@ -187,6 +192,11 @@ public final class Admission {
         released = new TreeMap<>(callers);
         store.vote(store.log().last().term(), context.self());
         admit();
+    }
+
+    /** Drops the log, as of a replica that has left. The group will ask for it again. */
+    void giveUpLog() {
+        drop(null);
     }
 
     private boolean isProven() {
@@ -293,6 +303,10 @@ public final class Admission {
 
     private void dismiss(CommitPoint removal) {
         LOG.info("Group {} has left this node", store.id());
+        drop(removal);
+    }
+
+    private void drop(@Nullable CommitPoint removal) {
         contact.dismissed();
         owner.stopRaft();
         owner.applied().discard();

@@ -2,6 +2,7 @@ package io.idgraph.replication.recovery;
 
 import io.idgraph.replication.Stall;
 import io.idgraph.replication.log.GroupStore;
+import io.idgraph.replication.model.Message;
 import io.idgraph.replication.model.Trust;
 import io.idgraph.replication.node.NodeContext;
 import java.util.Collection;
@@ -11,7 +12,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Says why a group has stalled, and {@linkplain Reopening reopens} it from this replica if it has lost too much: on an
- * operator's word, or when every disk is a copy. The replica speaks to nobody meanwhile.
+ * operator's word, or when every disk is a copy. Meanwhile the replica says only that it is reopening.
  */
 public final class Rescue {
     private static final Logger LOG = LoggerFactory.getLogger(Rescue.class);
@@ -21,6 +22,7 @@ public final class Rescue {
     private final GroupStore store;
     private final RecoveryOwner owner;
     private final Admission admission;
+    private final EarlierLeader earlierLeader;
 
     private @Nullable Reopening reopening;
     private @Nullable Stall accepted;
@@ -30,17 +32,39 @@ public final class Rescue {
         this.store = store;
         this.owner = owner;
         this.admission = admission;
+        this.earlierLeader = new EarlierLeader(context);
     }
 
     /** Null unless the group is stalled and its best log is here, so that it is reported once. A restore is no stall. */
     public @Nullable Stall stall() {
-        return reopening != null || !admission.isLonely() || isRestored() ? accepted : stallOf(survivors());
+        return reopening != null || !admission.isLonely() ? accepted : stallUnlessRestored(survivors());
     }
 
     public void acceptLoss(Collection<String> gone) {
-        if (reopening == null && stall() != null && survivors().canReopenWithout(gone)) {
-            reopen(survivors());
+        if (reopening == null && admission.isLonely()) {
+            Survivors survivors = survivors();
+            if (stallUnlessRestored(survivors) != null && survivors.canReopenWithout(gone)) {
+                reopen(survivors);
+            }
         }
+    }
+
+    /** Whether the message is for no other part of the replica. */
+    public boolean intercepts(String from, Message message) {
+        if (message instanceof Message.Probe probe
+                && (reopening != null || (isAtReopening() && probe.commitIndex() < store.commitIndex()))) {
+            earlierLeader.heard(probe.commitIndex());
+            return true;
+        }
+        if (reopening != null && message instanceof Message.Call) {
+            context.send(from, store.id(), new Message.Reopening());
+        }
+        return reopening != null;
+    }
+
+    /** Whether the group may be serving without this replica's reopening, which must then not win an election. */
+    public boolean mayBeTooLate() {
+        return isAtReopening() && earlierLeader.isSpeaking();
     }
 
     public boolean isReopening() {
@@ -49,15 +73,17 @@ public final class Rescue {
 
     public void heartbeat() {
         if (reopening == null) {
-            if (isRestored() && stallOf(survivors()) != null && context.guide().mayReopen(store.id())) {
-                reopen(survivors());
-            }
+            giveUpIfTooLate();
+            reopenIfRestored();
         } else if (reopening.isDone()) {
             end();
-            admission.reopened();
+            if (!giveUpIfTooLate()) {
+                admission.reopened();
+            }
         } else if (owner.applied().isStranded()) {
             LOG.warn("Group {} cannot be reopened from this node, whose copy is damaged", store.id());
             end();
+            earlierLeader.forget();
             admission.start();
         } else {
             owner.applied().wake();
@@ -65,11 +91,41 @@ public final class Rescue {
         }
     }
 
-    private boolean isRestored() {
-        return (store.trust() == Trust.OLD && survivors().areAllCopies())
-                || (store.log().last().isReopening()
-                        && admission.isStuck()
-                        && survivors().areHalfRestored());
+    /** The survivors are read once: an answer that grew old in between would make a second heir. */
+    private void reopenIfRestored() {
+        if (store.trust() == Trust.OLD || isAtReopening()) {
+            Survivors survivors = survivors();
+            if (isRestored(survivors)
+                    && stallOf(survivors) != null
+                    && context.guide().mayReopen(store.id())) {
+                reopen(survivors);
+            }
+        }
+    }
+
+    /** Nothing has been logged since the reopening, so no acknowledged write depends on it. */
+    private boolean giveUpIfTooLate() {
+        boolean isTooLate =
+                isAtReopening() && earlierLeader.hasServedBefore(store.log().last());
+        if (isTooLate) {
+            LOG.warn("Group {} serves without this node's reopening, which is given up", store.id());
+            earlierLeader.forget();
+            admission.giveUpLog();
+        }
+        return isTooLate;
+    }
+
+    private boolean isAtReopening() {
+        return store.log().last().isReopening();
+    }
+
+    private boolean isRestored(Survivors survivors) {
+        return (store.trust() == Trust.OLD && survivors.areAllCopies())
+                || (isAtReopening() && admission.isStuck() && survivors.areHalfRestored());
+    }
+
+    private @Nullable Stall stallUnlessRestored(Survivors survivors) {
+        return isRestored(survivors) ? null : stallOf(survivors);
     }
 
     private Survivors survivors() {
@@ -93,6 +149,7 @@ public final class Rescue {
                 store.log().lastIndex());
         owner.stopRaft();
         admission.reset();
+        earlierLeader.forget();
         reopening = new Reopening(context, store, owner.applied(), owner.checkpoints(), survivors);
         reopening.carryOn();
     }

@@ -1,14 +1,14 @@
 package io.idgraph.replication.recovery;
 
 import io.idgraph.replication.log.GroupStore;
-import java.util.HashMap;
-import java.util.Map;
 import io.idgraph.replication.log.NodeStore;
 import io.idgraph.replication.model.Envelope;
 import io.idgraph.replication.model.Message.Recall;
 import io.idgraph.replication.model.Message.Recalled;
 import io.idgraph.replication.model.Run;
 import io.idgraph.replication.node.NodeContext;
+import java.util.HashMap;
+import java.util.Map;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -52,7 +52,8 @@ public final class RunCheck {
         Run run = envelope.run();
         boolean isAccountedFor = known.equals(Run.Point.UNKNOWN)
                 || run.follows(known)
-                || (envelope.message() instanceof Recalled recalled && recalled.run().equals(known));
+                || (envelope.message() instanceof Recalled recalled
+                        && recalled.run().equals(known));
         if (isAccountedFor) {
             currentAtMillis.put(from, context.now());
             if (!known.equals(run.point())) {

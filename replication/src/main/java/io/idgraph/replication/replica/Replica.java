@@ -167,7 +167,7 @@ final class Replica implements RaftOwner, CheckpointOwner, RecoveryOwner {
     }
 
     void receive(String from, Message message) {
-        if (rescue.isReopening() || isFromEarlierHistory(message) || hasDamagedEntry(from, message)) {
+        if (rescue.intercepts(from, message) || isFromEarlierHistory(message) || hasDamagedEntry(from, message)) {
             return;
         }
         switch (message) {
@@ -200,6 +200,7 @@ final class Replica implements RaftOwner, CheckpointOwner, RecoveryOwner {
                 admission.called(from, m);
             }
             case Message.Answer m -> admission.answered(from, m);
+            case Message.Reopening _ -> admission.heardOfReopening();
             case Message.Recall _, Message.Recalled _ -> {} // These concern the whole node.
             case Message.Pull m -> LogCopy.serve(context, store, this, from, m);
             case Message.Pulled m -> admission.pulled(from, m);
@@ -217,6 +218,7 @@ final class Replica implements RaftOwner, CheckpointOwner, RecoveryOwner {
     public boolean isFitToLead() {
         return !checkpoints.isFetching()
                 && !isSuperseded()
+                && !rescue.mayBeTooLate()
                 && !context.availability().isRetiring()
                 && applier.appliedIndex()
                         >= Math.max(store.settled().index(), Math.min(answerFromIndex, store.commitIndex()));

@@ -1,7 +1,5 @@
 package io.idgraph.replication.replica;
 
-import io.idgraph.replication.log.Scrub;
-import io.idgraph.replication.log.FileCheck;
 import io.idgraph.platform.Disk;
 import io.idgraph.platform.Network;
 import io.idgraph.platform.Platform;
@@ -14,7 +12,9 @@ import io.idgraph.replication.ReplicationSettings;
 import io.idgraph.replication.Stall;
 import io.idgraph.replication.checkpoint.CheckpointFiles;
 import io.idgraph.replication.checkpoint.Checkpoints;
+import io.idgraph.replication.log.FileCheck;
 import io.idgraph.replication.log.NodeStore;
+import io.idgraph.replication.log.Scrub;
 import io.idgraph.replication.model.Envelope;
 import io.idgraph.replication.model.Membership;
 import io.idgraph.replication.model.Message;
@@ -185,7 +185,8 @@ public final class ReplicaHost implements Replicas {
     }
 
     private List<FileCheck> fileChecks() {
-        return Stream.concat(store.segmentChecks(), CheckpointFiles.checks(store)).toList();
+        return Stream.concat(store.segmentChecks(), CheckpointFiles.checks(store))
+                .toList();
     }
 
     private void startMostUrgentCheckpoint() {

@@ -1,8 +1,7 @@
 package io.idgraph.replication.log;
 
-import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
 import io.idgraph.replication.ReplicationSettings;
 import io.idgraph.replication.model.Entry;
@@ -12,6 +11,7 @@ import io.idgraph.replication.model.Trust;
 import io.idgraph.simulated.World;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 

@@ -1,6 +1,5 @@
 package io.idgraph.replication.log;
 
-import io.idgraph.replication.model.Run;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.idgraph.platform.Disk;
@@ -9,6 +8,7 @@ import io.idgraph.replication.ReplicationSettings;
 import io.idgraph.replication.model.Entry;
 import io.idgraph.replication.model.EntryId;
 import io.idgraph.replication.model.Membership;
+import io.idgraph.replication.model.Run;
 import io.idgraph.replication.model.Trust;
 import io.idgraph.simulated.Mutator;
 import io.idgraph.simulated.World;

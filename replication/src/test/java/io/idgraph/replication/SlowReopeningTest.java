@@ -1,0 +1,62 @@
+package io.idgraph.replication;
+
+import static io.idgraph.replication.TestCluster.ABC;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A restored group whose heir, a, takes long to reopen it. */
+class SlowReopeningTest {
+    private final TestCluster cluster = TestCluster.ofThree(ReplicationSettings.tiny());
+
+    @BeforeEach
+    void restore() {
+        cluster.world.runFor(1000);
+        cluster.mayReopen = false;
+        for (String node : ABC) {
+            cluster.machine(node).kill();
+            cluster.drive(node).restore(cluster.drive(node).copy(), false);
+        }
+        ABC.forEach(cluster::start);
+        cluster.world.runFor(1000);
+        ABC.forEach(node -> cluster.ledger(node, 0).setBacklog(true));
+        cluster.mayReopen = true;
+        cluster.world.runFor(500);
+    }
+
+    @Test
+    void isNotTakenForAbsent() {
+        cluster.world.runFor(10_000);
+        cluster.acceptLoss(List.of("a"));
+
+        assertThat(cluster.stalls()).singleElement().matches(Stall::isReopening);
+        assertThat(cluster.host("a").stalls()).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 700, 5000})
+    void aRivalThatFinishesSecondUndoesNoWrite(int millisUntilElection) {
+        cluster.world.network().isolate(List.of("a"));
+        cluster.world.runFor(5000);
+        cluster.acceptLoss(List.of("a"));
+        assertThat(cluster.stalls()).hasSize(2).allMatch(Stall::isReopening);
+        cluster.world.network().heal();
+        List.of("a", "c").forEach(node -> cluster.ledger(node, 0).setBacklog(false));
+        cluster.write(3);
+        cluster.world.runFor(3000);
+
+        cluster.ledger("b", 0).setBacklog(false);
+        cluster.world.runFor(millisUntilElection);
+        String leader = cluster.awaitLeader(0);
+        cluster.machine(leader).kill();
+        cluster.world.runFor(3000);
+        cluster.start(leader);
+
+        cluster.awaitAgreement();
+        cluster.write(1);
+    }
+}
