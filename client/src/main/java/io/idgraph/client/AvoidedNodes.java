@@ -24,6 +24,12 @@ final class AvoidedNodes {
         return avoidance != null && avoidance.isSilent() && !avoidance.until().hasPassed();
     }
 
+    /** However long ago that was. */
+    boolean wasLastSilent(URI node) {
+        Avoidance avoidance = avoided.get(node);
+        return avoidance != null && avoidance.isSilent();
+    }
+
     void forgive(URI node) {
         avoided.remove(node);
     }

@@ -76,7 +76,7 @@ public final class MultiTenantWriter implements AutoCloseable {
         buffer.resume(tenant);
     }
 
-    /** Waits until every event added so far has its result. Then throws if any tenant has failed. */
+    /** Waits until every event added so far has its result. Then throws if any tenant has failed, even one resumed meanwhile. */
     public void flush() {
         buffer.flush();
     }

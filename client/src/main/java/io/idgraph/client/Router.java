@@ -7,6 +7,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -42,6 +43,7 @@ final class Router {
     private final List<URI> seeds;
     private final boolean direct;
     private final AvoidedNodes avoided = new AvoidedNodes();
+    private final Set<URI> rejectingKey = ConcurrentHashMap.newKeySet();
     private final AtomicInteger turn = new AtomicInteger();
     private final AtomicBoolean fetching = new AtomicBoolean();
     private volatile Deadline nextFetch = Deadline.in(Duration.ZERO);
@@ -93,13 +95,37 @@ final class Router {
 
     /**
      * Takes note of how an attempt ended, and gives the answer to go by. An old route's address may be another
-     * server's by now, so only one of the given URLs can say that the key or the call is unknown.
+     * server's by now, so it takes one of the given URLs, or {@linkplain #isKeyRejectedByAll all who answer}, to say that the key is unknown.
      */
     <T> Http.Answer<T> heard(URI node, Http.Answer<T> answer) {
         IdgraphException failure = answer.failure();
-        if (failure != null && failure.mayBeAStrangers() && !isSeed(node)) {
-            return heard(node, Http.Answer.failed(Http.noAnswer(node, failure), Duration.ZERO));
+        boolean rejectsKey = failure != null && failure.status() == 401;
+        if (rejectsKey) {
+            rejectingKey.add(node);
+        } else {
+            rejectingKey.remove(node);
         }
+        if (failure != null && failure.mayBeAStrangers() && !isSeed(node) && !(rejectsKey && isKeyRejectedByAll())) {
+            return noted(node, Http.Answer.failed(Http.noAnswer(node, failure), Duration.ZERO));
+        }
+        return noted(node, answer);
+    }
+
+    /** Whether most nodes of the routes reject the key, and no other node answers at all. */
+    private boolean isKeyRejectedByAll() {
+        List<Routes.Endpoint> listed = routes.endpoints();
+        long rejecting = listed.stream()
+                .map(Routes.Endpoint::url)
+                .filter(rejectingKey::contains)
+                .count();
+        return 2 * rejecting > listed.size()
+                && everyNode()
+                        .filter(this::isSafe)
+                        .allMatch(node -> rejectingKey.contains(node) || avoided.wasLastSilent(node));
+    }
+
+    private <T> Http.Answer<T> noted(URI node, Http.Answer<T> answer) {
+        IdgraphException failure = answer.failure();
         if (failure == null || !failure.blamesNode()) {
             avoided.forgive(node);
             return answer;

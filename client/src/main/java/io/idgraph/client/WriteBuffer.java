@@ -1,8 +1,10 @@
 package io.idgraph.client;
 
 import io.idgraph.client.TenantBacklog.Pending;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -14,6 +16,10 @@ final class WriteBuffer {
     private final int bytesMax;
     private final Map<String, TenantBacklog> backlogs = new HashMap<>();
     private final Map<String, RuntimeException> failures = new LinkedHashMap<>();
+
+    /** For each flush under way, the failures since it began. A resume must not hide them from it. */
+    private final Map<Thread, List<RuntimeException>> flushes = new HashMap<>();
+
     private long bytes;
     private long eventsAdded;
     private boolean closed;
@@ -58,6 +64,7 @@ final class WriteBuffer {
     /** A later event must not overtake the ones that failed, so the tenant takes no more. */
     synchronized void fail(TenantBacklog backlog, RuntimeException cause) {
         failures.put(backlog.tenant, cause);
+        flushes.values().forEach(seen -> seen.add(cause));
         backlog.events.forEach(event -> event.result().completeExceptionally(cause));
         release(backlog, backlog.events.size());
     }
@@ -68,9 +75,15 @@ final class WriteBuffer {
 
     synchronized void flush() {
         long last = eventsAdded;
-        await(() -> backlogs.values().stream()
-                .allMatch(backlog -> backlog.events.getFirst().number() > last));
-        failures.values().forEach(WriteBuffer::rethrow);
+        List<RuntimeException> seen = new ArrayList<>(failures.values());
+        flushes.put(Thread.currentThread(), seen);
+        try {
+            await(() -> backlogs.values().stream()
+                    .allMatch(backlog -> backlog.events.getFirst().number() > last));
+        } finally {
+            flushes.remove(Thread.currentThread());
+        }
+        seen.forEach(WriteBuffer::rethrow);
     }
 
     synchronized void close() {

@@ -2,6 +2,7 @@ package io.idgraph.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import io.idgraph.client.FakeNode.Call;
 import io.idgraph.client.FakeNode.Reply;
@@ -126,6 +127,33 @@ class RoutingTest {
         assertThatThrownBy(() -> client.tenant("shop").send(ONE_LINK))
                 .isInstanceOfSatisfying(
                         IdgraphException.class, e -> assertThat(e.status()).isEqualTo(401));
+    }
+
+    @Test
+    void soItIsOnceMostRoutedNodesSaySoWhileTheGivenUrlsAreDown() {
+        second.behaviour = call -> Reply.error(401, "unauthorized");
+        third.behaviour = second.behaviour;
+
+        assertThat(failureOnceTheGivenUrlIsDown(first, second, third).status()).isEqualTo(401);
+    }
+
+    @Test
+    void oneStrangerCannotSaySoWhileTheClusterIsDown() {
+        second.behaviour = call -> Reply.error(401, "unauthorized");
+
+        assertThat(failureOnceTheGivenUrlIsDown(first, second).isTemporary()).isTrue();
+    }
+
+    private IdgraphException failureOnceTheGivenUrlIsDown(FakeNode... routed) {
+        first.behaviour = call -> Reply.routes(routed);
+        IdgraphClient client = first.client()
+                .routeToLeaders(true)
+                .retryFor(Duration.ofSeconds(2))
+                .build();
+        client.routes();
+        first.close();
+        return catchThrowableOfType(
+                IdgraphException.class, () -> client.tenant("shop").send(ONE_LINK));
     }
 
     @Test

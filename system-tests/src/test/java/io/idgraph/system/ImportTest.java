@@ -93,6 +93,24 @@ class ImportTest {
     }
 
     @Test
+    void sendsNothingOfAFileWithANamedColumnThatWouldMergeStrangers() throws IOException {
+        Tenant tenant = SharedCluster.newTenant("shared-plans", Map.of());
+        String sheet = "email,crm_id,Plan\na@x.org,1,free\nb@x.org,1,\nc@x.org,2,free\n";
+
+        Run refused = importing("shared-plans", sheet, "--only", "email,crm_id,plan");
+
+        assertThat(refused.exitCode()).isEqualTo(Exit.FAILED);
+        assertThat(refused.err())
+                .contains("lines 2, 4", "--ignore \"Plan\"", "--accept \"Plan\"")
+                .doesNotContain("column \"crm_id\"");
+        assertThat(tenant.info().identifiers()).isZero();
+
+        importing("shared-plans", sheet, "--only", "email,crm_id", "--accept", "plan")
+                .succeeded();
+        assertThat(tenant.info().profiles()).isEqualTo(1);
+    }
+
+    @Test
     void aDryRunJudgesByTheTenantsRegionAndSendsNothing() throws IOException {
         Tenant tenant = SharedCluster.newTenant("dry", Map.of("phone_region", "AU"));
 

@@ -16,6 +16,7 @@ import io.idgraph.connectors.file.ImportSource;
 import io.idgraph.connectors.file.Importer;
 import io.idgraph.connectors.file.JsonLines;
 import io.idgraph.connectors.file.Rows;
+import io.idgraph.connectors.file.SharedValues;
 import io.idgraph.connectors.file.TextFile;
 import io.idgraph.connectors.file.Times;
 import io.idgraph.graph.identifier.Normaliser;
@@ -29,6 +30,7 @@ import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -67,7 +69,7 @@ public final class ImportCommand extends TenantScoped {
             names = "--accept",
             split = ",",
             paramLabel = "NAME",
-            description = "Read these columns, and repair none of their values.")
+            description = "Read these columns, and neither repair nor question their values.")
     private Set<String> accepted = new LinkedHashSet<>();
 
     @Option(names = "--dry-run", description = "Say what would be read, left out and refused, and send nothing.")
@@ -95,13 +97,34 @@ public final class ImportCommand extends TenantScoped {
 
     @Override
     public Integer call() throws IOException {
-        try (InputStream bytes = ImportSource.open(file)) {
+        ColumnChoice columns = new ColumnChoice(renames, only, ignored, accepted);
+        try (ImportSource source = new ImportSource(file, columns.namesCustomType());
+                InputStream bytes = source.open()) {
             TextFile text = new TextFile(bytes, encoding);
-            boolean isJson = text.looksLikeJson();
-            Rows rows = isJson ? json(text) : csv(text);
-            EventFormat eventFormat = isJson ? format : EventFormat.NATIVE;
-            return dryRun ? rehearse(rows, eventFormat) : load(rows, eventFormat);
+            if (text.looksLikeJson()) {
+                return take(json(text), format);
+            }
+            CsvOptions options = new CsvOptions(delimiter, columns, new Times(timeFormat, timeZone));
+            CsvRows rows = new CsvRows(text, options);
+            rows.header().describe().forEach(terminal::remark);
+            SharedValues sharedValues = new SharedValues(rows.header());
+            if (sharedValues.hasColumnsToCheck()) {
+                refuseIfAny(sharedValues.findIn(rows));
+                rows = new CsvRows(new TextFile(source.open(), encoding), options);
+            }
+            return take(rows, EventFormat.NATIVE);
         }
+    }
+
+    private void refuseIfAny(List<String> objections) throws IOException {
+        if (!objections.isEmpty()) {
+            objections.forEach(terminal::remark);
+            throw new IOException("nothing was imported, because the file would merge different people");
+        }
+    }
+
+    private int take(Rows rows, EventFormat eventFormat) throws IOException {
+        return dryRun ? rehearse(rows, eventFormat) : load(rows, eventFormat);
     }
 
     private int rehearse(Rows rows, EventFormat eventFormat) throws IOException {
@@ -155,12 +178,5 @@ public final class ImportCommand extends TenantScoped {
             throw new IOException("the file is JSON, which has no columns to choose");
         }
         return new JsonLines(text, format, this::isValid);
-    }
-
-    private Rows csv(TextFile text) throws IOException {
-        ColumnChoice columns = new ColumnChoice(renames, only, ignored, accepted);
-        CsvRows rows = new CsvRows(text, new CsvOptions(delimiter, columns, new Times(timeFormat, timeZone)));
-        rows.header().describe().forEach(terminal::remark);
-        return rows;
     }
 }

@@ -29,7 +29,7 @@ public final class EventCommands {
         private boolean confirmed;
 
         @Override
-        Event event() {
+        Event event() throws IOException {
             if (hasIdButNoTime()) {
                 throw new IllegalArgumentException(
                         "a link is safe to repeat by its time, not by its ID; give --ts as well");
@@ -80,7 +80,10 @@ public final class EventCommands {
                         + " Default: a new one.")
         private @Nullable String id;
 
-        @Option(names = "--ts", paramLabel = "TIME", description = "Epoch milliseconds or RFC 3339. Default: now.")
+        @Option(
+                names = "--ts",
+                paramLabel = "TIME",
+                description = "Epoch milliseconds or RFC 3339. Default: the cluster's time.")
         private @Nullable String ts;
 
         @Spec
@@ -103,7 +106,7 @@ public final class EventCommands {
         /** May add to the result. */
         void followUp(Event saved, ObjectNode result) throws IOException {}
 
-        Event event() {
+        Event event() throws IOException {
             return new Event(command.name(), id == null ? UUID.randomUUID().toString() : id, millis(), identifiers);
         }
 
@@ -115,11 +118,17 @@ public final class EventCommands {
             return id != null && ts == null;
         }
 
-        private long millis() {
+        /** Not this machine's time, which nobody has checked. Without any, each retry would count as later. */
+        private long millis() throws IOException {
             if (ts == null) {
-                return System.currentTimeMillis();
+                JsonNode now = client().call(Request.get("v1", "key")).get("now");
+                if (now == null) {
+                    throw new IOException("the nodes' clocks disagree; mend them, or give --ts");
+                }
+                return now.asLong();
             }
-            return ts.matches("\\d{1,18}")
+            // A longer number may be a date, or seconds.
+            return ts.matches("\\d{1,6}")
                     ? Long.parseLong(ts)
                     : new Times(null, ZoneOffset.UTC)
                             .millis(ts)

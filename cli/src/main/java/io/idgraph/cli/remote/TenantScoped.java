@@ -1,6 +1,7 @@
 package io.idgraph.cli.remote;
 
 import io.idgraph.cli.terminal.Terminal;
+import io.idgraph.client.IdgraphClient;
 import io.idgraph.client.Tenant;
 import java.io.IOException;
 import java.time.Duration;
@@ -25,8 +26,12 @@ public abstract class TenantScoped implements Callable<Integer> {
     @Mixin
     private Connection connection = new Connection();
 
+    protected IdgraphClient client() throws IOException {
+        return connection.client();
+    }
+
     protected Tenant tenant() throws IOException {
-        return connection.client().tenant(tenantName);
+        return client().tenant(tenantName);
     }
 
     protected Tenant patientTenant(Duration retryFor) throws IOException {

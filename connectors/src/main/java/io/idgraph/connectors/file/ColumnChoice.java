@@ -6,6 +6,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -21,25 +22,31 @@ import org.jspecify.annotations.Nullable;
 public record ColumnChoice(Map<String, String> types, Set<String> only, Set<String> ignored, Set<String> verbatim) {
     public static final ColumnChoice KNOWN = new ColumnChoice(Map.of(), Set.of(), Set.of(), Set.of());
 
+    /** Whether a column may need the check of {@link SharedValues}. */
+    public boolean namesCustomType() {
+        return named().filter(name -> !has(verbatim, name)).map(this::typeOf).anyMatch(KnownColumns::isCustomType);
+    }
+
     List<Column> apply(List<String> names) {
+        Function<String, @Nullable String> typeInFile =
+                name -> !isNamed(name) && KnownColumns.isShared(name, names) ? null : typeOf(name);
         int bestLogin = names.stream()
-                .filter(name -> "login".equals(typeOf(name)))
+                .filter(name -> "login".equals(typeInFile.apply(name)))
                 .mapToInt(this::rankAsLogin)
                 .min()
                 .orElse(0);
         return names.stream()
                 .map(name -> {
-                    String type = typeOf(name);
-                    boolean isOtherLogin = "login".equals(type) && rankAsLogin(name) > bestLogin;
-                    boolean isShared = KnownColumns.isShared(name, names) && named().noneMatch(name::equalsIgnoreCase);
-                    return new Column(name, isOtherLogin || isShared ? null : type, has(verbatim, name));
+                    String type = typeInFile.apply(name);
+                    boolean isOtherLogin = "login".equals(type) && rankAsLogin(name) > bestLogin && !isNamed(name);
+                    return new Column(name, isOtherLogin ? null : type, has(verbatim, name));
                 })
                 .toList();
     }
 
     /** Whether a row with this cell may be the header. */
     boolean recognises(String name) {
-        return KnownColumns.typeOf(name) != null || named().anyMatch(name::equalsIgnoreCase);
+        return KnownColumns.typeOf(name) != null || isNamed(name);
     }
 
     /** As after a join of customers with those who referred them. Unless the user names them, one is somebody else's. */
@@ -53,6 +60,10 @@ public record ColumnChoice(Map<String, String> types, Set<String> only, Set<Stri
 
     List<String> missingFrom(List<String> names) {
         return named().filter(name -> !has(names, name)).distinct().toList();
+    }
+
+    private boolean isNamed(String name) {
+        return named().anyMatch(name::equalsIgnoreCase);
     }
 
     private Stream<String> named() {

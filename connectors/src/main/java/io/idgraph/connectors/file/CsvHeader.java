@@ -70,7 +70,8 @@ public final class CsvHeader {
         }
         List<String> rivals = choice.rivalLogins(columns);
         if (!rivals.isEmpty()) {
-            problems.add("each of " + quoted(rivals) + " could be the login; rename the one that is somebody else's");
+            problems.add("each of " + quoted(rivals)
+                    + " could be the login; rename the one that is not, or give it a type with --column");
         }
         if (columns.stream().filter(Column::isTime).count() > 1) {
             problems.add("there may be at most one ts column");

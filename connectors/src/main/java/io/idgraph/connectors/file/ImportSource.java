@@ -1,55 +1,90 @@
 package io.idgraph.connectors.file;
 
+import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.OutputStream;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 import org.apache.commons.io.IOUtils;
+import org.apache.commons.io.input.CloseShieldInputStream;
+import org.jspecify.annotations.Nullable;
 
-/** Opens the bytes to import. */
-public final class ImportSource {
-    private ImportSource() {}
+/** The bytes to import. A name that ends in {@code .gz} is unpacked, and {@code -} is standard input. */
+public final class ImportSource implements Closeable {
+    private final String name;
 
-    /** A name that ends in {@code .gz} is unpacked, and {@code -} is standard input. */
-    public static InputStream open(String name) throws IOException {
-        if (name.equals("-")) {
-            return System.in;
+    /** Null for a pipe that is read only once. */
+    private final @Nullable FileChannel whole;
+
+    private boolean isChecked;
+
+    /** A pipe that must be read twice is first copied to a temporary file. */
+    public ImportSource(String name, boolean isReadTwice) throws IOException {
+        this.name = name;
+        if (!name.equals("-") && Files.isRegularFile(Path.of(name))) {
+            whole = FileChannel.open(Path.of(name));
+        } else {
+            whole = isReadTwice || isPacked() ? copyOfPipe() : null;
         }
-        Path file = Path.of(name);
-        if (!name.endsWith(".gz")) {
-            return Files.newInputStream(file);
+    }
+
+    /** From the start. */
+    public InputStream open() throws IOException {
+        if (!isPacked()) {
+            return raw();
         }
-        if (Files.isRegularFile(file)) {
-            return unpackChecked(file, name);
+        if (!isChecked) {
+            checkPacking();
+            isChecked = true;
         }
-        // A pipe can be read only once. The copy stays readable after its name is gone.
-        Path copy = Files.createTempFile("idgraph-import", ".gz");
-        try (InputStream pipe = Files.newInputStream(file);
-                OutputStream out = Files.newOutputStream(copy)) {
-            pipe.transferTo(out);
-            return unpackChecked(copy, name);
-        } finally {
-            Files.delete(copy);
+        return unpacked();
+    }
+
+    @Override
+    public void close() throws IOException {
+        IOUtils.close(whole);
+    }
+
+    private boolean isPacked() {
+        return name.endsWith(".gz");
+    }
+
+    private InputStream raw() throws IOException {
+        return whole == null ? pipe() : CloseShieldInputStream.wrap(Channels.newInputStream(whole.position(0)));
+    }
+
+    private InputStream pipe() throws IOException {
+        return name.equals("-") ? System.in : Files.newInputStream(Path.of(name));
+    }
+
+    /** The copy is its owner's alone, and on Unix has no name once it is open. */
+    private FileChannel copyOfPipe() throws IOException {
+        try (InputStream pipe = pipe()) {
+            var copy = FileChannel.open(Files.createTempFile("idgraph-import", null), READ, WRITE, DELETE_ON_CLOSE);
+            pipe.transferTo(Channels.newOutputStream(copy));
+            return copy;
         }
     }
 
     /** A checksum follows the rows it covers, and by then a garbled row would have linked strangers. */
-    private static InputStream unpackChecked(Path file, String name) throws IOException {
-        try (InputStream packed = Files.newInputStream(file)) {
-            try (InputStream unpacked = unpack(packed)) {
-                IOUtils.consume(unpacked);
-            } catch (IOException flaw) {
-                throw new IOException("nothing was imported, because " + name + " is not whole, valid gzip", flaw);
-            }
+    private void checkPacking() throws IOException {
+        try (InputStream unpacked = unpacked()) {
+            IOUtils.consume(unpacked);
+        } catch (IOException flaw) {
+            throw new IOException("nothing was imported, because " + name + " is not whole, valid gzip", flaw);
         }
-        return unpack(Files.newInputStream(file));
     }
 
-    private static InputStream unpack(InputStream packed) throws IOException {
+    private InputStream unpacked() throws IOException {
         return GzipCompressorInputStream.builder()
-                .setInputStream(packed)
+                .setInputStream(raw())
                 .setDecompressConcatenated(true)
                 .get();
     }

@@ -1,5 +1,6 @@
 package io.idgraph.connectors.file;
 
+import io.idgraph.graph.identifier.VendorTypes;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -47,9 +48,17 @@ final class KnownColumns {
         return TYPES.get(fold(name));
     }
 
-    /** Whether a well-known name means, in an export with these columns, something that strangers share. */
+    /** Whether the rules know nothing of this type, and so believe whatever its values join. */
+    static boolean isCustomType(@Nullable String type) {
+        return type != null && !TYPES.containsValue(type) && VendorTypes.kindOf(type) == null;
+    }
+
+    /** Whether a well-known name means, in an export with these columns, something that may be a stranger's. */
     static boolean isShared(String name, List<String> names) {
         List<String> all = names.stream().map(KnownColumns::fold).toList();
+        if (isTableOfAnEvent(all)) {
+            return !fold(name).matches("userid|anonymousid|context.*|ts");
+        }
         return switch (fold(name)) {
             // In Shopify's orders it is the shop's till.
             case "deviceid" -> all.containsAll(List.of("employee", "location"));
@@ -59,6 +68,12 @@ final class KnownColumns {
             case "email", "phone" -> all.containsAll(List.of("groupid", "receivedat"));
             default -> false;
         };
+    }
+
+    /** In Segment's, each property is a plain column, and an invitation's {@code email} is the friend's. */
+    private static boolean isTableOfAnEvent(List<String> folded) {
+        return folded.contains("receivedat")
+                && (folded.containsAll(List.of("event", "eventtext")) || folded.containsAll(List.of("path", "url")));
     }
 
     /** Lower is better. */

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 /** Checks that a CSV row's cells are under the names that the header gives them. If not, it would link strangers. */
 final class RowShape {
     private static final Pattern DATA = Pattern.compile("@|(?i)(?<!sha|sha2|sha25)\\d");
+    private static final Pattern NAME_WITH_A_DIGIT = Pattern.compile("(?i)[a-z]+\\d[a-z]*([ _][a-z]+){1,4}");
     private static final Set<String> NEVER_A_WORD = Set.of("email", "phone", Column.TIME);
 
     private final List<Column> columns;
@@ -58,8 +59,8 @@ final class RowShape {
                 .filter(i -> columns.get(i).type() != null)
                 .boxed()
                 .toList();
-        if (read.stream().map(cells::get).anyMatch(cell -> DATA.matcher(cell).find())) {
-            return false;
+        if (read.stream().map(cells::get).anyMatch(RowShape::isData)) {
+            return endsInOtherHeader(cells);
         }
         List<String> typesNamed = read.stream()
                 .filter(i -> isName(cells.get(i)))
@@ -116,6 +117,26 @@ final class RowShape {
         return width > 1
                 && (delimiters.subList(1, delimiters.size() - 1).contains(width - 1)
                         || (delimiters.getFirst() == width - 1 - column && delimiters.getLast() == column));
+    }
+
+    /** After a file without a last line break, the next one's header begins inside the last cell. */
+    private boolean endsInOtherHeader(List<String> cells) {
+        if (cells.size() <= namedWidth) {
+            return false;
+        }
+        List<String> extra = folded(cells.subList(namedWidth, cells.size()));
+        boolean isSameHeader = extra.equals(names.subList(1, names.size()))
+                && cells.get(namedWidth - 1).toLowerCase(Locale.ROOT).endsWith(names.getFirst());
+        boolean mayBeShiftedWord =
+                extra.size() == 1 && columns.get(namedWidth - 1).type() == null;
+        return !isSameHeader
+                && !mayBeShiftedWord
+                && extra.stream().anyMatch(this::isName)
+                && extra.stream().noneMatch(RowShape::isData);
+    }
+
+    private static boolean isData(String cell) {
+        return DATA.matcher(cell).find() && !NAME_WITH_A_DIGIT.matcher(cell).matches();
     }
 
     private boolean isName(String cell) {

@@ -274,6 +274,40 @@ class CsvRowsTest {
     }
 
     @Test
+    void aLoginColumnThatTheUserNamesIsNeverSkipped() {
+        byte[] file = "user_id,customer_id\n1,2".getBytes(UTF_8);
+        var chosen = new ColumnChoice(Map.of(), Set.of(), Set.of(), Set.of("customer_id"));
+
+        assertThatThrownBy(() -> read(file, UTF_8, new CsvOptions(null, chosen, CsvOptions.DEFAULT.times())))
+                .hasMessageContaining("each of \"user_id\", \"customer_id\" could be the login");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"event,event_text", "path,url"})
+    void thePropertiesInSegmentsTableOfAnEventAreNotTheSenders(String marks) throws IOException {
+        assertThat(read("received_at," + marks + ",user_id,anonymous_id,context_traits_email,email,phone_number,login\n"
+                        + "1,x,x,ann,c,ann@x.org,bob@x.org,+14155550152,bob"))
+                .containsExactly("2 0 [login:ann, cookie:c, email:ann@x.org]");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"order_id,email", "\nb2b_id,email"})
+    void stopsAtTheHeaderOfAFileThatWasJoinedOn(String second) {
+        assertThatThrownBy(() -> read("user_id,email\n17,a@x.org" + second + "\n17,b@x.org"))
+                .hasMessageContaining("this header differs");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "user_id,email\n17,a@x.orguser_id,email\n18,b@x.org",
+                "user_id,email,name,channel\n17,a@x.org,Doe, Jo,email\n18,b@x.org,,"
+            })
+    void goesOnAfterARowThatIsOnlyTooWide(String file) throws IOException {
+        assertThat(read(file)).hasSize(2).endsWith("3 0 [login:18, email:b@x.org]");
+    }
+
+    @Test
     void aMissingQuoteCannotSwallowAHugeFile() {
         String file = "login\n\"open\n" + "row\n".repeat(TextFile.ROW_CHARS_MAX);
 

@@ -14,6 +14,7 @@ final class NativeFormat implements EventFormat {
     private static final byte[] TS = "ts".getBytes(US_ASCII);
     private static final byte[] IDENTIFIERS = "identifiers".getBytes(US_ASCII);
     private static final byte[] CONFIRMED = "confirmed".getBytes(US_ASCII);
+    private static final byte[] UNSURE = "unsure".getBytes(US_ASCII);
     private static final byte[] TRUE = "true".getBytes(US_ASCII);
     private static final Op[] OPS = Op.values();
     private static final byte[][] OP_NAMES =
@@ -22,6 +23,7 @@ final class NativeFormat implements EventFormat {
     private final boolean linksOnly;
     private @Nullable Op op;
     private long ts;
+    private boolean isUnsure;
 
     NativeFormat(boolean linksOnly) {
         this.linksOnly = linksOnly;
@@ -31,6 +33,7 @@ final class NativeFormat implements EventFormat {
     public void scan(JsonScanner json, SubmissionBuilder events) {
         op = Op.LINK;
         ts = Timestamps.ABSENT;
+        isUnsure = false;
         for (boolean more = json.enterObject(); more; more = json.nextField()) {
             if (json.textIs(IDENTIFIERS)) {
                 readIdentifiers(json, events);
@@ -43,6 +46,9 @@ final class NativeFormat implements EventFormat {
             } else if (json.textIs(CONFIRMED)) {
                 json.readRaw();
                 events.setConfirmed(json.textIs(TRUE));
+            } else if (json.textIs(UNSURE)) {
+                json.readRaw();
+                isUnsure = json.textIs(TRUE);
             } else {
                 json.skipValue();
             }
@@ -55,6 +61,8 @@ final class NativeFormat implements EventFormat {
             events.refuse(RefusalReason.UNKNOWN_OP);
         } else if (linksOnly && op != Op.LINK) {
             events.refuse(RefusalReason.FORBIDDEN_OP);
+        } else if (isUnsure && op == Op.LINK) {
+            events.acceptUnsureLink(ts);
         } else {
             events.accept(op, ts);
         }

@@ -257,6 +257,16 @@ class SegmentCallsTest {
     }
 
     @Test
+    void anUnsureLinkThatIsCopiedFromALogStaysUnsure() {
+        JsonNode answer = cluster.admin().post(tenant + "/events", """
+                        [{op:'unlink', id:'u', ts:1, identifiers:['login:a','cookie:c']},
+                         {ts:2, unsure:true, identifiers:['login:a','cookie:c']},
+                         {ts:3, identifiers:['login:a','cookie:c']}]""").ok();
+
+        assertThat(answer.findValuesAsText("status")).containsExactly("applied", "stale", "applied");
+    }
+
+    @Test
     void anSdkHearsOfABatchThatErrorsHaveCostEveryEvent() {
         JsonNode error = cluster.client(key)
                 .post("/v1/batch", "{batch:[{userId:'null'}, {userId:'a', timestamp:'yesterday'}]}")

@@ -1,0 +1,154 @@
+package io.idgraph.connectors.file;
+
+import static java.util.stream.Collectors.joining;
+import static java.util.stream.Collectors.toCollection;
+
+import io.idgraph.graph.identifier.Identifier;
+import io.idgraph.graph.identifier.InvalidIdentifierException;
+import io.idgraph.graph.identifier.Normaliser;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SequencedMap;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the custom columns, such as a country or a plan, whose values are shared by the rows of different people. */
+public final class SharedValues {
+    /** A value that many rows share keeps coming back, so it is never the one that is forgotten. */
+    private static final int SIGHTINGS_MAX = 200_000;
+
+    private static final int LINES_SHOWN = 6;
+
+    /** The digits that every spelling of one number ends in. */
+    private static final int PHONE_DIGITS = 7;
+
+    private record Cell(String type, String identifier, Evidence evidence) {}
+
+    private record Sighting(String type, int person, long line) {}
+
+    private final List<Column> columns;
+    private final Set<String> unjudged;
+    private final Normaliser normaliser = new Normaliser(null);
+    private final Map<String, Evidence> evidence = new HashMap<>();
+    private final SequencedMap<String, List<Sighting>> recent = new LinkedHashMap<>(16, 0.75f, true);
+    private final List<String> objections = new ArrayList<>();
+    private int sightings;
+
+    public SharedValues(CsvHeader header) {
+        columns = header.columns().stream()
+                .filter(column -> column.type() != null && !column.isTime())
+                .toList();
+        unjudged = columns.stream()
+                .filter(column -> !column.isVerbatim())
+                .map(Column::type)
+                .filter(KnownColumns::isCustomType)
+                .collect(toCollection(HashSet::new));
+    }
+
+    public boolean hasColumnsToCheck() {
+        return !unjudged.isEmpty()
+                && columns.stream().map(Column::type).distinct().count() > 1;
+    }
+
+    /** One sentence for each such column. */
+    public List<String> findIn(Rows rows) throws IOException {
+        for (Row row = next(rows); row != null && !unjudged.isEmpty(); row = next(rows)) {
+            if (row instanceof Row.Link link) {
+                look(link);
+            }
+        }
+        return objections;
+    }
+
+    private static @Nullable Row next(Rows rows) throws IOException {
+        try {
+            return rows.next();
+        } catch (BadFileException theImportStopsHereToo) {
+            return null;
+        }
+    }
+
+    private void look(Row.Link row) {
+        List<Cell> cells = row.event().identifiers().stream()
+                .map(this::normalised)
+                .filter(Objects::nonNull)
+                .sorted(Comparator.comparing(Cell::evidence).thenComparing(Cell::identifier))
+                .toList();
+        for (Cell value : cells) {
+            if (unjudged.contains(value.type())) {
+                cells.stream()
+                        .filter(other -> !other.type().equals(value.type()))
+                        .findFirst()
+                        .ifPresent(person -> note(value, person, row.line()));
+            }
+        }
+        while (sightings > SIGHTINGS_MAX) {
+            sightings -= recent.pollFirstEntry().getValue().size();
+        }
+    }
+
+    private void note(Cell value, Cell person, long line) {
+        List<Sighting> seen = recent.computeIfAbsent(value.identifier(), _ -> new ArrayList<>(1));
+        int hash = person.identifier().hashCode();
+        if (seen.stream().anyMatch(earlier -> earlier.person() == hash)) {
+            return;
+        }
+        seen.add(new Sighting(person.type(), hash, line));
+        sightings++;
+        List<Sighting> rivals = seen.stream()
+                .filter(other -> other.type().equals(person.type()))
+                .toList();
+        if (rivals.size() >= person.evidence().neededAgainst(value.evidence())) {
+            unjudged.remove(value.type());
+            objections.add(objection(value, rivals));
+        }
+    }
+
+    private String objection(Cell value, List<Sighting> rivals) {
+        String lines = rivals.stream()
+                .limit(LINES_SHOWN)
+                .map(rival -> Long.toString(rival.line()))
+                .collect(joining(", "));
+        return ("The column \"%1$s\" does not identify people: \"%2$s\" is on lines %3$s%4$s, each with a different %5$s."
+                        + " Leave it out with --ignore \"%1$s\", or link such rows with --accept \"%1$s\".")
+                .formatted(
+                        nameOf(value.type()),
+                        value.identifier().substring(value.type().length() + 1),
+                        lines,
+                        rivals.size() > LINES_SHOWN ? " and more" : "",
+                        rivals.getFirst().type());
+    }
+
+    private String nameOf(String type) {
+        return columns.stream()
+                .filter(column -> type.equals(column.type()) && !column.isVerbatim())
+                .findFirst()
+                .orElseThrow()
+                .name();
+    }
+
+    /** Null for what the cluster will leave out, such as a placeholder. */
+    private @Nullable Cell normalised(String text) {
+        if (text.startsWith("phone:")) {
+            // Only the tenant knows the region that a phone needs.
+            String digits = text.replaceAll("[^0-9]", "");
+            return digits.length() < PHONE_DIGITS
+                    ? null
+                    : new Cell("phone", digits.substring(digits.length() - PHONE_DIGITS), Evidence.PHONE);
+        }
+        try {
+            Identifier identifier = normaliser.parse(text);
+            String type = identifier.type();
+            return new Cell(type, identifier.toString(), evidence.computeIfAbsent(type, Evidence::of));
+        } catch (InvalidIdentifierException ignored) {
+            return null;
+        }
+    }
+}

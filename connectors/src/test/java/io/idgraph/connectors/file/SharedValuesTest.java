@@ -1,0 +1,107 @@
+package io.idgraph.connectors.file;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class SharedValuesTest {
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {
+                "login,Country/a,US/b,DE/c,US            | \"Country\" | lines 2, 4, each with a different login",
+                "email,plan/a@x.org,pro/b@x.org,pro      | \"plan\"    | lines 2, 3, each with a different email",
+                "phone,city/5550101,Oslo/5550102,Oslo    | \"city\"    | lines 2, 3, each with a different phone",
+                "crm_id,plan/17,pro/18,pro               | \"plan\"    | lines 2, 3, each with a different crm_id",
+                "login,plan_id/a,7/b,7/b,7/c,7           | \"plan_id\" | lines 2, 3, 5, each with a different login"
+            })
+    void namesAColumnThatDifferentPeopleShare(String file, String column, String lines) throws IOException {
+        assertThat(objections(file))
+                .singleElement()
+                .asString()
+                .contains(lines, "--ignore " + column, "--accept " + column);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "email,crm_id/a@x.org,17/b@x.org,17/c@x.org,17/d@x.org,18",
+                "login,crm_id/a,17/b,17",
+                "login,email,member/a,a@x.org,17/a,b@x.org,17/,c@x.org,17",
+                "email,member/a@x.org,17/A@X.org,17/NULL,17",
+                "phone,member/(415) 555-2671,17/+14155552671,17",
+                "login,member/a,NULL/b,NULL/c,n.a./d,/e,",
+                "cookie,member/a,17/b,17/c,17",
+                "login,device/a,kiosk/b,kiosk/c,kiosk",
+                "login,ga_client_id/a,1.2/b,1.2/c,1.2"
+            })
+    void passesColumnsThatMayBeOnePersons(String file) throws IOException {
+        assertThat(objections(file)).isEmpty();
+    }
+
+    @Test
+    void namesEverySuchColumnButThoseAccepted() throws IOException {
+        String file = "login,country,plan,crm_id/a,US,pro,1/b,US,pro,2";
+        assertThat(objections(file)).hasSize(2);
+        assertThat(objections(file, "PLAN")).singleElement().asString().contains("country");
+        assertThatThrownBy(() -> objections(file, "plna")).hasMessageContaining("no column is named \"plna\"");
+    }
+
+    @Test
+    void takesManyCookiesToCondemnAColumn() throws IOException {
+        assertThat(objections("cookie,country/" + rows(20, i -> "c" + i + ",US")))
+                .singleElement()
+                .asString()
+                .contains("lines 2, 3, 4, 5, 6, 7 and more");
+    }
+
+    @Test
+    void findsAFillerThatRecursAmongMoreValuesThanItRemembers() throws IOException {
+        assertThat(objections("login,crm_id/"
+                        + rows(250_001, i -> "u" + i + "," + (i % 125_000 == 0 ? "tbd-1" : "c" + i))))
+                .singleElement()
+                .asString()
+                .contains("\"tbd-1\" is on lines 2, 125002, 250002");
+    }
+
+    @Test
+    void standardInputCanBeReadAgain() throws IOException {
+        byte[] bytes = rows(20_000, Integer::toString).getBytes(UTF_8);
+        InputStream original = System.in;
+        System.setIn(new ByteArrayInputStream(bytes));
+        try (var source = new ImportSource("-", true)) {
+            InputStream first = source.open();
+            assertThat(first.read()).isEqualTo('0');
+            assertThat(first.readAllBytes()).hasSize(bytes.length - 1);
+            assertThat(source.open()).hasBinaryContent(bytes);
+        } finally {
+            System.setIn(original);
+        }
+    }
+
+    private static String rows(int count, IntFunction<String> row) {
+        return IntStream.range(0, count).mapToObj(row).collect(joining("/"));
+    }
+
+    private static List<String> objections(String file, String... accepted) throws IOException {
+        var text = new TextFile(new ByteArrayInputStream(file.replace('/', '\n').getBytes(UTF_8)), UTF_8);
+        var everyColumn = Set.of(file.substring(0, file.indexOf('/')).split(","));
+        var choice = new ColumnChoice(Map.of(), everyColumn, Set.of(), Set.of(accepted));
+        var rows = new CsvRows(text, new CsvOptions(null, choice, CsvOptions.DEFAULT.times()));
+        return new SharedValues(rows.header()).findIn(rows);
+    }
+}
