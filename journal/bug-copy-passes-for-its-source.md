@@ -1,7 +1,10 @@
-# A restored backup passes for its source
+# A restored backup passed for its source
 
 - **Found by** the developers, who listed it among the limits.
-- **It showed** as cluster IDs that agree, so that nodes with the same credentials would take each other in. So does the ID of a cluster that was upgraded without tenants, with that of any other upgraded one.
+- **It showed** as cluster IDs that agree, so that nodes with the same credentials took each other in. So does the ID of a cluster that was upgraded without tenants, with that of any other upgraded one.
 - **Cause:** the ID is part of the data, and an upgraded cluster derives it from its first tenant.
-- **Open, with no fix tried:** a copy would need a new ID once all its nodes are known to be copies, while one restored node must keep the old.
-- **Test:** the two of `CopiedClusterTest`, which compare IDs and start no nodes, expected to fail.
+- **Fix:** the `cluster` file names the directory that it was written in, so a copy knows its source, and says so in each handshake. A copy that first meets a peer on a copy turns that copy's source away for good. The ID itself stays, since a node that is restored alone must keep it.
+- **Failed attempt:** ordering a node's directories by their age. One that was made under a fast clock would have shut out all its successors.
+- **Cost:** after a restore of several nodes, an original directory or an unmarked snapshot of it is let back only after `mark-restored`.
+- **Still open:** a copy that meets its source's nodes first is exactly a node that was restored alone. A node that the backup lacks is exactly one that outlived a restore. Both must be let in. Backups from before 0.4.0 name no directory, and old data without tenants has nothing to derive an ID from.
+- **Tests:** `GatekeeperTest.restoredCopiesThatHaveMetKeepOutTheirSource` and `copiesThatAreRestoredOneByOneJoinTheirCluster`. The two of `CopiedClusterTest` are expected to fail.

@@ -9,6 +9,9 @@ import java.util.concurrent.CompletableFuture;
  * loss until it is synced: contents by {@link DiskFile#sync}, and names by {@link #syncDirectory}.
  */
 public interface Disk {
+    /** The file whose {@link #identity} is the directory's. */
+    String IDENTITY_NAME = "identity";
+
     int NOTE_BYTES = 32;
 
     /** File names, sorted. */

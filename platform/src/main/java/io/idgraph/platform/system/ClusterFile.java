@@ -12,13 +12,14 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The file that says whose a data directory is: a CRC-32C, the format version, the node's ID and its cluster's.
+ * The file that says whose a data directory is: a CRC-32C, the format version, the node's ID, its cluster's, and since
+ * release 0.4.0 the directory's lineage.
  *
  * @param node empty from formatting until the first start
  */
-record ClusterFile(String node, ClusterId cluster) {
+record ClusterFile(String node, ClusterId cluster, Lineage lineage) {
     static final String NAME = "cluster";
-    static final ClusterFile FORMATTED = new ClusterFile("", ClusterId.NONE);
+    static final ClusterFile FORMATTED = new ClusterFile("", ClusterId.NONE, Lineage.NONE);
 
     private static final Logger LOG = LoggerFactory.getLogger(ClusterFile.class);
     private static final int FORMAT = 1;
@@ -36,7 +37,7 @@ record ClusterFile(String node, ClusterId cluster) {
         }
         try {
             in.requireVersion(file.toString(), FORMAT);
-            return new ClusterFile(in.string(), ClusterId.read(in));
+            return new ClusterFile(in.string(), ClusterId.read(in), in.hasMore() ? Lineage.read(in) : Lineage.NONE);
         } catch (MalformedException e) {
             throw new IOException(e.getMessage(), e);
         }
@@ -44,7 +45,7 @@ record ClusterFile(String node, ClusterId cluster) {
 
     void save(Path directory) throws IOException {
         byte[] body =
-                new ByteWriter().u8(FORMAT).string(node).add(cluster::writeTo).toBytes();
+                new ByteWriter().u8(FORMAT).string(node).add(cluster::writeTo).add(lineage::writeTo).toBytes();
         OwnerOnly.write(
                 directory,
                 NAME,

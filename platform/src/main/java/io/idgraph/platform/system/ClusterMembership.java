@@ -1,5 +1,6 @@
 package io.idgraph.platform.system;
 
+import io.idgraph.platform.Disk;
 import io.idgraph.platform.Problem;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -30,6 +31,7 @@ public final class ClusterMembership {
     private final Map<String, ClusterId> met = new TreeMap<>();
     private long firstMetMillis;
     private ClusterId cluster;
+    private Lineage lineage = Lineage.NONE;
     private @Nullable ClusterFile saved;
     private boolean saveFailed;
 
@@ -65,7 +67,7 @@ public final class ClusterMembership {
             }
             cluster = ClusterId.foundedBy(seeds, node, new SecureRandom().nextLong(1, Long.MAX_VALUE));
             // Peers will remember the mark, so it may never be drawn again.
-            file = new ClusterFile(node, cluster);
+            file = new ClusterFile(node, cluster, Lineage.NONE);
             file.save(directory);
         } else if (file.node().equals(node)) {
             cluster = file.cluster();
@@ -74,6 +76,8 @@ public final class ClusterMembership {
         }
         var membership = new ClusterMembership(directory, node, seeds, cluster);
         membership.saved = file;
+        membership.lineage = (file == null ? Lineage.NONE : file.lineage())
+                .foundIn(FileDisk.identityOf(directory.resolve(Disk.IDENTITY_NAME)));
         membership.save();
         return membership;
     }
@@ -84,6 +88,16 @@ public final class ClusterMembership {
 
     ClusterId cluster() {
         return cluster;
+    }
+
+    Lineage lineage() {
+        return lineage;
+    }
+
+    /** Both ends have let the other in. */
+    void connected(Hello peer) {
+        lineage = lineage.havingMet(peer);
+        save();
     }
 
     /** Learns what there is to learn from a node that has proved that it knows the cluster secret. */
@@ -119,7 +133,7 @@ public final class ClusterMembership {
 
     /** What a full disk does not take is tried again later, and can be learned again. */
     void save() {
-        var file = new ClusterFile(node, cluster);
+        var file = new ClusterFile(node, cluster, lineage);
         try {
             if (!file.equals(saved)) {
                 file.save(directory);

@@ -107,13 +107,17 @@ public final class FileDisk implements Disk, AutoCloseable {
      */
     @Override
     public long identity(String name) throws IOException {
-        if (Files.notExists(path(name))) {
-            try (FileChannel created = OwnerOnly.open(path(name), CREATE, WRITE)) {
-                Files.setLastModifiedTime(path(name), WRITTEN_MARK);
+        return identityOf(path(name));
+    }
+
+    static long identityOf(Path file) throws IOException {
+        if (Files.notExists(file)) {
+            try (FileChannel created = OwnerOnly.open(file, CREATE, WRITE)) {
+                Files.setLastModifiedTime(file, WRITTEN_MARK);
                 created.force(true);
             }
         }
-        return identityOf(Files.readAttributes(path(name), "unix:ino,creationTime,ctime"));
+        return identityOf(Files.readAttributes(file, "unix:ino,creationTime,ctime"));
     }
 
     static long identityOf(Map<String, Object> attributes) {

@@ -26,7 +26,7 @@ final class Gatekeeper {
     }
 
     Hello hello(boolean express) {
-        return new Hello(membership.node(), address, membership.cluster(), process, loop.millis(), express);
+        return new Hello(membership.node(), address, membership.cluster(), membership.lineage().origin(), process, loop.millis(), express);
     }
 
     boolean hasCluster() {
@@ -39,18 +39,30 @@ final class Gatekeeper {
         if (ours.isKnown() != peer.cluster().isKnown()) {
             return Verdict.LATER;
         }
-        Verdict verdict = ours.agreesWith(peer.cluster())
+        String objection = objectionTo(peer);
+        Verdict verdict = objection == null
                 ? claims.judge(peer, connection, loop.millis())
-                : new Verdict(
-                        Verdict.Kind.OTHER_CLUSTER,
-                        "%s has the data of another cluster (%s, where this node's is %s). Stop the node that does not belong, or start it on an empty directory, without init"
-                                .formatted(nameOf(peer), peer.cluster(), ours));
+                : new Verdict(Verdict.Kind.OTHER_CLUSTER, objection);
         if (verdict.isWelcome()) {
             failures.clear(nameOf(peer));
         } else if (!verdict.equals(Verdict.LATER)) {
             failed(nameOf(peer), verdict.kind().name().toLowerCase(Locale.ROOT), verdict.reason());
         }
         return verdict;
+    }
+
+    private @Nullable String objectionTo(Hello peer) {
+        if (!membership.cluster().agreesWith(peer.cluster())) {
+            return "%s has the data of another cluster (%s, where this node's is %s). Stop the node that does not belong, or start it on an empty directory, without init"
+                    .formatted(nameOf(peer), peer.cluster(), membership.cluster());
+        }
+        return membership.lineage().hasLeftBehind(peer)
+                ? nameOf(peer) + " is in the cluster that this one was restored from. If it belongs here, stop it and run idgraph mark-restored on its directory"
+                : null;
+    }
+
+    void connected(Hello peer) {
+        membership.connected(peer);
     }
 
     /** Both ends see for themselves that their clusters differ, but only the other knows of a duplicate. */

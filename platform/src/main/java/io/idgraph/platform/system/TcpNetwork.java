@@ -305,6 +305,7 @@ public final class TcpNetwork implements Network {
 
         @Override
         public void authenticated(Connection connection, Hello identity) {
+            gatekeeper.connected(identity);
             Peer peer = connection.isExpress() ? expressPeer(identity.node()) : peer(identity.node());
             peer.learn(identity.address());
             peer.connection = connection;

@@ -21,19 +21,21 @@ class CopiedClusterTest {
     Path directory;
 
     @Test
-    @ExpectedToFail(value = "a backup carries its source's ID", withExceptions = AssertionError.class)
-    void aRestoredBackupIsNotItsSource() throws IOException {
+    @ExpectedToFail(value = "it looks like a node that was restored alone", withExceptions = AssertionError.class)
+    void aRestoredBackupThatMeetsItsSourceFirstKeepsItOut() throws IOException {
         for (String node : NODES) {
             ClusterMembership.format(data("source", node));
         }
-        ClusterId source = start("source", OptionalLong.empty());
+        start("source", OptionalLong.empty());
         for (String node : NODES) {
             Files.copy(
                     data("source", node).resolve(ClusterFile.NAME),
                     data("copy", node).resolve(ClusterFile.NAME));
         }
+        ClusterMembership source = open("source", "b", OptionalLong.empty());
+        var hello = new Hello("b", "b:1", source.cluster(), source.lineage().origin(), 1, 0, false);
 
-        assertThat(start("copy", OptionalLong.empty()).agreesWith(source)).isFalse();
+        assertThat(open("copy", "a", OptionalLong.empty()).lineage().hasLeftBehind(hello)).isTrue();
     }
 
     @Test
@@ -48,10 +50,14 @@ class CopiedClusterTest {
     private ClusterId start(String cluster, OptionalLong upgradeMark) throws IOException {
         List<ClusterMembership> members = new ArrayList<>();
         for (String node : NODES) {
-            members.add(ClusterMembership.open(data(cluster, node), node, Set.copyOf(NODES), upgradeMark));
+            members.add(open(cluster, node, upgradeMark));
         }
         members.forEach(member -> members.forEach(peer -> member.meet(peer.node(), peer.cluster(), 0)));
         return members.getFirst().cluster();
+    }
+
+    private ClusterMembership open(String cluster, String node, OptionalLong upgradeMark) throws IOException {
+        return ClusterMembership.open(data(cluster, node), node, Set.copyOf(NODES), upgradeMark);
     }
 
     private Path data(String cluster, String node) throws IOException {

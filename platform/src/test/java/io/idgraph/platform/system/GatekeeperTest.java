@@ -59,6 +59,37 @@ class GatekeeperTest {
     }
 
     @Test
+    void restoredCopiesThatHaveMetKeepOutTheirSource() throws Exception {
+        TestNode sourceA = founderIn("a", "source-a");
+        TestNode sourceB = founderIn("b", "source-b");
+        assertReaches(sourceA, sourceB);
+        TestNode a = copyOf("a");
+        TestNode b = copyOf("b");
+        assertReaches(a, b);
+        stop(sourceA);
+        stop(b);
+
+        assertRefused(sourceB, a, "", "b at localhost:" + sourceB.port + " is in the cluster that this one was restored");
+
+        assertReaches(startIn("a", "source-a"), sourceB);
+        assertReaches(startIn("b", "copy-b"), a);
+    }
+
+    @Test
+    void copiesThatAreRestoredOneByOneJoinTheirCluster() throws Exception {
+        TestNode sourceA = founderIn("a", "source-a");
+        TestNode sourceB = founderIn("b", "source-b");
+        assertReaches(sourceA, sourceB);
+
+        stop(sourceA);
+        TestNode a = copyOf("a");
+        assertReaches(a, sourceB);
+        stop(sourceB);
+
+        assertReaches(copyOf("b"), a);
+    }
+
+    @Test
     void upgradedClustersAreToldApartByTheirMarks() throws Exception {
         TestNode a = start(TestNode.member(directory, "a", 1), PATIENT);
 
@@ -224,6 +255,26 @@ class GatekeeperTest {
         Path data = Files.createTempDirectory(directory, name);
         ClusterMembership.format(data);
         return start(ClusterMembership.open(data, name, FOUNDERS, OptionalLong.empty()), PATIENT);
+    }
+
+    private TestNode founderIn(String name, String data) throws IOException {
+        ClusterMembership.format(Files.createDirectory(directory.resolve(data)));
+        return startIn(name, data);
+    }
+
+    private TestNode copyOf(String name) throws IOException {
+        Path copy = Files.createDirectory(directory.resolve("copy-" + name));
+        Files.copy(directory.resolve("source-" + name).resolve(ClusterFile.NAME), copy.resolve(ClusterFile.NAME));
+        return startIn(name, "copy-" + name);
+    }
+
+    private TestNode startIn(String name, String data) throws IOException {
+        return start(ClusterMembership.open(directory.resolve(data), name, FOUNDERS, OptionalLong.empty()), PATIENT);
+    }
+
+    private void stop(TestNode node) {
+        nodes.remove(node);
+        node.close();
     }
 
     private TestNode member(String name, PeerTimeouts timeouts) throws IOException {

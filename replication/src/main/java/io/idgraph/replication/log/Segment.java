@@ -17,7 +17,7 @@ final class Segment {
     private static final String PREFIX = "log-";
     private static final Pattern NAME = Pattern.compile(PREFIX + "[0-9]{12}");
     private static final String DRAFT_NAME = "log.draft";
-    static final String IDENTITY_NAME = "identity";
+    static final String IDENTITY_NAME = Disk.IDENTITY_NAME;
 
     /**
      * Ties a segment to the one before, so that a missing or shortened file is noticed.
