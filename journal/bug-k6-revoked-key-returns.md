@@ -11,10 +11,14 @@ sends them with its heartbeats until the directory has them. A tenant is recalle
 whose home went back too never meets its own lost slices. Requests wait up to 2.5 seconds after a loss for all that. An unknown
 shard that has a leader is listed again. Keys made in the lost part stay lost, since whoever knew of their revocation may be gone.
 
-**Still open:** when every node is restored, no byte anywhere differs from a cluster in which the key was never revoked, so
-nothing can tell. Refusing every older key would stop all clients after each restore. The reopening logs a warning, and
+A node at first dropped a revocation if the restored directory lacked the key, so a second restore, of a later backup, revived it. The
+directory now records revocations of keys that it does not know.
+
+**Still open, with no fix possible:** when every node is restored, no byte anywhere differs from a cluster in which the key was never revoked, so
+nothing can tell, and in that cluster the key must work. Peers, clients and clocks hold no trace either, and the credentials are read-only.
+Refusing every older key would stop all clients after each restore. The reopening logs a warning, and
 `accept-loss` and `mark-restored` say to revoke again.
 
 **Cost.** The directory keeps 100,000 revoked hashes, at 32 bytes each, where it kept 1,024.
 
-**Test.** `ControlLossTest`. `aRevocationSurvivesARestoreOfEveryNode` is expected to fail.
+**Test.** `ControlLossTest`. Its `aRevocationSurvivesARestoreOfEveryNode` is expected to fail.

@@ -1,5 +1,7 @@
 package io.idgraph.control;
 
+import io.idgraph.control.api.KeyScope;
+import io.idgraph.control.api.KeyHash;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -72,6 +74,17 @@ class ClockZonesTest {
         world.runFor(15_000);
 
         assertAllKeepTimeOf(world.machine("n0"));
+    }
+
+    @Test
+    void aKeyIsMadeThoughNoClocksAgree() {
+        cluster.up(3).ensureTenant("n0", "shop", 1);
+        world.machine("n1").jumpWallClock(HOUR);
+        world.machine("n2").jumpWallClock(-HOUR);
+        world.runFor(10_000);
+
+        assertThat(cluster.failureOf("n0", admin -> admin.createKey("shop", KeyHash.of("a key"), KeyScope.READ, "")))
+                .isNull();
     }
 
     private void assertAllKeepTimeOf(Machine right) {

@@ -59,6 +59,35 @@ class ControlLossTest {
     }
 
     @Test
+    void aRevocationSurvivesARestoreFromBeforeItsKey() {
+        KeyHash later = KeyHash.of("a later key");
+        Runnable withoutKey = backUp(false);
+        cluster.ask("n0", admin -> admin.createKey("shop", later, KeyScope.READ, ""));
+        Runnable withKey = backUp(false);
+        cluster.ask("n0", admin -> admin.revokeKey("shop", later.id()));
+
+        restoreAndReopen(withoutKey);
+        restoreAndReopen(withKey);
+
+        assertThat(cluster.failureOf("n0", admin -> admin.key(later))).isEqualTo(Failure.NOT_FOUND);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"n0", "n1", "n2"})
+    void aRestoreOnAFastClockDoesNotOutrankALaterOne(String fast) {
+        Runnable restore = backUp(false);
+        world.machine(fast).jumpWallClock(86_400_000);
+        restoreAndReopen(restore);
+        long first = cluster.control("n0").directory().generationOf(0);
+        world.machine(fast).jumpWallClock(-86_400_000);
+        NODES.subList(3, 6).forEach(node -> world.machine(node).kill());
+
+        restoreAndReopen(restore);
+
+        assertThat(cluster.control("n0").directory().generationOf(0)).isGreaterThan(first);
+    }
+
+    @Test
     void aRevocationIsKeptThroughARestartUntilTheControlGroupHasIt() {
         Runnable restore = backUp(false);
         cluster.ask("n0", admin -> admin.revokeKey("shop", KEY.id()));
@@ -149,6 +178,44 @@ class ControlLossTest {
         cluster.ensureTenant("n0", "another", 1);
         away.forEach(cluster::start);
         world.runFor(10_000);
+        assertThat(cluster.ensureTenant("n0", lost.name(), 1).id()).isEqualTo(lost.id());
+    }
+
+    @Test
+    void soDoesTheNameOfOneWhoseHomeIsLostFromTheDirectoryToo() {
+        assertNameWaits(List.of("n4", "n5"));
+    }
+
+    @Test
+    @ExpectedToFail(value = "no running node knows of the name", withExceptions = AssertionError.class)
+    void soDoesTheNameOfOneThatNoRunningNodeKnows() {
+        assertNameWaits(List.of("n3", "n4", "n5"));
+    }
+
+    private void assertNameWaits(List<String> away) {
+        Runnable restore = backUp(false);
+        cluster.ensureTenant("n0", "wide", 10);
+        world.runFor(30_000);
+        List<Integer> apart = view().shards().stream()
+                .filter(shard -> shard.id() > NODES.size() && Collections.disjoint(shard.replicas(), FOUNDERS))
+                .map(ClusterView.Shard::id)
+                .toList();
+        TenantEntry lost = IntStream.range(0, 40)
+                .mapToObj(i -> cluster.ensureTenant("n0", "t" + i, 1))
+                .filter(tenant -> apart.contains(tenant.home()))
+                .findFirst()
+                .orElseThrow();
+        cluster.loads.add(new ShardLoad(
+                lost.home(), 0, List.of(new ShardLoad.TenantLoad(lost.id(), 0, 0, 0, List.of(lost.home())))));
+        world.runFor(2_000);
+        away.forEach(node -> world.machine(node).kill());
+        world.runFor(5_000);
+        restoreAndReopen(restore);
+
+        cluster.failureOf("n0", _ -> cluster.control("n0").directory().ensureTenant(lost.name(), 1, cluster.deadline("n0")));
+        away.forEach(cluster::start);
+        world.runFor(10_000);
+
         assertThat(cluster.ensureTenant("n0", lost.name(), 1).id()).isEqualTo(lost.id());
     }
 

@@ -57,6 +57,19 @@ class MembershipTest {
     }
 
     @Test
+    void aDecommissionedNodeStaysOutOnABackupFromBeforeThat() {
+        Runnable restore = cluster.up(4).backUp(List.of("n3"), false);
+        cluster.up(4).ask("n0", admin -> admin.decommission("n3"));
+        cluster.awaitView("n0", 60_000, view -> view.nodes().size() == 3);
+
+        restore.run();
+        cluster.start("n3");
+        world.runFor(20_000);
+
+        assertThat(cluster.ask("n0", Administration::cluster).nodes()).hasSize(3);
+    }
+
+    @Test
     void aDecommissionedNodeStaysOutOnACopyOfItsDisk() {
         cluster.up(4).ask("n0", admin -> admin.decommission("n3"));
         cluster.awaitView("n0", 60_000, view -> view.nodes().size() == 3);

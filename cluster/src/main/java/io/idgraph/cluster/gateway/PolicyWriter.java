@@ -96,16 +96,7 @@ record PolicyWriter(
     /** The home's shard knows only of its own losses. */
     private void writeLeapOfNewTenant(ByteWriter out) {
         if (directory.lossSeconds() > 0) {
-            Leap.ofNewTenant(directory.lossSeconds(), nowMillis()).writeTo(out);
-        }
-    }
-
-    /** A leap is safe by any clock that runs, so a PUT need not wait for the clocks to agree. */
-    private long nowMillis() {
-        try {
-            return directory.nowMillis();
-        } catch (ServiceException inDoubt) {
-            return loop.wallMillis();
+            Leap.ofNewTenant(directory.lossSeconds(), directory.roughMillis()).writeTo(out);
         }
     }
 

@@ -9,6 +9,9 @@ public interface Directory {
     /** See {@link NodeHealth#nowMillis}. */
     long nowMillis();
 
+    /** The same, or this machine's time while no clocks agree. For what is safe by any clock that runs. */
+    long roughMillis();
+
     /** Rises with every change. */
     long version();
 

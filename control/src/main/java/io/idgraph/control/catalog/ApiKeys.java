@@ -47,14 +47,15 @@ public final class ApiKeys {
         }
     }
 
+    /** Even a key that is unknown here, since another backup may have it. */
     void revoke(KeyHash hash) {
         KeyEntry key = byHash.remove(hash);
         if (key != null) {
             byTenant.getOrDefault(key.tenant(), new ArrayList<>()).remove(key);
-            revoked.add(hash);
-            if (revoked.size() > REVOKED_KEPT) {
-                revoked.removeFirst();
-            }
+        }
+        revoked.add(hash);
+        if (revoked.size() > REVOKED_KEPT) {
+            revoked.removeFirst();
         }
     }
 

@@ -47,6 +47,7 @@ public final class Catalog {
     /** The IDs of the tenants and stand-ins that others have replaced, with their seeds. */
     private final Map<Integer, Long> replacedSeeds = new TreeMap<>();
 
+    private final Map<String, Long> retiredAt = new TreeMap<>();
     private final Deque<Step> recent = new ArrayDeque<>();
     private int storedFormat = FORMAT;
     private long version;
@@ -79,6 +80,7 @@ public final class Catalog {
             catalog.nextTenantId = in.smallVarint();
             catalog.nextShardId = in.smallVarint();
             in.list(item -> catalog.replacedSeeds.put(item.smallVarint(), item.i64()));
+            in.list(item -> catalog.retiredAt.put(item.string(), item.varint()));
         } else {
             catalog.nextTenantId = catalog.idAfter(catalog.tenants);
             catalog.nextShardId = catalog.idAfter(catalog.groups);
@@ -101,9 +103,10 @@ public final class Catalog {
         keys.writeTo(out);
         cells.writeTo(out);
         out.bool(justResumed).varint(lossSeconds).varint(nextTenantId).varint(nextShardId);
-        return out.list(
+        out.list(
                 replacedSeeds.entrySet(),
                 (tenant, item) -> item.varint(tenant.getKey()).i64(tenant.getValue()));
+        return out.list(retiredAt.entrySet(), (node, item) -> item.string(node.getKey()).varint(node.getValue()));
     }
 
     /** The format that it was read from. */
@@ -150,6 +153,11 @@ public final class Catalog {
     public boolean isRetired(String id) {
         NodeEntry node = nodes.get(id);
         return node != null && node.isRetired();
+    }
+
+    /** The last version before the node's retirement, or 0. A disk whose copy is no later is from before that. */
+    public long retiredAt(String id) {
+        return retiredAt.getOrDefault(id, 0L);
     }
 
     /** 0 for a group that is unknown. */
@@ -235,7 +243,10 @@ public final class Catalog {
                     advance(id, Standing.ACTIVE, Standing.DRAINING);
                 }
             }
-            case Change.NodeRetired(var id) -> advance(id, Standing.DRAINING, Standing.RETIRED);
+            case Change.NodeRetired(var id) -> {
+                advance(id, Standing.DRAINING, Standing.RETIRED);
+                retiredAt.put(id, version);
+            }
             case Change.ShardCreated(var shard) -> {
                 if (groups.putIfAbsent(shard.id(), shard) == null
                         && !shard.wanted().isEmpty()) {

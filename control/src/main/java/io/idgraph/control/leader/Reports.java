@@ -228,7 +228,7 @@ final class Reports {
     /** A node that cannot yet trust its disk is recorded all the same, so that its peers learn its address. */
     private Optional<Change> joining(Report report) {
         NodeEntry known = catalog.node(report.info().id());
-        if (known != null && known.isRetired() && !report.startedUnretired()) {
+        if (known != null && known.isRetired() && report.activeAtStart() <= catalog.retiredAt(known.id())) {
             return Optional.empty(); // A damaged or copied disk has a new incarnation too, which would bring it back.
         }
         long incarnation = report.incarnation().orElse(known == null ? NodeEntry.NO_DISK : known.incarnation());

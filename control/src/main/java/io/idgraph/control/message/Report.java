@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
  * A node's heartbeat.
  *
  * @param incarnation absent while the node cannot trust its disk
- * @param startedUnretired whether its disk knew of no decommission of this node when it started
+ * @param activeAtStart the version of the catalog that the node started with: 0 if that had it leaving or gone, and the
+ *     highest there is if it lacked the node
  * @param healthy whether it can write, has every replica that it should, and is neither starting nor stopping
  * @param controlGeneration the control group's, as the node's copy of the catalog has it
  * @param recalled changes that the node knows of and the catalog has lost
@@ -24,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 public record Report(
         NodeInfo info,
         OptionalLong incarnation,
-        boolean startedUnretired,
+        long activeAtStart,
         boolean healthy,
         List<Lead> leads,
         List<Problem> problems,
@@ -45,7 +46,7 @@ public record Report(
         return new Report(
                 NodeInfo.read(in),
                 in.bool() ? OptionalLong.of(in.i64()) : OptionalLong.empty(),
-                in.bool(),
+                in.varint(),
                 in.bool(),
                 in.list(lead -> new Lead(
                         lead.smallVarint(), lead.varint(), Lists.readNodes(lead), Lists.readNodes(lead), lead.bool())),
@@ -60,7 +61,7 @@ public record Report(
         info.writeTo(out);
         out.bool(incarnation.isPresent());
         incarnation.ifPresent(out::i64);
-        out.bool(startedUnretired).bool(healthy);
+        out.varint(activeAtStart).bool(healthy);
         out.list(
                 leads,
                 (lead, item) -> item.varint(lead.group())
@@ -76,7 +77,7 @@ public record Report(
         return new Report(
                 info,
                 incarnation,
-                startedUnretired,
+                activeAtStart,
                 healthy,
                 leads,
                 problems,

@@ -37,7 +37,7 @@ public final class CatalogCopy {
     private final Network network;
     private final CatalogFile file;
     private final PacedJob saves;
-    private final boolean startedUnretired;
+    private final long activeAtStart;
     private volatile Catalog catalog;
     private List<ShardEntry> ownGroups = List.of();
     private long ownGroupsVersion;
@@ -55,7 +55,7 @@ public final class CatalogCopy {
         CatalogFile.Content saved = file.load();
         catalog = saved.catalog();
         NodeEntry own = catalog.node(network.localNode());
-        startedUnretired = own == null || own.isActive();
+        activeAtStart = own == null ? Long.MAX_VALUE : own.isActive() ? catalog.version() : 0;
         keep(saved.lost().stream());
         retired = catalog.isRetired(network.localNode());
         saves = new PacedJob(platform.loop(), this::saveRestMillis, this::writeFile);
@@ -79,8 +79,8 @@ public final class CatalogCopy {
         return retired;
     }
 
-    boolean startedUnretired() {
-        return startedUnretired;
+    long activeAtStart() {
+        return activeAtStart;
     }
 
     /** What this node knows and the catalog lacks. */

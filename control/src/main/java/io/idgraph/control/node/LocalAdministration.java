@@ -116,7 +116,7 @@ public final class LocalAdministration implements Administration {
     @Override
     public CompletableFuture<KeyEntry> createKey(String tenant, KeyHash hash, KeyScope scope, String name) {
         return Futures.attempt(() -> {
-            var key = new KeyEntry(hash, tenant, scope, directory.nowMillis(), name);
+            var key = new KeyEntry(hash, tenant, scope, directory.roughMillis(), name);
             return link.askLeader(Ask.CREATE_KEY, out -> key.writeTo(out.string(tenant)), deadline())
                     .thenApply(_ -> key);
         });

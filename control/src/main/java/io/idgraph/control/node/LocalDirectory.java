@@ -43,6 +43,11 @@ public final class LocalDirectory implements Directory {
     }
 
     @Override
+    public long roughMillis() {
+        return clock.agreedMillis().orElseGet(loop::wallMillis);
+    }
+
+    @Override
     public long version() {
         return copy.catalog().version();
     }

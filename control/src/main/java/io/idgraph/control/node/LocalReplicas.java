@@ -70,7 +70,7 @@ public final class LocalReplicas {
         return new Report(
                 self,
                 member == null ? OptionalLong.empty() : OptionalLong.of(member.incarnation()),
-                copy.startedUnretired(),
+                copy.activeAtStart(),
                 steady && member != null && complete && replicas.canWrite(),
                 led().stream()
                         .map(group -> new Report.Lead(
@@ -155,7 +155,10 @@ public final class LocalReplicas {
                         : Stream.empty())
                 .filter(tenant -> {
                     ShardEntry home = copy.catalog().group(tenant.home());
-                    return home != null && home.open() && !led.computeIfAbsent(home.id(), isLed::test);
+                    // A shard that the catalog lacks too is waited for only by the nodes that have it.
+                    return home == null
+                            ? replicas.group(tenant.home()) != null
+                            : home.open() && !led.computeIfAbsent(home.id(), isLed::test);
                 })
                 .map(TenantEntry::name)
                 .limit(RECALLED_PER_REPORT_MAX)
