@@ -157,7 +157,16 @@ public final class Tenant {
      * @param discard whether to empty the tenant, in place of rebuilding it from its log
      */
     public TenantInfo recover(boolean discard) {
-        Request request = Request.of("POST", "recover").withJson(Map.of("discard", discard));
+        return recoverWith(Map.of("discard", discard));
+    }
+
+    /** The same, with the fields of a policy, which count only if the tenant's own was lost with its home. */
+    public TenantInfo recover(boolean discard, Map<String, ?> policyIfLost) {
+        return recoverWith(Map.of("discard", discard, "policy", policyIfLost));
+    }
+
+    private TenantInfo recoverWith(Map<String, ?> body) {
+        Request request = Request.of("POST", "recover").withJson(body);
         boolean done = false;
         while (!done) {
             done = call(request).path("done").asBoolean();

@@ -1,5 +1,6 @@
 package io.idgraph.cluster;
 
+import io.idgraph.cluster.recovery.RecordCopy;
 import io.idgraph.cluster.admission.Capacity;
 import io.idgraph.cluster.admission.ReadMeter;
 import io.idgraph.cluster.api.IdentityService;
@@ -95,8 +96,9 @@ public final class Node {
 
         new HistoryReads(shards, meter).serve(calls);
         new Publisher(loop, shards).serve(calls);
-        new LogReplay(shards, capacity).serve(calls);
         new AgreementChecks(homes, shards).start(calls);
+        new LogReplay(shards, capacity).serve(calls);
+        new RecordCopy(homes, shards).serve(calls);
         var setAside = new SetAsideTenants(homes, shards);
         setAside.start();
         control.reportMemory(capacity::memory);

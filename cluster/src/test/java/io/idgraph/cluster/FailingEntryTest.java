@@ -1,5 +1,6 @@
 package io.idgraph.cluster;
 
+import io.idgraph.graph.result.Status;
 import static io.idgraph.cluster.TestCluster.CALL_MILLIS;
 import static io.idgraph.cluster.TestCluster.identifiers;
 import static io.idgraph.cluster.TestCluster.link;
@@ -132,20 +133,33 @@ class FailingEntryTest {
     }
 
     @Test
-    void aTenantWhoseLogHasExpiredCanOnlyBeEmptied() {
+    void aWholeTenantWhoseLogHasExpiredKeepsItsProfilesAndRetractions() {
         TenantEntry tenant = cluster.put("t", 1);
-        long last = 0;
-        for (int batch = 0; batch < 30; batch++) {
-            String prefix = "cookie:" + "long-".repeat(90) + batch + "-";
-            last = cluster.write(
-                            "n0",
-                            tenant,
-                            IntStream.range(0, 100)
-                                    .mapToObj(i -> link(1, prefix + i))
-                                    .toArray(Event[]::new))
-                    .position(99);
-            cluster.world.runFor(1_000);
-        }
+        cluster.write("n0", tenant, link(1, "cookie:a", "cookie:b"), operator(Op.UNLINK, "u", 2, "cookie:a", "cookie:c"));
+        long last = outgrowTheLog(tenant);
+        var before = cluster.resolve("n0", tenant, IdentityService.LATEST, "cookie:a").profiles();
+        var counts = cluster.call("n0", service -> service.describe(tenant)).counts();
+        commitBrokenBatch(tenant);
+        cluster.awaitSetAside(true);
+
+        assertThat(cluster.recover(tenant, false).logEnd()).isEqualTo(last);
+
+        TenantEntry recovered = cluster.call("n2", service -> service.tenant("t"));
+        assertThat(cluster.call("n2", service -> service.describe(recovered)).counts()).isEqualTo(counts);
+        assertThat(cluster.failureOf("n0", service -> service.changes(recovered, last - 1, 10))).isEqualTo(Failure.GONE);
+        assertThat(cluster.log("n0", recovered, last, 10)).hasSize(1);
+        cluster.awaitSetAside(false);
+        cluster.nodeMachines().forEach(Machine::kill);
+        cluster.startStopped();
+        cluster.moveHome(recovered, recovered.home() % 4 + 1, List.of(1, 2, 3, 4));
+        assertThat(cluster.resolve("n0", recovered, IdentityService.LATEST, "cookie:a").profiles()).isEqualTo(before);
+        assertThat(cluster.write("n0", recovered, link(1, "cookie:a", "cookie:c")).status(0)).isEqualTo(Status.STALE);
+    }
+
+    @Test
+    void aSpreadTenantWhoseLogHasExpiredCanBeEmptied() {
+        TenantEntry tenant = cluster.put("t", 4);
+        long last = outgrowTheLog(tenant);
         commitBrokenBatch(tenant);
         cluster.awaitSetAside(true);
 
@@ -175,6 +189,23 @@ class FailingEntryTest {
 
         assertThat(InternalErrors.count()).isGreaterThan(errorsBefore);
         assertThat(cluster.write(leader, tenant, link(1, "cookie:a")).count()).isOne();
+    }
+
+    /** Returns the last position. */
+    private long outgrowTheLog(TenantEntry tenant) {
+        String prefix = "cookie:" + "long-".repeat(90);
+        long last = 0;
+        for (int batch = 0; batch < 30; batch++) {
+            last = cluster.write(
+                            "n0",
+                            tenant,
+                            IntStream.range(0, 100)
+                                    .mapToObj(i -> link(1, prefix + i))
+                                    .toArray(Event[]::new))
+                    .position(99);
+            cluster.world.runFor(1_000);
+        }
+        return last;
     }
 
     private Stream<ShardLoad.TenantLoad> loadsOf(TenantEntry tenant) {

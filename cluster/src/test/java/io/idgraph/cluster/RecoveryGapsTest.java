@@ -23,13 +23,36 @@ class RecoveryGapsTest {
     private final TenantEntry tenant = cluster.put("t", 1);
 
     @Test
-    @ExpectedToFail(value = "recovery replays the log from its start", withExceptions = AssertionError.class)
     void aTenantThatHasOutgrownItsLogCanBeRecovered() {
         overflowTheLog(tenant);
         setAside();
 
         assertThat(cluster.failureOf("n0", service -> service.recover(tenant, false, null)))
                 .isNull();
+    }
+
+    @Test
+    @ExpectedToFail(value = "its slices may show different positions", withExceptions = AssertionError.class)
+    void soCanOneThatIsSpread() {
+        cluster.put("t", 4);
+        cluster.world.runFor(10_000);
+
+        aTenantThatHasOutgrownItsLogCanBeRecovered();
+    }
+
+    @Test
+    void recoveryMakesARepairThatWasStillOwed() {
+        limitProfilesTo(3);
+        cluster.write("n0", tenant, link(1, "cookie:a", "cookie:b"), link(1, "cookie:c", "cookie:d"), link(1, "cookie:a", "cookie:c"));
+        cluster.write("n0", tenant, operator(Op.UNLINK, "u", 2, "cookie:a", "cookie:b"));
+        setAside();
+        assertThat(cluster.log("n0", tenant, 0, 100)).last().asString().contains("UNLINK");
+
+        cluster.recover(tenant, false);
+        cluster.world.runFor(10_000);
+
+        TenantEntry recovered = cluster.call("n0", service -> service.tenant(tenant.name()));
+        assertThat(cluster.call("n0", service -> service.describe(recovered)).counts().held()).isZero();
     }
 
     @Test
@@ -49,7 +72,6 @@ class RecoveryGapsTest {
     }
 
     @Test
-    @ExpectedToFail(value = "the log does not say which splits were repaired", withExceptions = AssertionError.class)
     void recoveryDoesNotRepairASplitAgain() {
         limitProfilesTo(2);
         cluster.write(

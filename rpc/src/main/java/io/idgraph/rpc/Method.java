@@ -39,7 +39,9 @@ public enum Method {
     ASK_STANDING,
     CLAIM_HOME,
     KEEP_EXPORT,
-    CHECK_FORMER_HOME;
+    CHECK_FORMER_HOME,
+    ASK_COPYABLE,
+    COPY_RECORDS;
 
     /** Whether a lookup may be waiting for it. */
     boolean isExpress() {

@@ -53,6 +53,14 @@ class EverydayCommandsTest {
     }
 
     @Test
+    void recoverSendsAPolicy() {
+        run("tenant create sound").succeeded();
+
+        assertThat(run("tenant recover sound --discard --limit email=2").err()).contains("not set aside");
+        assertThat(run("tenant recover sound --discard --limit email=0").err()).contains("limit");
+    }
+
+    @Test
     void linksHoldsExplainsAndRetracts(@TempDir Path directory) throws IOException {
         SharedCluster.newTenant("day", Map.of("auto_repair", false));
         assertThat(status("link -t day login:zoë+1&x device:k")).isEqualTo("applied");

@@ -75,14 +75,21 @@ public final class TenantCommand {
         }
     }
 
-    @Command(name = "recover", description = "Rebuild a tenant that is set aside, by replaying its log.")
+    @Command(name = "recover", description = "Rebuild a tenant that is set aside. Policy options count only if its own policy was lost.")
     static final class Recover extends Named {
         @Option(names = "--discard", description = "Delete its graph instead, and keep only its policy and keys.")
         private boolean discard;
 
+        @Mixin
+        private PolicyOptions policy = new PolicyOptions();
+
         @Override
         Request request(Tenant tenant) {
-            tenant.recover(discard);
+            if (policy.fields().isEmpty()) {
+                tenant.recover(discard);
+            } else {
+                tenant.recover(discard, policy.fields());
+            }
             return Request.get();
         }
     }

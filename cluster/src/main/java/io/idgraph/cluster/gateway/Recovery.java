@@ -1,5 +1,7 @@
 package io.idgraph.cluster.gateway;
 
+import io.idgraph.cluster.state.CopiedTenant;
+import io.idgraph.cluster.recovery.StandInProgress;
 import io.idgraph.cluster.api.RecoveryProgress;
 import io.idgraph.cluster.history.HistoryRecord;
 import io.idgraph.cluster.history.HistoryRequest;
@@ -28,8 +30,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Brings back a tenant that is set aside. Its log is replayed into a <em>stand-in</em> with the same seed, which gives
- * the same positions and profile IDs, and the stand-in then takes its name. All progress is in the stand-in, so any node
- * can carry on where another call stopped.
+ * the same positions and profile IDs, and the stand-in then takes its name. If the log has expired, a whole tenant's
+ * records are copied instead. All progress is in the stand-in, so any node can
+ * carry on where another call stopped.
  */
 record Recovery(
         Loop loop,
@@ -47,18 +50,37 @@ record Recovery(
             TenantEntry tenant, boolean discard, @Nullable PolicyChange policyIfLost, long deadline) {
         long pauseAt = loop.millis() + REPLAY_MILLIS_PER_CALL;
         return requireSetAside(tenant, deadline)
-                .thenCompose(_ -> discard || directory.standInFor(tenant) != null
-                        ? CompletableFuture.completedFuture(null)
-                        : page(tenant, 0, deadline))
-                .thenCompose(
-                        _ -> router.toLeader(tenant, Method.STOP_HOME, (out, _) -> out.i64(tenant.seed()), deadline))
+                .thenCompose(_ -> discard ? CompletableFuture.completedFuture(Source.NONE) : chooseSource(tenant, deadline))
+                .thenCompose(source -> router.toLeader(tenant, Method.STOP_HOME, (out, _) -> out.i64(tenant.seed()), deadline)
                 .thenApply(reply -> withPolicy(LogEnd.read(reply), policyIfLost))
                 .thenCompose(end -> directory
                         .ensureStandIn(tenant, discard, deadline)
                         .thenCompose(standIn -> {
                             var run = new Run(this, tenant, standIn, end, pauseAt, deadline);
-                            return discard ? run.finish() : run.replay(List.of());
-                        }));
+                            return switch (source) {
+                                case NONE -> run.finish();
+                                case LOG -> run.replay(List.of());
+                                case RECORDS -> run.copy();
+                            };
+                        })));
+    }
+
+    /** The log is better, since the stand-in then has it too, and none of a failed command's causes in its records. */
+    private CompletableFuture<Source> chooseSource(TenantEntry tenant, long deadline) {
+        return router.toLeader(tenant, Method.ASK_COPYABLE, (_, _) -> {}, deadline)
+                .thenApply(reply -> reply.list(ByteReader::varint))
+                .thenCompose(starts -> {
+                    if (starts.isEmpty()) {
+                        return directory.standInFor(tenant) != null
+                                ? CompletableFuture.completedFuture(Source.LOG)
+                                : page(tenant, 0, deadline).thenApply(_ -> Source.LOG);
+                    }
+                    return Futures.all(starts.stream().map(after -> read(tenant, after, 1, deadline)).toList())
+                            .thenApply(_ -> Source.LOG)
+                            .exceptionallyCompose(thrown -> isLogMissing(thrown)
+                                    ? CompletableFuture.completedFuture(Source.RECORDS)
+                                    : CompletableFuture.failedFuture(thrown));
+                });
     }
 
     /** Under the default policy, the events that are sent again could merge strangers. */
@@ -67,12 +89,12 @@ record Recovery(
             return end;
         }
         String objection = given == null
-                ? "the tenant's policy was lost with its home; call recover with the field policy, written as for a PUT"
+                ? "the tenant's policy was lost with its home; recover it with the options of tenant create, or over HTTP with the field policy, written as for a PUT"
                 : given.objectionGiven(Policy.DEFAULT);
         if (objection != null) {
             throw new ServiceException(Failure.CONFLICT, objection);
         }
-        return new LogEnd(end.position(), Objects.requireNonNull(given).applyTo(Policy.DEFAULT));
+        return new LogEnd(end.position(), end.repairedBefore(), Objects.requireNonNull(given).applyTo(Policy.DEFAULT));
     }
 
     /** A home does not know when one of its slices is. */
@@ -102,49 +124,91 @@ record Recovery(
     }
 
     private CompletableFuture<List<HistoryRecord>> page(TenantEntry tenant, long after, long deadline) {
-        return history.page(tenant, new HistoryRequest(false, after, EVENTS_PER_PAGE), deadline)
+        return read(tenant, after, EVENTS_PER_PAGE, deadline).exceptionallyCompose(Recovery::explain);
+    }
+
+    private CompletableFuture<List<HistoryRecord>> read(TenantEntry tenant, long after, int events, long deadline) {
+        return history.page(tenant, new HistoryRequest(false, after, events), deadline)
                 // One page can use up the tenant's share of a node, and the call must get on to the next.
                 .exceptionallyCompose(thrown -> ServiceException.of(thrown).failure() == Failure.OVERLOADED
-                        ? Futures.sleep(loop, REST_MILLIS).thenCompose(_ -> page(tenant, after, deadline))
-                        : explainMissingLog(thrown));
+                        ? Futures.sleep(loop, REST_MILLIS).thenCompose(_ -> read(tenant, after, events, deadline))
+                        : CompletableFuture.failedFuture(thrown));
+    }
+
+    private static boolean isLogMissing(Throwable thrown) {
+        Failure failure = ServiceException.of(thrown).failure();
+        return failure == Failure.GONE || failure == Failure.UNKNOWN_TENANT;
     }
 
     /** A part of the log could bring back a link whose retraction it lacks, so it is all or nothing. */
-    private static <T> CompletableFuture<T> explainMissingLog(Throwable thrown) {
-        ServiceException failure = ServiceException.of(thrown);
-        return switch (failure.failure()) {
-            case GONE, UNKNOWN_TENANT ->
-                ServiceException.failed(
-                        Failure.CONFLICT,
-                        "the tenant's log is no longer kept whole, so it cannot be replayed; "
-                                + "with discard the tenant starts empty, and its events can be sent again");
-            case OVERTAKEN -> ServiceException.failed(Failure.UNAVAILABLE, "another call is recovering the tenant");
-            default -> CompletableFuture.failedFuture(failure);
-        };
+    private static <T> CompletableFuture<T> explain(Throwable thrown) {
+        if (isLogMissing(thrown)) {
+            return ServiceException.failed(
+                    Failure.CONFLICT,
+                    "the tenant's log is no longer kept whole, so it cannot be replayed; "
+                            + "with discard the tenant starts empty, and its events can be sent again");
+        }
+        return ServiceException.of(thrown).failure() == Failure.OVERTAKEN
+                ? ServiceException.failed(Failure.UNAVAILABLE, "another call is recovering the tenant")
+                : CompletableFuture.failedFuture(thrown);
+    }
+
+    private enum Source {
+        NONE,
+        LOG,
+        RECORDS
     }
 
     private record Run(
             Recovery recovery, TenantEntry tenant, TenantEntry standIn, LogEnd end, long pauseAt, long deadline) {
         CompletableFuture<RecoveryProgress> replay(List<HistoryRecord> records) {
-            return send(records).thenCompose(reached -> {
+            return send(0, records).thenApply(StandInProgress::position).thenCompose(reached -> {
                 if (reached > end.position()) {
                     return takeOver(reached);
                 }
                 if (!records.isEmpty() && recovery.loop.millis() >= pauseAt) {
-                    return CompletableFuture.completedFuture(new RecoveryProgress(false, reached, end.position()));
+                    return CompletableFuture.completedFuture(unfinished(reached));
                 }
                 return recovery.page(tenant, reached, deadline)
                         .thenCompose(next -> next.isEmpty() ? finish() : replay(next));
             });
         }
 
+        CompletableFuture<RecoveryProgress> copy() {
+            return send(0, List.of()).thenCompose(reached -> {
+                if (reached.position() > end.position()) {
+                    return takeOver(reached.position());
+                }
+                if (reached.position() == 0) {
+                    return copyAfter(reached.copiedEpoch());
+                }
+                // With no copied epoch it is a replay, begun before a former home's part of the log expired.
+                return reached.copiedEpoch() > 0
+                        ? finish()
+                        : recovery.directory.ensureStandIn(tenant, true, deadline).thenApply(_ -> unfinished(0));
+            });
+        }
+
+        private CompletableFuture<RecoveryProgress> copyAfter(long epoch) {
+            var ref = new TenantRef(standIn.id(), standIn.seed());
+            long share = (long) ((double) epoch / CopiedTenant.LAST_EPOCH * end.position());
+            return recovery.router
+                    .toLeader(tenant, Method.COPY_RECORDS, (out, _) -> ref.writeTo(out.varint(standIn.home())).varint(epoch), deadline)
+                    .exceptionallyCompose(Recovery::explain)
+                    .thenCompose(_ -> recovery.loop.millis() < pauseAt ? copy() : CompletableFuture.completedFuture(unfinished(share)));
+        }
+
+        private RecoveryProgress unfinished(long position) {
+            return new RecoveryProgress(false, position, end.position());
+        }
+
         /** The last entry repeats the policy beyond a leap, so nothing that the old tenant gave out comes again. */
         CompletableFuture<RecoveryProgress> finish() {
             Policy policy = Objects.requireNonNull(end.policy());
-            long position = Leap.firstPositionAfter(end.position(), recovery.directory.nowMillis());
+            long position = Leap.firstPositionAfter(end.position(), recovery.directory.roughMillis());
             var last = new HistoryRecord(
                     tenant.id(), position, 1, LogEntry.encode(policy, false).reader());
-            return send(List.of(last)).thenCompose(this::takeOver);
+            return send(end.repairedBefore(), List.of(last)).thenCompose(reached -> takeOver(reached.position()));
         }
 
         private CompletableFuture<RecoveryProgress> takeOver(long position) {
@@ -153,14 +217,14 @@ record Recovery(
                     .thenApply(_ -> new RecoveryProgress(true, position, end.position()));
         }
 
-        private CompletableFuture<Long> send(List<HistoryRecord> records) {
+        private CompletableFuture<StandInProgress> send(long repairedBefore, List<HistoryRecord> records) {
             ByteWriter request =
                     new TenantRef(standIn.id(), standIn.seed()).writeTo(new ByteWriter().varint(standIn.home()));
             return recovery.groups
                     .toLeader(
-                            standIn.home(), Method.REPLAY_LOG, request.list(records, HistoryRecord::writeTo), deadline)
-                    .thenApply(ByteReader::varint)
-                    .exceptionallyCompose(Recovery::explainMissingLog);
+                            standIn.home(), Method.REPLAY_LOG, request.varint(repairedBefore).list(records, HistoryRecord::writeTo), deadline)
+                    .thenApply(StandInProgress::read)
+                    .exceptionallyCompose(Recovery::explain);
         }
     }
 }

@@ -31,33 +31,44 @@ public record LogReplay(Shards shards, Capacity capacity) {
         });
         calls.serve(
                 Method.REPLAY_LOG,
-                (_, in) -> replay(shards.leader(in.smallVarint()), TenantRef.read(in), in.list(HistoryRecord::read)));
+                (_, in) -> replay(shards.leader(in.smallVarint()), TenantRef.read(in), in.varint(), in.list(HistoryRecord::read)));
     }
 
     /** No write is acknowledged after this, even if a new release could run the tenant again. */
     private static CompletableFuture<ByteWriter> stop(Shard shard, TenantRef ref) {
         return shard.latestEvenIfSetAside(ref.id())
                 .thenCompose(tenant -> {
-                    // Throws the failure that leads on to the successor.
-                    tenant.filter(here -> !here.isSetAsideForGood()
-                                    && here.ownership().hasHandedOver())
-                            .ifPresent(former -> former.ownership().require());
+                    tenant.ifPresent(LogReplay::leadOnToSuccessor);
                     return shard.setAside(ref, "its recovery has begun and not ended");
                 })
                 .thenCompose(_ -> shard.latestEvenIfSetAside(ref.id()))
                 .thenApply(tenant -> new LogEnd(
                                 homeOf(tenant).map(Home::position).orElse(0L),
+                                homeOf(tenant).map(home -> home.repairs().earliestSplit()).orElse(0L),
                                 tenant.map(here -> here.ownership().policy()).orElse(null))
                         .writeTo(new ByteWriter()));
     }
 
-    /** Replies with the stand-in's position. Records that it has already are skipped, so any may be sent twice. */
-    private CompletableFuture<ByteWriter> replay(Shard shard, TenantRef standIn, List<HistoryRecord> records) {
-        requireRoomFor(shard, standIn, records);
-        return positionOf(shard, standIn)
+    /** Throws the failure that says where the home has gone, if it has. */
+    static void leadOnToSuccessor(TenantReplica tenant) {
+        if (!tenant.isSetAsideForGood() && tenant.ownership().hasHandedOver()) {
+            tenant.ownership().require();
+        }
+    }
+
+    /** Replies with the stand-in's progress. Records that it has already are skipped, so any may be sent twice. */
+    private CompletableFuture<ByteWriter> replay(Shard shard, TenantRef standIn, long repairedBefore, List<HistoryRecord> records) {
+        return progressOf(shard, standIn)
                 .thenCompose(reached -> {
+                    if (reached.isCopying() || records.stream().anyMatch(record -> LogEntry.eventsOf(record) != null)) {
+                        requireRoom(shard, standIn);
+                    }
                     List<CompletableFuture<?>> replayed = new ArrayList<>();
-                    long after = reached;
+                    if (repairedBefore > 0 && reached.position() > 0) {
+                        var body = new ByteWriter().varint(repairedBefore);
+                        replayed.add(shard.propose(Command.of(Command.Kind.REPAIRED_BEFORE, standIn, body)));
+                    }
+                    long after = reached.position();
                     for (HistoryRecord record : records) {
                         if (record.lastPosition() > after) {
                             var body = new ByteWriter().varint(after).add(record::writeTo);
@@ -67,24 +78,29 @@ public record LogReplay(Shards shards, Capacity capacity) {
                     }
                     return Futures.all(replayed);
                 })
-                .thenCompose(_ -> positionOf(shard, standIn))
-                .thenApply(position -> new ByteWriter().varint(position));
+                .thenCompose(_ -> progressOf(shard, standIn))
+                .thenApply(progress -> progress.writeTo(new ByteWriter()));
     }
 
     /** The stand-in is whole, however many shards the tenant was spread over. */
-    private void requireRoomFor(Shard shard, TenantRef standIn, List<HistoryRecord> records) {
-        if (records.stream().anyMatch(record -> LogEntry.eventsOf(record) != null)
-                && capacity.room(shard.id(), standIn.id(), true) <= 0) {
+    private void requireRoom(Shard shard, TenantRef standIn) {
+        if (capacity.room(shard.id(), standIn.id(), true) <= 0) {
             throw new ServiceException(
                     Failure.CONFLICT,
                     "shard " + shard.id()
-                            + " has no room for the rest of the tenant's log; give its nodes more memory or disk and call again, or discard the tenant's graph");
+                            + " has no room for the rest of the tenant; give its nodes more memory or disk and call again, or discard the tenant's graph");
         }
     }
 
-    private static CompletableFuture<Long> positionOf(Shard shard, TenantRef standIn) {
+    private static CompletableFuture<StandInProgress> progressOf(Shard shard, TenantRef standIn) {
         return shard.latestIfAny(standIn.id())
-                .thenApply(tenant -> homeOf(tenant).map(Home::position).orElse(0L));
+                .thenApply(tenant -> new StandInProgress(homeOf(tenant).map(Home::position).orElse(0L),
+  tenant.filter(LogReplay::isCopy).map(here -> here.slice().epoch()).orElse(0L)));
+    }
+
+    /** A copy's home comes last, by a move. A replay makes its own, whose slice has epochs only after a loss. */
+    private static boolean isCopy(TenantReplica standIn) {
+        return standIn.ownership().active() == null || standIn.ownership().lastMove() > 0;
     }
 
     private static Optional<Home> homeOf(Optional<TenantReplica> tenant) {

@@ -122,6 +122,8 @@ public record Command(Kind kind, TenantRef tenant, byte[] requestBytes, byte[] a
         /** The last move that this shard knew of when it was found to be a rival, and the winner's {@code Standing}. */
         GIVE_WAY,
         /** An epoch that every slice has, so that a home which has fallen idle can free its write sets. */
-        FORGET_EPOCHS
+        FORGET_EPOCHS,
+        /** The position before which the tenant that a stand-in replaces had repaired every split. */
+        REPAIRED_BEFORE
     }
 }

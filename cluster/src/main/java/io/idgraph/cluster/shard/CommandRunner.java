@@ -139,6 +139,7 @@ final class CommandRunner {
             case POLICY -> changePolicy(PolicyChange.read(body), body);
             case WRITE_SET -> slice.receive(Chunk.read(body), ownership.active() != null);
             case REPAIRS_DONE -> ownership.require().rules().repairsDone(RepairProgress.read(body));
+            case REPAIRED_BEFORE -> ownership.require().rules().repairs().dropSplitsBefore(body.varint());
             case MOVE_GIANT_LINE -> ownership.require().rules().giantLine().moveTo(body.smallVarint());
             case HAND_OVER -> ownership.handOver(EpochHeader.read(body), slice);
             case ADOPT -> ownership.adopt(Chunk.read(body), slice);
@@ -179,6 +180,9 @@ final class CommandRunner {
     }
 
     private void replay(long after, HistoryRecord record, long budget) {
+        if (ownership.active() == null && slice.epoch() > 0) {
+            throw new ServiceException(Failure.OVERTAKEN, "the tenant is being copied");
+        }
         HomeReplica home = ownership.requireOrCreate();
         EventBatch events = LogEntry.eventsOf(record);
         if (isBetweenCommands()) {

@@ -193,6 +193,11 @@ public final class Shard implements StateMachine {
         return tenant;
     }
 
+    /** Whether a command that failed may have left a tenant half changed. If so, the replica is loaded again. */
+    public boolean reloadIfDamaged() {
+        return containment.reloadIfDamaged();
+    }
+
     /** Whether the tenant's state here is recent enough for {@code at_least} reads. */
     public boolean isFresh(TenantReplica tenant) {
         return tenant.freshAt(logFreshAt()) >= context.loop().millis() - TenantReplica.STALE_MILLIS_MAX;

@@ -58,6 +58,13 @@ public final class HomeReplica {
         view = new View(0, leap.pastEpoch(0), 0, view.placement(), view.sliceEpochs());
     }
 
+    /** See {@link CopiedTenant}. */
+    void beginAsCopy(View copied) {
+        setView(copied);
+        formerHomes.add(new FormerHome(shard, copied.position()));
+        lost.add(-1, copied.position());
+    }
+
     /** Whether it has taken no new entry since a loss. */
     public boolean hasPendingLeap() {
         return pendingLeap != null || unearnedPositions != 0;
@@ -314,9 +321,14 @@ public final class HomeReplica {
         lost.writeTo(ledger);
         Snapshot overflows = recent.saveOverflows(ledger);
         ledger.varint(unearnedPositions);
-        users++;
         return Snapshots.concat(
-                List.of(Snapshots.of(ledger), overflows, Snapshots.of(rules.scan()), Snapshots.onClose(this::release)));
+                List.of(Snapshots.of(ledger), overflows, Snapshots.of(rules.scan()), Snapshots.onClose(hold())));
+    }
+
+    /** Keeps it from being freed until the result is run. */
+    Runnable hold() {
+        users++;
+        return this::release;
     }
 
     /** The home may be replaced while a snapshot is still reading it. The last to let go frees it. */

@@ -1,5 +1,6 @@
 package io.idgraph.graph.epoch;
 
+import io.idgraph.wire.ByteWriter;
 import io.idgraph.graph.slice.Slice;
 import io.idgraph.wire.ByteReader;
 
@@ -8,6 +9,11 @@ public final class EpochResponder {
     private static final PlannerOp[] QUESTIONS = PlannerOp.values();
 
     private EpochResponder() {}
+
+    /** Writes about this many bytes of records to an empty buffer, and returns the point at which they end. */
+    public static long copyPoints(Slice slice, long firstPoint, long endPoint, int bytesMax, ByteWriter content) {
+        return MovePlanner.copyPoints(slice, firstPoint, endPoint, bytesMax, content);
+    }
 
     public static byte[] answer(Slice slice, byte[] question) {
         ByteReader in = new ByteReader(question);

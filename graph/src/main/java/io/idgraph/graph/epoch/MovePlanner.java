@@ -53,18 +53,26 @@ final class MovePlanner implements ScatterGather<EpochPlan> {
         return plan;
     }
 
-    /**
-     * Copies in steps that widen until each brings a fair part of what is wanted, and narrow where they would bring more
-     * than all of it, as in a crowded slot. Always takes at least one point, which no sender can crowd.
-     */
     static byte[] answer(Slice slice, ByteReader question) {
         int bytesMax = Math.max(1, question.smallVarint());
         RangeMove move = RangeMove.read(question);
         ByteWriter content = new ByteWriter();
+        long point = copyPoints(slice, move.firstPoint(), move.endPoint(), bytesMax, content);
+        return new ByteWriter(content.size() + 32)
+                .varint(point)
+                .nested(content.reader())
+                .toBytes();
+    }
+
+    /**
+     * Copies in steps that widen until each brings a fair part of what is wanted, and narrow where they would bring more
+     * than all of it, as in a crowded slot. Always takes at least one point, which no sender can crowd.
+     */
+    static long copyPoints(Slice slice, long firstPoint, long endPoint, int bytesMax, ByteWriter content) {
         long width = Math.max(1, Keys.POINTS / CROWDING_MAX * bytesMax / (slice.bytes() + bytesMax + 1));
-        long point = move.firstPoint();
-        while (point < move.endPoint() && content.size() < bytesMax) {
-            long end = Math.min(move.endPoint(), point + width);
+        long point = firstPoint;
+        while (point < endPoint && content.size() < bytesMax) {
+            long end = Math.min(endPoint, point + width);
             int before = content.size();
             int stepBytesMax = end - point > 1 ? bytesMax : Integer.MAX_VALUE;
             if (!slice.copyRangeTo(content, Keys.firstKeyOf(point), Keys.firstKeyOf(end), stepBytesMax)) {
@@ -76,9 +84,6 @@ final class MovePlanner implements ScatterGather<EpochPlan> {
             }
             point = end;
         }
-        return new ByteWriter(content.size() + 32)
-                .varint(point)
-                .nested(content.reader())
-                .toBytes();
+        return point;
     }
 }

@@ -100,6 +100,28 @@ public final class RepairQueue {
         startSweepIfDue();
     }
 
+    /** The position of the earliest split that still waits, or {@link Long#MAX_VALUE}. */
+    public long earliestSplit() {
+        return Math.min(pieces.isEmpty() ? Long.MAX_VALUE : pieces.getFirst().position, earliestToSweep());
+    }
+
+    private long earliestToSweep() {
+        long earliest = sweep.isOver() ? Long.MAX_VALUE : sweep.splitFrom;
+        return nextSweepFrom == NO_SWEEP ? earliest : Math.min(earliest, nextSweepFrom);
+    }
+
+    /** For a replayed log, which queues every split again. */
+    public void dropSplitsBefore(long position) {
+        List<Piece> owed = pieces.stream().filter(piece -> piece.position >= position).toList();
+        long from = Math.max(earliestToSweep(), position);
+        long to = Math.max(sweep.splitTo, nextSweepTo);
+        clear();
+        owed.forEach(this::add);
+        if (from <= to) {
+            sweep = new Sweep(sweep.number + 1, from, to, 0);
+        }
+    }
+
     void clear() {
         piecesDone += pieces.size();
         pieces.clear();
