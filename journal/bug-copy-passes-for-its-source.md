@@ -4,7 +4,7 @@
 - **It showed** as cluster IDs that agree, so that nodes with the same credentials took each other in. So does the ID of a cluster that was upgraded without tenants, with that of any other upgraded one.
 - **Cause:** the ID is part of the data, and an upgraded cluster derives it from its first tenant.
 - **Fix:** the `cluster` file names the directory that it was written in, so a copy knows its source, and says so in each handshake. A copy that first meets a peer on a copy turns that copy's source away for good. The ID itself stays, since a node that is restored alone must keep it.
-- **Failed attempt:** ordering a node's directories by their age. One that was made under a fast clock would have shut out all its successors.
+- **Failed attempts:** at first only the copy refused. On real processes a node of the source then died, as its peer seems to have given its ID to the copy, which had run for longer. The copy now says so in its proof. Another was to order a node's directories by their age. One that was made under a fast clock would have shut out all its successors.
 - **Cost:** after a restore of several nodes, an original directory or an unmarked snapshot of it is let back only after `mark-restored`.
 - **Still open:** a copy that meets its source's nodes first is exactly a node that was restored alone. A node that the backup lacks is exactly one that outlived a restore. Both must be let in. Backups from before 0.4.0 name no directory, and old data without tenants has nothing to derive an ID from.
 - **Tests:** `GatekeeperTest.restoredCopiesThatHaveMetKeepOutTheirSource` and `copiesThatAreRestoredOneByOneJoinTheirCluster`. The two of `CopiedClusterTest` are expected to fail.

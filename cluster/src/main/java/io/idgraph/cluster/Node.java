@@ -1,6 +1,5 @@
 package io.idgraph.cluster;
 
-import io.idgraph.cluster.recovery.RecordCopy;
 import io.idgraph.cluster.admission.Capacity;
 import io.idgraph.cluster.admission.ReadMeter;
 import io.idgraph.cluster.api.IdentityService;
@@ -20,6 +19,7 @@ import io.idgraph.cluster.read.HomeReads;
 import io.idgraph.cluster.read.Publisher;
 import io.idgraph.cluster.recovery.AgreementChecks;
 import io.idgraph.cluster.recovery.LogReplay;
+import io.idgraph.cluster.recovery.RecordCopy;
 import io.idgraph.cluster.recovery.SetAsideTenants;
 import io.idgraph.cluster.request.RecentResults;
 import io.idgraph.cluster.shard.ShardContext;

@@ -24,6 +24,10 @@ class RecoveryGapsTest {
 
     @Test
     void aTenantThatHasOutgrownItsLogCanBeRecovered() {
+        assertRecoveredWithoutItsLog();
+    }
+
+    private void assertRecoveredWithoutItsLog() {
         overflowTheLog(tenant);
         setAside();
 
@@ -37,13 +41,18 @@ class RecoveryGapsTest {
         cluster.put("t", 4);
         cluster.world.runFor(10_000);
 
-        aTenantThatHasOutgrownItsLogCanBeRecovered();
+        assertRecoveredWithoutItsLog();
     }
 
     @Test
     void recoveryMakesARepairThatWasStillOwed() {
         limitProfilesTo(3);
-        cluster.write("n0", tenant, link(1, "cookie:a", "cookie:b"), link(1, "cookie:c", "cookie:d"), link(1, "cookie:a", "cookie:c"));
+        cluster.write(
+                "n0",
+                tenant,
+                link(1, "cookie:a", "cookie:b"),
+                link(1, "cookie:c", "cookie:d"),
+                link(1, "cookie:a", "cookie:c"));
         cluster.write("n0", tenant, operator(Op.UNLINK, "u", 2, "cookie:a", "cookie:b"));
         setAside();
         assertThat(cluster.log("n0", tenant, 0, 100)).last().asString().contains("UNLINK");
@@ -52,7 +61,10 @@ class RecoveryGapsTest {
         cluster.world.runFor(10_000);
 
         TenantEntry recovered = cluster.call("n0", service -> service.tenant(tenant.name()));
-        assertThat(cluster.call("n0", service -> service.describe(recovered)).counts().held()).isZero();
+        assertThat(cluster.call("n0", service -> service.describe(recovered))
+                        .counts()
+                        .held())
+                .isZero();
     }
 
     @Test

@@ -1,10 +1,10 @@
 package io.idgraph.control;
 
-import io.idgraph.control.api.KeyScope;
-import io.idgraph.control.api.KeyHash;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.idgraph.control.api.KeyHash;
+import io.idgraph.control.api.KeyScope;
 import io.idgraph.rpc.ServiceException;
 import io.idgraph.simulated.Machine;
 import io.idgraph.simulated.World;

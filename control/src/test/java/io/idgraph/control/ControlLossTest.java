@@ -212,7 +212,8 @@ class ControlLossTest {
         world.runFor(5_000);
         restoreAndReopen(restore);
 
-        cluster.failureOf("n0", _ -> cluster.control("n0").directory().ensureTenant(lost.name(), 1, cluster.deadline("n0")));
+        cluster.failureOf(
+                "n0", _ -> cluster.control("n0").directory().ensureTenant(lost.name(), 1, cluster.deadline("n0")));
         away.forEach(cluster::start);
         world.runFor(10_000);
 

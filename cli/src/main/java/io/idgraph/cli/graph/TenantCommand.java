@@ -75,7 +75,9 @@ public final class TenantCommand {
         }
     }
 
-    @Command(name = "recover", description = "Rebuild a tenant that is set aside. Policy options count only if its own policy was lost.")
+    @Command(
+            name = "recover",
+            description = "Rebuild a tenant that is set aside. Policy options count only if its own policy was lost.")
     static final class Recover extends Named {
         @Option(names = "--discard", description = "Delete its graph instead, and keep only its policy and keys.")
         private boolean discard;

@@ -1,13 +1,13 @@
 package io.idgraph.cluster.gateway;
 
-import io.idgraph.cluster.state.CopiedTenant;
-import io.idgraph.cluster.recovery.StandInProgress;
 import io.idgraph.cluster.api.RecoveryProgress;
 import io.idgraph.cluster.history.HistoryRecord;
 import io.idgraph.cluster.history.HistoryRequest;
 import io.idgraph.cluster.history.LogEntry;
 import io.idgraph.cluster.recovery.LogEnd;
+import io.idgraph.cluster.recovery.StandInProgress;
 import io.idgraph.cluster.state.Address;
+import io.idgraph.cluster.state.CopiedTenant;
 import io.idgraph.cluster.state.Leap;
 import io.idgraph.cluster.state.TenantRef;
 import io.idgraph.control.api.Directory;
@@ -50,19 +50,21 @@ record Recovery(
             TenantEntry tenant, boolean discard, @Nullable PolicyChange policyIfLost, long deadline) {
         long pauseAt = loop.millis() + REPLAY_MILLIS_PER_CALL;
         return requireSetAside(tenant, deadline)
-                .thenCompose(_ -> discard ? CompletableFuture.completedFuture(Source.NONE) : chooseSource(tenant, deadline))
-                .thenCompose(source -> router.toLeader(tenant, Method.STOP_HOME, (out, _) -> out.i64(tenant.seed()), deadline)
-                .thenApply(reply -> withPolicy(LogEnd.read(reply), policyIfLost))
-                .thenCompose(end -> directory
-                        .ensureStandIn(tenant, discard, deadline)
-                        .thenCompose(standIn -> {
-                            var run = new Run(this, tenant, standIn, end, pauseAt, deadline);
-                            return switch (source) {
-                                case NONE -> run.finish();
-                                case LOG -> run.replay(List.of());
-                                case RECORDS -> run.copy();
-                            };
-                        })));
+                .thenCompose(
+                        _ -> discard ? CompletableFuture.completedFuture(Source.NONE) : chooseSource(tenant, deadline))
+                .thenCompose(source -> router.toLeader(
+                                tenant, Method.STOP_HOME, (out, _) -> out.i64(tenant.seed()), deadline)
+                        .thenApply(reply -> withPolicy(LogEnd.read(reply), policyIfLost))
+                        .thenCompose(end -> directory
+                                .ensureStandIn(tenant, discard, deadline)
+                                .thenCompose(standIn -> {
+                                    var run = new Run(this, tenant, standIn, end, pauseAt, deadline);
+                                    return switch (source) {
+                                        case NONE -> run.finish();
+                                        case LOG -> run.replay(List.of());
+                                        case RECORDS -> run.copy();
+                                    };
+                                })));
     }
 
     /** The log is better, since the stand-in then has it too, and none of a failed command's causes in its records. */
@@ -75,7 +77,9 @@ record Recovery(
                                 ? CompletableFuture.completedFuture(Source.LOG)
                                 : page(tenant, 0, deadline).thenApply(_ -> Source.LOG);
                     }
-                    return Futures.all(starts.stream().map(after -> read(tenant, after, 1, deadline)).toList())
+                    return Futures.all(starts.stream()
+                                    .map(after -> read(tenant, after, 1, deadline))
+                                    .toList())
                             .thenApply(_ -> Source.LOG)
                             .exceptionallyCompose(thrown -> isLogMissing(thrown)
                                     ? CompletableFuture.completedFuture(Source.RECORDS)
@@ -94,7 +98,10 @@ record Recovery(
         if (objection != null) {
             throw new ServiceException(Failure.CONFLICT, objection);
         }
-        return new LogEnd(end.position(), end.repairedBefore(), Objects.requireNonNull(given).applyTo(Policy.DEFAULT));
+        return new LogEnd(
+                end.position(),
+                end.repairedBefore(),
+                Objects.requireNonNull(given).applyTo(Policy.DEFAULT));
     }
 
     /** A home does not know when one of its slices is. */
@@ -185,7 +192,9 @@ record Recovery(
                 // With no copied epoch it is a replay, begun before a former home's part of the log expired.
                 return reached.copiedEpoch() > 0
                         ? finish()
-                        : recovery.directory.ensureStandIn(tenant, true, deadline).thenApply(_ -> unfinished(0));
+                        : recovery.directory
+                                .ensureStandIn(tenant, true, deadline)
+                                .thenApply(_ -> unfinished(0));
             });
         }
 
@@ -193,9 +202,15 @@ record Recovery(
             var ref = new TenantRef(standIn.id(), standIn.seed());
             long share = (long) ((double) epoch / CopiedTenant.LAST_EPOCH * end.position());
             return recovery.router
-                    .toLeader(tenant, Method.COPY_RECORDS, (out, _) -> ref.writeTo(out.varint(standIn.home())).varint(epoch), deadline)
+                    .toLeader(
+                            tenant,
+                            Method.COPY_RECORDS,
+                            (out, _) -> ref.writeTo(out.varint(standIn.home())).varint(epoch),
+                            deadline)
                     .exceptionallyCompose(Recovery::explain)
-                    .thenCompose(_ -> recovery.loop.millis() < pauseAt ? copy() : CompletableFuture.completedFuture(unfinished(share)));
+                    .thenCompose(_ -> recovery.loop.millis() < pauseAt
+                            ? copy()
+                            : CompletableFuture.completedFuture(unfinished(share)));
         }
 
         private RecoveryProgress unfinished(long position) {
@@ -222,7 +237,10 @@ record Recovery(
                     new TenantRef(standIn.id(), standIn.seed()).writeTo(new ByteWriter().varint(standIn.home()));
             return recovery.groups
                     .toLeader(
-                            standIn.home(), Method.REPLAY_LOG, request.varint(repairedBefore).list(records, HistoryRecord::writeTo), deadline)
+                            standIn.home(),
+                            Method.REPLAY_LOG,
+                            request.varint(repairedBefore).list(records, HistoryRecord::writeTo),
+                            deadline)
                     .thenApply(StandInProgress::read)
                     .exceptionallyCompose(Recovery::explain);
         }

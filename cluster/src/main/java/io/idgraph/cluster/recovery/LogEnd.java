@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
  * @param repairedBefore the position before which automatic repair had dealt with every split, or 0
  * @param policy null if no shard has told of it
  */
-public record LogEnd(long position, long repairedBefore, @Nullable Policy policy) {
+public record LogEnd(
+        long position, long repairedBefore, @Nullable Policy policy) {
     public static LogEnd read(ByteReader in) {
         return new LogEnd(in.varint(), in.varint(), in.optional(Policy::read));
     }

@@ -31,7 +31,11 @@ public record LogReplay(Shards shards, Capacity capacity) {
         });
         calls.serve(
                 Method.REPLAY_LOG,
-                (_, in) -> replay(shards.leader(in.smallVarint()), TenantRef.read(in), in.varint(), in.list(HistoryRecord::read)));
+                (_, in) -> replay(
+                        shards.leader(in.smallVarint()),
+                        TenantRef.read(in),
+                        in.varint(),
+                        in.list(HistoryRecord::read)));
     }
 
     /** No write is acknowledged after this, even if a new release could run the tenant again. */
@@ -44,7 +48,9 @@ public record LogReplay(Shards shards, Capacity capacity) {
                 .thenCompose(_ -> shard.latestEvenIfSetAside(ref.id()))
                 .thenApply(tenant -> new LogEnd(
                                 homeOf(tenant).map(Home::position).orElse(0L),
-                                homeOf(tenant).map(home -> home.repairs().earliestSplit()).orElse(0L),
+                                homeOf(tenant)
+                                        .map(home -> home.repairs().earliestSplit())
+                                        .orElse(0L),
                                 tenant.map(here -> here.ownership().policy()).orElse(null))
                         .writeTo(new ByteWriter()));
     }
@@ -57,7 +63,8 @@ public record LogReplay(Shards shards, Capacity capacity) {
     }
 
     /** Replies with the stand-in's progress. Records that it has already are skipped, so any may be sent twice. */
-    private CompletableFuture<ByteWriter> replay(Shard shard, TenantRef standIn, long repairedBefore, List<HistoryRecord> records) {
+    private CompletableFuture<ByteWriter> replay(
+            Shard shard, TenantRef standIn, long repairedBefore, List<HistoryRecord> records) {
         return progressOf(shard, standIn)
                 .thenCompose(reached -> {
                     if (reached.isCopying() || records.stream().anyMatch(record -> LogEntry.eventsOf(record) != null)) {
@@ -94,8 +101,11 @@ public record LogReplay(Shards shards, Capacity capacity) {
 
     private static CompletableFuture<StandInProgress> progressOf(Shard shard, TenantRef standIn) {
         return shard.latestIfAny(standIn.id())
-                .thenApply(tenant -> new StandInProgress(homeOf(tenant).map(Home::position).orElse(0L),
-  tenant.filter(LogReplay::isCopy).map(here -> here.slice().epoch()).orElse(0L)));
+                .thenApply(tenant -> new StandInProgress(
+                        homeOf(tenant).map(Home::position).orElse(0L),
+                        tenant.filter(LogReplay::isCopy)
+                                .map(here -> here.slice().epoch())
+                                .orElse(0L)));
     }
 
     /** A copy's home comes last, by a move. A replay makes its own, whose slice has epochs only after a loss. */

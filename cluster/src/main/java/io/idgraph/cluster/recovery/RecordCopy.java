@@ -33,8 +33,8 @@ public record RecordCopy(LeaderContext context, Shards shards) {
             var address = Address.read(in);
             Shard shard = shards.leader(address.shard());
             return shard.latestEvenIfSetAside(address.tenant())
-                    .thenApply(tenant -> new ByteWriter()
-                            .list(startsOfLog(shard, tenant), (position, out) -> out.varint(position)));
+                    .thenApply(tenant ->
+                            new ByteWriter().list(startsOfLog(shard, tenant), (position, out) -> out.varint(position)));
         });
         calls.serve(Method.COPY_RECORDS, (_, in) -> {
             var address = Address.read(in);

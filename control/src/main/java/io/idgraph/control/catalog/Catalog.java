@@ -106,7 +106,8 @@ public final class Catalog {
         out.list(
                 replacedSeeds.entrySet(),
                 (tenant, item) -> item.varint(tenant.getKey()).i64(tenant.getValue()));
-        return out.list(retiredAt.entrySet(), (node, item) -> item.string(node.getKey()).varint(node.getValue()));
+        return out.list(
+                retiredAt.entrySet(), (node, item) -> item.string(node.getKey()).varint(node.getValue()));
     }
 
     /** The format that it was read from. */

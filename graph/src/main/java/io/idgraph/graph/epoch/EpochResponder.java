@@ -1,8 +1,8 @@
 package io.idgraph.graph.epoch;
 
-import io.idgraph.wire.ByteWriter;
 import io.idgraph.graph.slice.Slice;
 import io.idgraph.wire.ByteReader;
+import io.idgraph.wire.ByteWriter;
 
 /** A slice's side of planning an epoch. Answering changes nothing. */
 public final class EpochResponder {

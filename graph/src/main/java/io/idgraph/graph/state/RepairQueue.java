@@ -112,7 +112,8 @@ public final class RepairQueue {
 
     /** For a replayed log, which queues every split again. */
     public void dropSplitsBefore(long position) {
-        List<Piece> owed = pieces.stream().filter(piece -> piece.position >= position).toList();
+        List<Piece> owed =
+                pieces.stream().filter(piece -> piece.position >= position).toList();
         long from = Math.max(earliestToSweep(), position);
         long to = Math.max(sweep.splitTo, nextSweepTo);
         clear();

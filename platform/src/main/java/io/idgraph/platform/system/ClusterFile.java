@@ -44,8 +44,12 @@ record ClusterFile(String node, ClusterId cluster, Lineage lineage) {
     }
 
     void save(Path directory) throws IOException {
-        byte[] body =
-                new ByteWriter().u8(FORMAT).string(node).add(cluster::writeTo).add(lineage::writeTo).toBytes();
+        byte[] body = new ByteWriter()
+                .u8(FORMAT)
+                .string(node)
+                .add(cluster::writeTo)
+                .add(lineage::writeTo)
+                .toBytes();
         OwnerOnly.write(
                 directory,
                 NAME,

@@ -46,8 +46,10 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
 
     /** What a connection tells its network. */
     interface Events {
+        boolean shuns(Hello claimed);
+
         /** The peer knows the cluster secret. */
-        Verdict judge(Connection connection, Hello peer);
+        Verdict judge(Connection connection, Hello peer, boolean isShunned);
 
         /** Each end has welcomed the other. */
         void authenticated(Connection connection, Hello peer);
@@ -201,13 +203,13 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     private void take(Frame frame) {
         if (claimed == null) {
             claimed = handshake.readHello(expect(Frame.HELLO, frame));
-            send(new Frame(Frame.PROOF, handshake.proof()));
+            send(new Frame(Frame.PROOF, handshake.proof(events.shuns(claimed))));
         } else if (verdict == null) {
-            handshake.verify(expect(Frame.PROOF, frame));
+            boolean isShunned = handshake.verify(expect(Frame.PROOF, frame));
             if (dialedNode != null && !dialedNode.equals(claimed.node())) {
                 throw new MalformedException("it is " + claimed.node() + ", not " + dialedNode);
             }
-            verdict = events.judge(this, claimed);
+            verdict = events.judge(this, claimed, isShunned);
             send(verdict.toFrame());
         } else if (state == State.HANDSHAKING) {
             Verdict theirs = Verdict.read(expect(Frame.VERDICT, frame));

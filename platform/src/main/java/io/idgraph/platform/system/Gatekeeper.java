@@ -26,20 +26,32 @@ final class Gatekeeper {
     }
 
     Hello hello(boolean express) {
-        return new Hello(membership.node(), address, membership.cluster(), membership.lineage().origin(), process, loop.millis(), express);
+        return new Hello(
+                membership.node(),
+                address,
+                membership.cluster(),
+                membership.lineage().origin(),
+                process,
+                loop.millis(),
+                express);
     }
 
     boolean hasCluster() {
         return membership.cluster().isKnown();
     }
 
-    Verdict judge(Hello peer, Connection connection) {
+    boolean shuns(Hello peer) {
+        return membership.lineage().hasLeftBehind(peer);
+    }
+
+    /** A peer that shuns this node must not get as far as a claim, which could oust its namesake. */
+    Verdict judge(Hello peer, Connection connection, boolean isShunned) {
         membership.meet(peer.node(), peer.cluster(), loop.millis());
         ClusterId ours = membership.cluster();
         if (ours.isKnown() != peer.cluster().isKnown()) {
             return Verdict.LATER;
         }
-        String objection = objectionTo(peer);
+        String objection = objectionTo(peer, isShunned);
         Verdict verdict = objection == null
                 ? claims.judge(peer, connection, loop.millis())
                 : new Verdict(Verdict.Kind.OTHER_CLUSTER, objection);
@@ -51,13 +63,18 @@ final class Gatekeeper {
         return verdict;
     }
 
-    private @Nullable String objectionTo(Hello peer) {
+    private @Nullable String objectionTo(Hello peer, boolean isShunned) {
         if (!membership.cluster().agreesWith(peer.cluster())) {
             return "%s has the data of another cluster (%s, where this node's is %s). Stop the node that does not belong, or start it on an empty directory, without init"
                     .formatted(nameOf(peer), peer.cluster(), membership.cluster());
         }
-        return membership.lineage().hasLeftBehind(peer)
-                ? nameOf(peer) + " is in the cluster that this one was restored from. If it belongs here, stop it and run idgraph mark-restored on its directory"
+        if (isShunned) {
+            return nameOf(peer)
+                    + " is in a cluster that was restored from this one. If this node belongs there, stop it and run idgraph mark-restored on its directory";
+        }
+        return shuns(peer)
+                ? nameOf(peer)
+                        + " is in the cluster that this one was restored from. If it belongs here, stop it and run idgraph mark-restored on its directory"
                 : null;
     }
 

@@ -36,11 +36,15 @@ record Lineage(Origin origin, SortedMap<String, Long> sourcesOfPeers) {
 
     void writeTo(ByteWriter out) {
         out.add(origin::writeTo)
-                .list(sourcesOfPeers.entrySet(), (peer, item) -> item.string(peer.getKey()).i64(peer.getValue()));
+                .list(
+                        sourcesOfPeers.entrySet(),
+                        (peer, item) -> item.string(peer.getKey()).i64(peer.getValue()));
     }
 
     Lineage foundIn(long directory) {
-        return directory == origin.directory() ? this : new Lineage(new Origin(directory, origin.directory()), new TreeMap<>());
+        return directory == origin.directory()
+                ? this
+                : new Lineage(new Origin(directory, origin.directory()), new TreeMap<>());
     }
 
     Lineage havingMet(Hello peer) {

@@ -283,9 +283,14 @@ public final class TcpNetwork implements Network {
 
     private final class ConnectionEvents implements Connection.Events {
         @Override
-        public Verdict judge(Connection connection, Hello peer) {
+        public boolean shuns(Hello claimed) {
+            return gatekeeper.shuns(claimed);
+        }
+
+        @Override
+        public Verdict judge(Connection connection, Hello peer, boolean isShunned) {
             boolean hadCluster = gatekeeper.hasCluster();
-            Verdict verdict = gatekeeper.judge(peer, connection);
+            Verdict verdict = gatekeeper.judge(peer, connection, isShunned);
             if (gatekeeper.hasCluster() != hadCluster) {
                 // Those were with other empty nodes, which may join another cluster.
                 List.copyOf(connections).stream().filter(Connection::isOpen).forEach(Connection::abort);

@@ -35,7 +35,8 @@ class CopiedClusterTest {
         ClusterMembership source = open("source", "b", OptionalLong.empty());
         var hello = new Hello("b", "b:1", source.cluster(), source.lineage().origin(), 1, 0, false);
 
-        assertThat(open("copy", "a", OptionalLong.empty()).lineage().hasLeftBehind(hello)).isTrue();
+        assertThat(open("copy", "a", OptionalLong.empty()).lineage().hasLeftBehind(hello))
+                .isTrue();
     }
 
     @Test

@@ -66,12 +66,12 @@ class GatekeeperTest {
         TestNode a = copyOf("a");
         TestNode b = copyOf("b");
         assertReaches(a, b);
-        stop(sourceA);
         stop(b);
 
-        assertRefused(sourceB, a, "", "b at localhost:" + sourceB.port + " is in the cluster that this one was restored");
+        assertRefused(a, sourceB, "is in the cluster that this one was restored from", "was restored from this one");
 
-        assertReaches(startIn("a", "source-a"), sourceB);
+        assertThat(troubleOf(sourceB)).doesNotContain("two processes");
+        assertReaches(sourceA, sourceB);
         assertReaches(startIn("b", "copy-b"), a);
     }
 

@@ -36,13 +36,15 @@ class HandshakeFuzzTest {
     private List<String> dial(int damage) {
         var events = new Recorder(new ArrayList<>());
         var channel = new EmbeddedChannel();
-        var listener = new Handshake(SECRET, new Hello("a", "a:1", ClusterId.upgraded(1), Lineage.Origin.NONE, 1, 0, false), false);
+        var listener = new Handshake(
+                SECRET, new Hello("a", "a:1", ClusterId.upgraded(1), Lineage.Origin.NONE, 1, 0, false), false);
         channel.pipeline().addLast(new Connection(channel, listener, null, PeerTimeouts.DEFAULT, events));
-        var dialer = new Handshake(SECRET, new Hello("b", "b:1", ClusterId.upgraded(1), Lineage.Origin.NONE, 2, 0, false), true);
+        var dialer = new Handshake(
+                SECRET, new Hello("b", "b:1", ClusterId.upgraded(1), Lineage.Origin.NONE, 2, 0, false), true);
         dialer.readHello(listener.hello());
 
         ByteBuf sent = new Frame(Frame.HELLO, dialer.hello()).writeTo(Unpooled.buffer());
-        new Frame(Frame.PROOF, dialer.proof()).writeTo(sent);
+        new Frame(Frame.PROOF, dialer.proof(false)).writeTo(sent);
         int at = random.nextInt(sent.writerIndex());
         sent.setByte(at, sent.getByte(at) ^ damage);
         Verdict.WELCOME.toFrame().writeTo(sent);
@@ -58,7 +60,12 @@ class HandshakeFuzzTest {
 
     private record Recorder(List<String> heard) implements Connection.Events {
         @Override
-        public Verdict judge(Connection connection, Hello peer) {
+        public boolean shuns(Hello claimed) {
+            return false;
+        }
+
+        @Override
+        public Verdict judge(Connection connection, Hello peer, boolean isShunned) {
             heard.add("judged");
             return Verdict.WELCOME;
         }
