@@ -19,6 +19,7 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.InvalidOffsetException;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.RebalanceInProgressException;
 import org.apache.kafka.common.errors.RetriableException;
@@ -58,10 +59,10 @@ final class Feed implements ConsumerRebalanceListener {
 
     /** Says whether any offset moved. */
     boolean step() {
-        positions.check();
+        asMember(positions::check);
         positions.takeStarts().forEach(backlog::readTo);
         pauseThoseThatMustWait();
-        send(poll());
+        asMember(() -> send(poll()));
         backlog.takeFinished(this::finished);
         deadLetters.confirm();
         return commit();
@@ -78,15 +79,27 @@ final class Feed implements ConsumerRebalanceListener {
         positions.revoked(partitions);
     }
 
+    /** The next poll joins the group again. */
+    private static void asMember(Runnable call) {
+        try {
+            call.run();
+        } catch (KafkaException e) {
+            if (!Membership.isLost(e)) {
+                throw e;
+            }
+            LOG.warn("The group has dropped this source, which joins again: {}", e.getMessage());
+        }
+    }
+
     private void pauseThoseThatMustWait() {
         Set<TopicPartition> waiting = new HashSet<>(backlog.partitionsToPause());
         waiting.addAll(positions.unchecked());
         waiting.addAll(turnedAway);
         turnedAway.clear();
         waiting.retainAll(consumer.assignment());
-        consumer.resume(
-                consumer.paused().stream().filter(it -> !waiting.contains(it)).toList());
-        consumer.pause(waiting);
+        Membership.forThoseAssigned(
+                consumer.paused().stream().filter(it -> !waiting.contains(it)).toList(), consumer::resume);
+        Membership.forThoseAssigned(waiting, consumer::pause);
     }
 
     private ConsumerRecords<byte[], byte[]> poll() {
@@ -141,7 +154,7 @@ final class Feed implements ConsumerRebalanceListener {
                                 : destination.add(record, event));
                 backlog.add(partition, record, results.getLast(), after);
             } else {
-                consumer.seek(partition, record.offset());
+                Membership.ifAssigned(() -> consumer.seek(partition, record.offset()));
                 if (record.offset() == records.getFirst().offset()) {
                     turnedAway.add(partition);
                 }
@@ -179,8 +192,10 @@ final class Feed implements ConsumerRebalanceListener {
             return false;
         }
         try {
-            consumer.commitSync(reached, KafkaSettings.CALL_TIMEOUT);
-            backlog.committed();
+            asMember(() -> {
+                consumer.commitSync(reached, KafkaSettings.CALL_TIMEOUT);
+                backlog.committed();
+            });
         } catch (CommitFailedException | RebalanceInProgressException | RetriableException e) {
             LOG.warn("Offsets are not committed yet, so some events may be sent again: {}", e.getMessage());
         }

@@ -52,7 +52,7 @@ final class Positions {
 
     void assigned(Collection<TopicPartition> partitions) {
         unchecked.addAll(partitions);
-        consumer.pause(partitions);
+        Membership.forThoseAssigned(partitions, consumer::pause);
     }
 
     void revoked(Collection<TopicPartition> partitions) {
@@ -120,7 +120,7 @@ final class Positions {
                     consumer.committed(Set.copyOf(unchecked), KafkaSettings.CALL_TIMEOUT);
             labelsOf(unchecked).forEach((partition, label) -> {
                 labels.put(partition, label);
-                start(partition, label, committed.get(partition));
+                Membership.ifAssigned(() -> start(partition, label, committed.get(partition)));
                 unchecked.remove(partition);
             });
         } catch (TimeoutException e) {
@@ -166,8 +166,7 @@ final class Positions {
     }
 
     private void startAt(TopicPartition partition, long offset) {
-        consumer.seek(partition, offset);
-        if (labels.containsKey(partition)) {
+        if (Membership.ifAssigned(() -> consumer.seek(partition, offset)) && labels.containsKey(partition)) {
             starts.put(partition, offset(partition, offset, Optional.empty()));
         }
     }

@@ -16,6 +16,7 @@ import org.apache.kafka.clients.consumer.NoOffsetForPartitionException;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.TimeoutException;
+import org.apache.kafka.common.errors.UnknownMemberIdException;
 
 /** A consumer whose brokers keep their records, so that they can be read again. A fetch takes 4 MiB a partition. */
 final class FakeKafka extends MockConsumer<byte[], byte[]> implements TopicIds {
@@ -23,6 +24,11 @@ final class FakeKafka extends MockConsumer<byte[], byte[]> implements TopicIds {
 
     final Map<TopicPartition, OffsetAndMetadata> offsets = new HashMap<>();
     int failedCommits;
+
+    /** Runs once, just after the assignment is next read, as the newer protocol's own thread may. */
+    Runnable meanwhile = () -> {};
+
+    boolean isFenced;
 
     private final Map<TopicPartition, List<byte[]>> logs = new HashMap<>();
     private final Map<String, String> ids = new HashMap<>();
@@ -67,12 +73,22 @@ final class FakeKafka extends MockConsumer<byte[], byte[]> implements TopicIds {
     }
 
     @Override
+    public synchronized Set<TopicPartition> assignment() {
+        Set<TopicPartition> assigned = Set.copyOf(super.assignment());
+        Runnable once = meanwhile;
+        meanwhile = () -> {};
+        once.run();
+        return assigned;
+    }
+
+    @Override
     public Map<String, String> of(Set<String> topics) {
         return topics.stream().filter(ids::containsKey).collect(Collectors.toMap(topic -> topic, ids::get));
     }
 
     @Override
     public synchronized ConsumerRecords<byte[], byte[]> poll(Duration timeout) {
+        requireMember();
         Map<TopicPartition, List<ConsumerRecord<byte[], byte[]>>> records = new HashMap<>();
         Map<TopicPartition, OffsetAndMetadata> next = new HashMap<>();
         for (TopicPartition partition : assignment()) {
@@ -100,6 +116,7 @@ final class FakeKafka extends MockConsumer<byte[], byte[]> implements TopicIds {
 
     @Override
     public synchronized Map<TopicPartition, OffsetAndMetadata> committed(Set<TopicPartition> partitions) {
+        requireMember();
         return Map.copyOf(offsets);
     }
 
@@ -110,6 +127,12 @@ final class FakeKafka extends MockConsumer<byte[], byte[]> implements TopicIds {
             throw new TimeoutException("unknown topic");
         }
         offsets.putAll(reached);
+    }
+
+    private void requireMember() {
+        if (isFenced) {
+            throw new UnknownMemberIdException("fenced");
+        }
     }
 
     private List<ConsumerRecord<byte[], byte[]>> fetch(TopicPartition partition) {

@@ -57,6 +57,30 @@ class FeedTest {
     }
 
     @Test
+    void aPartitionMayGoBetweenAnyTwoCalls() {
+        kafka.produce(well, 1, "flows");
+        // It stays unchecked, and so is paused at every step.
+        kafka.delete(down);
+        kafka.meanwhile = () -> kafka.rebalance(List.of(well));
+
+        steps(3);
+
+        assertThat(kafka.committed(well)).isOne();
+    }
+
+    @Test
+    void aSourceThatTheGroupHasDroppedGoesOnOnceItIsBack() {
+        kafka.produce(well, 1, "flows");
+        kafka.isFenced = true;
+        steps(2);
+
+        kafka.isFenced = false;
+        steps(2);
+
+        assertThat(kafka.committed(well)).isOne();
+    }
+
+    @Test
     void aPartitionThatHasHadNoRecordGetsAnOffsetToo() {
         steps(2);
 
