@@ -2,6 +2,7 @@ package io.idgraph.server.http;
 
 import io.idgraph.server.http.Application.Admission;
 import io.netty.channel.Channel;
+import java.net.InetSocketAddress;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -49,9 +50,12 @@ final class Exchange {
     void open(Admission admitted, Connections.Seat seat, Runnable giveWay) {
         admission = admitted;
         endUnadmitted();
-        lease = budget.lease(admitted.account(), admitted.rank(), RequestBody.OVERHEAD_BYTES);
         if (admitted.account().equals(Application.KEYLESS)) {
+            String address = channel.remoteAddress() instanceof InetSocketAddress peer ? peer.getHostString() : "";
+            lease = budget.lease(admitted.account(), admitted.rank(), RequestBody.OVERHEAD_BYTES, address);
             lease.giveWayBy(() -> runIfWaiting(giveWay));
+        } else {
+            lease = budget.lease(admitted.account(), admitted.rank(), RequestBody.OVERHEAD_BYTES);
         }
         if (!admitted.account().equals(Application.PROBES)) {
             seat.setBusy(true);

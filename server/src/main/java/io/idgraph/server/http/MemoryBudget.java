@@ -13,9 +13,9 @@ import org.jspecify.annotations.Nullable;
  * than it leaves free, so one takes at most half, a second half of the rest, and a quiet tenant always finds room. Where
  * its weaker keys have taken that, its stronger ones get a quarter of what is left. Probes are counted, but never refused.
  *
- * <p>Callers without a key cannot be told apart, so they share one account. When it is full, a client that has fallen behind
- * gives way, or else the youngest that is younger than the one in need or holds far more.
- * So the uploads nearest their end do end.
+ * <p>Callers without a key share one account. When it is full, a client that has fallen behind gives way, or else the
+ * youngest of an address that holds more than that of the one in need. Failing that, it is the youngest that is younger
+ * than the one in need or holds far more. So the uploads nearest their end do end.
  */
 final class MemoryBudget {
     static final long DISPLACE_AFTER_NANOS = 250_000_000;
@@ -23,6 +23,7 @@ final class MemoryBudget {
     /** How long a client may pause, however fast it was before. */
     static final long PAUSE_NANOS_MAX = 1_000_000_000;
 
+    private static final String NO_ADDRESS = "";
     private static final int FAR_MORE_TIMES = 8;
     private static final int PROBES_ONE_IN = 16;
     private static final int FREE_PER_STRONGER = 3;
@@ -33,6 +34,7 @@ final class MemoryBudget {
     private final LongSupplier nanos;
     private final Map<String, Account> accounts = new HashMap<>();
     private final SequencedSet<Lease> displaceable = new LinkedHashSet<>();
+    private final Map<String, Long> keylessBytesByAddress = new HashMap<>();
     private final Tally usedBytes = new Tally();
     private final Tally usedRequests = new Tally();
     private long requestsEver;
@@ -94,13 +96,18 @@ final class MemoryBudget {
     }
 
     /** Throws a 429 if there is no room. */
-    synchronized Lease lease(String name, Rank rank, long bytes) {
-        Account account = accountWithRoom(name, rank, bytes);
-        requestsEver += account.isProbes ? 0 : 1;
-        return new Lease(account, rank, bytes);
+    Lease lease(String name, Rank rank, long bytes) {
+        return lease(name, rank, bytes, NO_ADDRESS);
     }
 
-    private Account accountWithRoom(String name, Rank rank, long bytes) {
+    /** The same for a caller without a key, of whom only the address is known. */
+    synchronized Lease lease(String name, Rank rank, long bytes, String address) {
+        Account account = accountWithRoom(name, rank, bytes, address);
+        requestsEver += account.isProbes ? 0 : 1;
+        return new Lease(account, rank, bytes, address);
+    }
+
+    private Account accountWithRoom(String name, Rank rank, long bytes, String address) {
         Account account;
         do {
             account = accounts.get(name);
@@ -109,7 +116,7 @@ final class MemoryBudget {
             if (takesRequest && fits(account, rank, bytes)) {
                 return account;
             }
-        } while (displaceOne(account, null, bytes));
+        } while (displaceOne(account, null, bytes, address));
         throw refusal();
     }
 
@@ -117,7 +124,7 @@ final class MemoryBudget {
         return account.isProbes || usedBytes.allows(account.bytes, rank, bytes, bytesMax);
     }
 
-    private boolean displaceOne(Account account, @Nullable Lease inNeed, long neededInAll) {
+    private boolean displaceOne(Account account, @Nullable Lease inNeed, long neededInAll, String address) {
         if (!account.name.equals(Application.KEYLESS)) {
             return false;
         }
@@ -127,15 +134,29 @@ final class MemoryBudget {
                 return true;
             }
         }
+        long besideIt = heldBy(address) - (inNeed == null ? 0 : inNeed.held());
+        for (Lease lease : displaceable.reversed()) {
+            boolean holdsMore = heldBy(lease.address) - lease.held() >= besideIt + neededInAll;
+            if (holdsMore && !lease.address.equals(address) && lease.tryDisplace()) {
+                return true;
+            }
+        }
         boolean isYounger = inNeed != null && displaceable.contains(inNeed);
         for (Lease lease : displaceable.reversed()) {
             isYounger &= !lease.equals(inNeed);
-            boolean holdsFarMore = lease.bytes + lease.backlogBytes > FAR_MORE_TIMES * neededInAll;
+            if (!lease.address.equals(address) && heldBy(lease.address) < besideIt) {
+                continue;
+            }
+            boolean holdsFarMore = lease.held() > FAR_MORE_TIMES * neededInAll;
             if ((isYounger || holdsFarMore) && now - lease.sinceNanos >= DISPLACE_AFTER_NANOS && lease.tryDisplace()) {
                 return true;
             }
         }
         return false;
+    }
+
+    private long heldBy(String address) {
+        return keylessBytesByAddress.getOrDefault(address, 0L);
     }
 
     private static HttpError refusal() {
@@ -144,6 +165,7 @@ final class MemoryBudget {
 
     /** One request's part of the budget. Once it has ended, work that outlived the request can charge nothing. */
     final class Lease {
+        private final String address;
         private Account account;
         private Rank rank;
         private long bytes;
@@ -153,7 +175,8 @@ final class MemoryBudget {
         private long sinceNanos;
         private volatile long behindAtNanos;
 
-        private Lease(Account account, Rank rank, long bytes) {
+        private Lease(Account account, Rank rank, long bytes, String address) {
+            this.address = address;
             this.account = account;
             this.rank = rank;
             this.bytes = bytes;
@@ -203,7 +226,7 @@ final class MemoryBudget {
                 }
                 leave();
                 try {
-                    account = accountWithRoom(other, otherRank, bytes + backlogBytes);
+                    account = accountWithRoom(other, otherRank, held(), address);
                     rank = otherRank;
                 } finally {
                     enter();
@@ -216,7 +239,7 @@ final class MemoryBudget {
             synchronized (MemoryBudget.this) {
                 long handed = ended ? 0 : Math.min(bytes, bytesToHand);
                 set(bytes - handed);
-                return new Lease(accounts.getOrDefault(account.name, account), rank, handed);
+                return new Lease(accounts.getOrDefault(account.name, account), rank, handed, address);
             }
         }
 
@@ -261,6 +284,10 @@ final class MemoryBudget {
             }
         }
 
+        private long held() {
+            return bytes + backlogBytes;
+        }
+
         private boolean tryDisplace() {
             boolean givesWay = giveWay.getAsBoolean();
             if (givesWay) {
@@ -271,7 +298,7 @@ final class MemoryBudget {
 
         private boolean makeRoom(long more) {
             while (!fits(account, rank, more)) {
-                if (!displaceOne(account, this, bytes + backlogBytes + more)) {
+                if (!displaceOne(account, this, held() + more, address)) {
                     return false;
                 }
             }
@@ -283,11 +310,11 @@ final class MemoryBudget {
                 accounts.put(account.name, account);
             }
             count(1);
-            charge(bytes + backlogBytes);
+            charge(held());
         }
 
         private void leave() {
-            charge(-bytes - backlogBytes);
+            charge(-held());
             count(-1);
             if (account.requests.total == 0) {
                 accounts.remove(account.name);
@@ -305,6 +332,9 @@ final class MemoryBudget {
         private void charge(long more) {
             usedBytes.add(rank, more);
             account.bytes.add(rank, more);
+            if (rank == Rank.KEYLESS && more != 0 && account.name.equals(Application.KEYLESS)) {
+                keylessBytesByAddress.merge(address, more, (held, added) -> held + added == 0 ? null : held + added);
+            }
         }
     }
 }

@@ -97,10 +97,30 @@ class MemoryBudgetTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "nothing tells a sender from a stranger before its key has come",
-            withExceptions = HttpError.class)
     void aStrangersMovingUploadsLeaveRoomForABatchWithItsKeyInTheBody() {
+        List<String> gaveWay = new ArrayList<>();
+        List<MemoryBudget.Lease> strangers = new ArrayList<>();
+        for (int i = 0; i < 7; i++) {
+            strangers.add(budget.lease(KEYLESS, Rank.KEYLESS, 2_000, "stranger"));
+            strangers.getLast().giveWayBy(() -> gaveWay.add("stranger"));
+        }
+
+        MemoryBudget.Lease batch = budget.lease(KEYLESS, Rank.KEYLESS, 1_000, "sender");
+        batch.giveWayBy(() -> gaveWay.add("sender"));
+        batch.growTo(4_000);
+        nanos += MemoryBudget.DISPLACE_AFTER_NANOS;
+        assertThatThrownBy(() -> budget.lease(KEYLESS, Rank.KEYLESS, 400, "stranger"))
+                .isInstanceOf(HttpError.class);
+        strangers.getFirst().growTo(3_000);
+
+        assertThat(gaveWay).containsExactly("stranger", "stranger", "stranger");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "behind one proxy nothing tells a sender from a stranger before its key has come",
+            withExceptions = HttpError.class)
+    void soTheyDoIfBothComeFromOneAddress() {
         for (int i = 0; i < 7; i++) {
             budget.lease(KEYLESS, Rank.KEYLESS, 2_000).giveWayBy(() -> true);
         }
