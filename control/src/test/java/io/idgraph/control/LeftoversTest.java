@@ -5,16 +5,19 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.idgraph.control.api.Administration;
 import io.idgraph.control.api.ClusterView;
+import io.idgraph.control.api.StallReport;
 import io.idgraph.control.catalog.Catalog;
 import io.idgraph.control.catalog.Lists;
 import io.idgraph.control.message.Ask;
 import io.idgraph.control.node.StallSurvey;
+import io.idgraph.platform.Network;
 import io.idgraph.replication.Group;
 import io.idgraph.rpc.ServiceException;
 import io.idgraph.simulated.Machine;
 import io.idgraph.simulated.World;
 import io.idgraph.wire.ByteWriter;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -89,10 +92,7 @@ class LeftoversTest {
 
     @Test
     void anAcceptedLossReopensOnlyTheGroupsNamedAndOnlyInTime() {
-        world.machines().forEach(Machine::kill);
-        List.of("n1", "n2").forEach(node -> world.machine(node).drive().wipe());
-        FOUNDERS.forEach(cluster::start);
-        world.runFor(10_000);
+        loseTwoDisks();
 
         assertThatThrownBy(() -> acceptLossOfShard1(-1)).isInstanceOf(ServiceException.class);
         assertThat(world.runUntil(() -> !leadersOf(1).isEmpty(), 5_000)).isFalse();
@@ -101,6 +101,32 @@ class LeftoversTest {
         world.runFor(5_000);
         assertThat(leadersOf(1)).hasSize(1);
         assertThat(leadersOf(2)).isEmpty();
+    }
+
+    @Test
+    void anAcceptedLossThatLayInAPausedNodeDoesNothing() {
+        loseTwoDisks();
+        CompletableFuture<StallReport> accepted =
+                cluster.control("n1").administration().acceptLoss(List.of());
+        world.network().setFilter(message -> {
+            if (message.from().equals("n0") && message.to().equals("n1") && message.lane() == Network.Lane.CALLS) {
+                world.machine("n0").pause();
+            }
+            return true;
+        });
+        assertThat(world.await(accepted, BareCluster.CALL_MILLIS).silentNodes()).containsExactly("n0");
+        world.network().setFilter(_ -> true);
+        world.runFor(5_000);
+        world.machine("n0").resume();
+
+        assertThat(world.runUntil(() -> !leadersOf(1).isEmpty(), 10_000)).isFalse();
+    }
+
+    private void loseTwoDisks() {
+        world.machines().forEach(Machine::kill);
+        List.of("n1", "n2").forEach(node -> world.machine(node).drive().wipe());
+        FOUNDERS.forEach(cluster::start);
+        world.runFor(10_000);
     }
 
     private void acceptLossOfShard1(long millisLeft) {

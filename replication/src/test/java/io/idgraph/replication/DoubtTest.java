@@ -45,8 +45,10 @@ class DoubtTest {
         cluster.awaitAgreement();
 
         // A leader that did not reboot may have logged an attempt of the write, which it never acknowledged.
+        int latest = rebooted.equals(ABC) ? 5 : cluster.history(0).size() - 1;
         assertThat(cluster.history(0).doubts.values())
-                .anyMatch(before -> before < cluster.history(0).size());
+                .isNotEmpty()
+                .allSatisfy(before -> assertThat(before).isBetween(5, latest));
         assertThat(cluster.group("a", 0).generation()).isZero();
     }
 

@@ -32,7 +32,7 @@ class PlanningEndsTest {
     private String zones;
 
     static IntStream seeds() {
-        return IntStream.range(0, Integer.getInteger("seeds", 100));
+        return IntStream.range(0, Integer.getInteger("seeds", 150));
     }
 
     @ParameterizedTest
