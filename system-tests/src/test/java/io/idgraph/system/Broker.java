@@ -3,12 +3,11 @@ package io.idgraph.system;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.idgraph.cli.local.LocalCluster;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.PrintStream;
 import java.io.Writer;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -60,14 +59,11 @@ final class Broker implements AutoCloseable {
     private final String saslAddress;
 
     Broker(Path directory) throws IOException {
-        String controller;
-        try (ServerSocket first = anyPort();
-                ServerSocket second = anyPort();
-                ServerSocket third = anyPort()) {
-            saslAddress = "127.0.0.1:" + third.getLocalPort();
-            address = "127.0.0.1:" + first.getLocalPort();
-            controller = "127.0.0.1:" + second.getLocalPort();
-        }
+        // The system gives these to no other socket, as it might a port that it had chosen itself.
+        LocalCluster free = LocalCluster.onFreePorts(directory, 3);
+        address = free.url(0).getAuthority();
+        saslAddress = free.url(1).getAuthority();
+        String controller = free.url(2).getAuthority();
         Properties config = new Properties();
         config.setProperty("process.roles", "broker,controller");
         config.setProperty("node.id", "1");
@@ -209,9 +205,5 @@ final class Broker implements AutoCloseable {
 
         @Override
         public void close() {}
-    }
-
-    private static ServerSocket anyPort() throws IOException {
-        return new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
     }
 }
