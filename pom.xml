@@ -204,6 +204,18 @@
   </build>
 
   <profiles>
+    <!-- Tests tagged "long" would take the usual run past ten minutes on two cores. -Dgroups=long or -Dtest runs them. -->
+    <profile>
+      <id>short-tests</id>
+      <activation>
+        <property>
+          <name>!test</name>
+        </property>
+      </activation>
+      <properties>
+        <groups>!long</groups>
+      </properties>
+    </profile>
     <!-- The alternatives that the journal compares. They are no part of the product. -->
     <profile>
       <id>experiments</id>

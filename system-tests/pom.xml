@@ -41,19 +41,4 @@
       <scope>test</scope>
     </dependency>
   </dependencies>
-
-  <build>
-    <plugins>
-      <plugin>
-        <artifactId>maven-surefire-plugin</artifactId>
-        <configuration>
-          <!-- They would take the usual run past ten minutes on two cores. CI runs them by name. -->
-          <excludes>
-            <exclude>**/*$*</exclude>
-            <exclude>GreedTest, KafkaSourceTest, StormsTest, UpAndDownTest</exclude>
-          </excludes>
-        </configuration>
-      </plugin>
-    </plugins>
-  </build>
 </project>

@@ -13,9 +13,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** The short form of {@code idgraph storms greed}: the same requests, from fewer connections, and nothing timed. */
+@Tag("long")
 class GreedTest {
     private static final long SEED = 1;
 

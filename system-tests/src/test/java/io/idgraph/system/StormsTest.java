@@ -11,11 +11,13 @@ import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 @ExtendWith(SharedCluster.class)
+@Tag("long")
 class StormsTest {
     /** These depend on the machine's speed, or on having many people to count. */
     private static final String UNJUDGED = ".*(_ms|_percent|seconds|_capacity).*";
