@@ -24,9 +24,14 @@ most 10 seconds.
 **Cost.** After a power loss of two nodes of the control group, the cluster serves about 5 seconds later. A rebooted group also waits for most of
 the nodes that the directory names.
 
-**Still open.** Unmarked snapshots of a cluster that has since grown, with the newer nodes neither emptied nor running, serve at their old
-generation. If those nodes start later, a shard can have two histories of which neither gives way. Raising the generation at every power loss
-was rejected: rebooted leftovers that are cut off from the directory would then erase the live group.
+**Nodes that start late.** Unmarked snapshots serve at their old generation, so newer nodes that started later with their data gave shards two
+histories, and 63 of 964 acknowledged links were lost on real processes. Raising the generation at every power loss was rejected: rebooted
+leftovers that are cut off from the directory would then erase the live group, and every shard would be fetched again. Instead the handshake
+turns away a member that the directory has forgotten in a later loss of the same generation. It exits and keeps its data, and must be emptied.
+The same run then lost none of 1,381. The revocations and tenants that only such a node knows are not recalled.
 
-**Tests.** `LeftoverReplicaTest`, and the simulator's drills. For what is open, its
-`unmarkedSnapshotsAndNewerNodesThatStartMuchLaterEndWithOneHistory` is expected to fail.
+**Still open.** A late node that the snapshots do list, and that was not restored, cannot be told from one that sat out a power loss. If a shard
+had moved to such nodes, it has two histories of which neither gives way. So it has if such a node tells the directory of the newer ones.
+
+**Tests.** `LeftoverReplicaTest`, `LostHistoryTest`, `GatekeeperTest` and the simulator's drills. For what is open,
+`LeftoverReplicaTest.unmarkedSnapshotsAndNewerNodesThatStartMuchLaterEndWithOneHistory` is expected to fail.

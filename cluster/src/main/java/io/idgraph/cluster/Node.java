@@ -1,5 +1,6 @@
 package io.idgraph.cluster;
 
+import io.idgraph.platform.PeerScreen;
 import io.idgraph.cluster.admission.Capacity;
 import io.idgraph.cluster.admission.ReadMeter;
 import io.idgraph.cluster.api.IdentityService;
@@ -112,6 +113,10 @@ public final class Node {
 
     public IdentityService service() {
         return gateway.service();
+    }
+
+    public PeerScreen screen() {
+        return control.screen();
     }
 
     public Administration administration() {

@@ -1,5 +1,7 @@
 package io.idgraph.control;
 
+import io.idgraph.control.node.LostHistoryScreen;
+import io.idgraph.platform.PeerScreen;
 import io.idgraph.control.api.Administration;
 import io.idgraph.control.api.ControlSettings;
 import io.idgraph.control.api.Directory;
@@ -148,6 +150,10 @@ public final class Control {
 
     public Directory directory() {
         return directory;
+    }
+
+    public PeerScreen screen() {
+        return new LostHistoryScreen(self.id(), copy);
     }
 
     public Administration administration() {

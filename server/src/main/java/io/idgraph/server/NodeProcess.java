@@ -93,6 +93,9 @@ public final class NodeProcess implements AutoCloseable {
             process.open(credentials);
         } catch (IOException | RuntimeException e) {
             process.close();
+            if (process.stopReason != null) {
+                throw new IOException(process.stopReason, e);
+            }
             throw e;
         }
         LOG.info(
@@ -161,9 +164,12 @@ public final class NodeProcess implements AutoCloseable {
         var membership = ClusterMembership.open(
                 options.dataDirectory(), options.id(), options.seeds().keySet(), Control.upgradeMark(platformDisk));
         TcpNetwork network = TcpNetwork.start(loop, membership, options.peer(), options.advertisedPeer(), credentials);
-        Futures.onSuccess(network.turnedAway(), reason -> stopAsDuplicate(platformDisk, reason));
+        Futures.onSuccess(network.turnedAway(), reason -> stopAsTurnedAway(platformDisk, reason));
         Platform platform = new Platform(loop, network, disk);
-        CompletableFuture<Node> starting = CompletableFuture.supplyAsync(() -> newNode(platform), loop);
+        CompletableFuture<Node> starting = CompletableFuture.supplyAsync(() -> {
+ Node made = newNode(platform);
+ network.consult(made.screen());
+ return made; }, loop);
         Metrics metrics = new Metrics();
         Node node = join(starting);
         drain = new Drain(loop, node, listener);
@@ -191,9 +197,9 @@ public final class NodeProcess implements AutoCloseable {
         listens = true;
     }
 
-    /** The other process has made promises in this node's name, so the note may no longer vouch for this disk. */
-    private void stopAsDuplicate(Disk ownDisk, String reason) {
-        stopReason = reason + ". Give each node an ID of its own";
+    /** Others have gone on in this node's name or without it, so the note may no longer vouch for this disk. */
+    private void stopAsTurnedAway(Disk ownDisk, String reason) {
+        stopReason = reason;
         LOG.error("Stopping: {}", stopReason);
         Thread.ofPlatform().name("stop").start(() -> close(() -> ownDisk.note(new byte[Disk.NOTE_BYTES])));
     }

@@ -1,5 +1,8 @@
 package io.idgraph.platform.system;
 
+import io.idgraph.wire.ByteWriter;
+import io.idgraph.wire.ByteReader;
+import io.idgraph.platform.PeerScreen;
 import io.idgraph.platform.Loop;
 import io.idgraph.platform.Problem;
 import java.util.List;
@@ -18,6 +21,8 @@ final class Gatekeeper {
     private final HandshakeFailures failures = new HandshakeFailures();
     private final CompletableFuture<String> turnedAway = new CompletableFuture<>();
 
+    private @Nullable PeerScreen screen;
+
     Gatekeeper(Loop loop, ClusterMembership membership, String address) {
         this.loop = loop;
         this.membership = membership;
@@ -33,7 +38,11 @@ final class Gatekeeper {
                 membership.lineage().origin(),
                 process,
                 loop.millis(),
-                express);
+                express, screen == null ? null : new ByteWriter().add(screen::describeSelf).toBytes());
+    }
+
+    void consult(PeerScreen given) {
+        screen = given;
     }
 
     boolean hasCluster() {
@@ -53,7 +62,7 @@ final class Gatekeeper {
         }
         String objection = objectionTo(peer, isShunned);
         Verdict verdict = objection == null
-                ? claims.judge(peer, connection, loop.millis())
+                ? judgeMember(peer, connection)
                 : new Verdict(Verdict.Kind.OTHER_CLUSTER, objection);
         if (verdict.isWelcome()) {
             failures.clear(nameOf(peer));
@@ -61,6 +70,16 @@ final class Gatekeeper {
             failed(nameOf(peer), verdict.kind().name().toLowerCase(Locale.ROOT), verdict.reason());
         }
         return verdict;
+    }
+
+    private Verdict judgeMember(Hello peer, Connection connection) {
+        if (screen == null || peer.description() == null) {
+            return Verdict.LATER;
+        }
+        String objection = screen.objectionTo(peer.node(), new ByteReader(peer.description()));
+        return objection == null
+                ? claims.judge(peer, connection, loop.millis())
+                : new Verdict(Verdict.Kind.LOST_HISTORY, objection);
     }
 
     private @Nullable String objectionTo(Hello peer, boolean isShunned) {
@@ -82,9 +101,9 @@ final class Gatekeeper {
         membership.connected(peer);
     }
 
-    /** Both ends see for themselves that their clusters differ, but only the other knows of a duplicate. */
+    /** Both ends see for themselves that their clusters differ, but only the other knows why this one must stop. */
     void refusedBy(Hello peer, Verdict verdict) {
-        if (verdict.kind() == Verdict.Kind.DUPLICATE_NODE) {
+        if (verdict.kind() == Verdict.Kind.DUPLICATE_NODE || verdict.kind() == Verdict.Kind.LOST_HISTORY) {
             turnedAway.complete(peer.node() + " says that " + verdict.reason());
         }
     }

@@ -1,5 +1,6 @@
 package io.idgraph.platform.system;
 
+import org.jspecify.annotations.Nullable;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 
@@ -9,6 +10,7 @@ import io.idgraph.wire.ByteWriter;
  * @param address where it listens
  * @param process drawn at each start
  * @param express whether this end dialed the connection for express messages
+ * @param description for the peer's screen, or null while this node is starting
  */
 record Hello(
         String node,
@@ -17,7 +19,7 @@ record Hello(
         Lineage.Origin origin,
         long process,
         long uptimeMillis,
-        boolean express) {
+        boolean express, byte @Nullable [] description) {
     static Hello read(ByteReader in) {
         return new Hello(
                 in.string(),
@@ -26,7 +28,7 @@ record Hello(
                 Lineage.Origin.read(in),
                 in.i64(),
                 in.varint(),
-                in.bool());
+                in.bool(), in.optional(ByteReader::blob));
     }
 
     void writeTo(ByteWriter out) {
@@ -36,6 +38,6 @@ record Hello(
                 .add(origin::writeTo)
                 .i64(process)
                 .varint(uptimeMillis)
-                .bool(express);
+                .bool(express).optional(description, (bytes, to) -> to.blob(bytes));
     }
 }

@@ -1,5 +1,6 @@
 package io.idgraph.platform.system;
 
+import io.idgraph.platform.PeerScreen;
 import io.idgraph.platform.InternalErrors;
 import io.idgraph.platform.Network;
 import io.idgraph.platform.Network.Lane;
@@ -156,12 +157,17 @@ public final class TcpNetwork implements Network {
         return messagesReceived;
     }
 
+    /** On the loop. No peer is let in before this. */
+    public void consult(PeerScreen screen) {
+        gatekeeper.consult(screen);
+    }
+
     /** Why handshakes have failed lately. */
     public List<Problem> problems() {
         return gatekeeper.problems();
     }
 
-    /** Completes, with the reason, if another process has this node's ID and keeps it. This one must then stop. */
+    /** Completes, with the reason, if another process keeps this node's ID, or a peer's screen objects. It must then stop. */
     public CompletableFuture<String> turnedAway() {
         return gatekeeper.turnedAway();
     }

@@ -14,7 +14,9 @@ record Verdict(Kind kind, String reason) {
         LATER,
         OTHER_CLUSTER,
         /** Another process has the refused one's node ID, and keeps it. */
-        DUPLICATE_NODE
+        DUPLICATE_NODE,
+        /** The refused one's data is from a history that the cluster has left. */
+        LOST_HISTORY
     }
 
     static Verdict read(byte[] body) {

@@ -33,7 +33,7 @@ class CopiedClusterTest {
                     data("copy", node).resolve(ClusterFile.NAME));
         }
         ClusterMembership source = open("source", "b", OptionalLong.empty());
-        var hello = new Hello("b", "b:1", source.cluster(), source.lineage().origin(), 1, 0, false);
+        var hello = new Hello("b", "b:1", source.cluster(), source.lineage().origin(), 1, 0, false, null);
 
         assertThat(open("copy", "a", OptionalLong.empty()).lineage().hasLeftBehind(hello))
                 .isTrue();

@@ -153,6 +153,18 @@ class GatekeeperTest {
     }
 
     @Test
+    void aNodeThatAScreenObjectsToIsToldToStop() throws Exception {
+        TestNode a = member("a", PATIENT);
+        TestNode unwanted = member(TestNode.UNWANTED, PATIENT);
+
+        callUntil(unwanted, a, unwanted.network.turnedAway()::isDone);
+
+        assertThat(unwanted.network.turnedAway().join()).isEqualTo("a says that it is unwanted");
+        assertThat(troubleOf(a)).contains("lost_history");
+        assertThat(a.inbox).isEmpty();
+    }
+
+    @Test
     void aSilentNodeIsReplacedAndMayNotComeBack() throws Exception {
         TestNode a = member("a", new PeerTimeouts(20, 500, NEVER, 50, NEVER));
         TestNode silent = member("b", PATIENT);

@@ -1,5 +1,8 @@
 package io.idgraph.platform.system;
 
+import io.idgraph.wire.ByteWriter;
+import io.idgraph.wire.ByteReader;
+import io.idgraph.platform.PeerScreen;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -33,6 +36,9 @@ final class TestNode implements AutoCloseable {
     final String name;
     final int port;
 
+    /** The name of a node that every other's screen objects to. */
+    static final String UNWANTED = "unwanted";
+
     record Received(String from, Lane lane, byte[] message) {}
 
     TestNode(ClusterMembership membership, int port, ClusterCredentials credentials, boolean tls, PeerTimeouts timeouts)
@@ -46,6 +52,17 @@ final class TestNode implements AutoCloseable {
                 network.listen(lane, (from, message) -> inbox.add(new Received(from, lane, message)));
             }
             network.onUnreachable(unreachable::add);
+            network.consult(new PeerScreen() {
+                @Override
+                public void describeSelf(ByteWriter out) {
+                    out.string(name);
+                }
+
+                @Override
+                public String objectionTo(String peer, ByteReader description) {
+                    return description.string().equals(UNWANTED) ? "it is unwanted" : null;
+                }
+            });
         });
     }
 

@@ -1,0 +1,62 @@
+package io.idgraph.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.idgraph.simulated.World;
+import io.idgraph.wire.ByteReader;
+import io.idgraph.wire.ByteWriter;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A cluster of three grows by n3, which then stays away while the others restart. */
+class LostHistoryTest {
+    private static final List<String> FOUNDERS = List.of("n0", "n1", "n2");
+
+    private final BareCluster cluster = new BareCluster(1).up(3);
+    private final World world = cluster.world;
+
+    @Test
+    void aNodeThatUnmarkedSnapshotsPredateIsKeptOutUntilItIsEmptied() {
+        byte[] late = growAndThen(cluster.backUp(FOUNDERS, true));
+
+        assertThat(FOUNDERS).allSatisfy(node -> assertThat(objectionOf(node, late)).contains("empty directory"));
+
+        world.machine("n3").drive().wipe();
+        cluster.start("n3");
+        assertThat(objectionOf("n0", descriptionOfNewcomer())).isNull();
+    }
+
+    @Test
+    void afterAMarkedRestoreItComesIn() {
+        assertThat(objectionOf("n0", growAndThen(cluster.backUp(FOUNDERS, false)))).isNull();
+    }
+
+    @Test
+    void soItDoesAfterAPowerLoss() {
+        byte[] late = growAndThen(() -> FOUNDERS.forEach(node -> world.machine(node).losePower()));
+
+        assertThat(objectionOf("n0", late)).isNull();
+    }
+
+    /** Returns what n3 would say of itself. */
+    private byte[] growAndThen(Runnable mishap) {
+        cluster.up(4);
+        world.runFor(1_000);
+        byte[] description = descriptionOfNewcomer();
+        world.machine("n3").kill();
+        world.runFor(90_000);
+        mishap.run();
+        FOUNDERS.forEach(cluster::start);
+        world.runFor(20_000);
+        assertThat(cluster.control("n0").directory().lossSeconds()).isPositive();
+        return description;
+    }
+
+    private byte[] descriptionOfNewcomer() {
+        return new ByteWriter().add(cluster.control("n3").screen()::describeSelf).toBytes();
+    }
+
+    private String objectionOf(String node, byte[] description) {
+        return cluster.control(node).screen().objectionTo("n3", new ByteReader(description));
+    }
+}
