@@ -1,6 +1,5 @@
 package io.idgraph.cluster;
 
-import io.idgraph.platform.PeerScreen;
 import io.idgraph.cluster.admission.Capacity;
 import io.idgraph.cluster.admission.ReadMeter;
 import io.idgraph.cluster.api.IdentityService;
@@ -36,6 +35,7 @@ import io.idgraph.control.api.ShardLoad;
 import io.idgraph.control.catalog.ShardEntry;
 import io.idgraph.graph.table.Memory;
 import io.idgraph.platform.Loop;
+import io.idgraph.platform.PeerScreen;
 import io.idgraph.platform.Platform;
 import io.idgraph.platform.Problem;
 import io.idgraph.replication.Group;

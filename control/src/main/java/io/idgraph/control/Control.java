@@ -1,7 +1,5 @@
 package io.idgraph.control;
 
-import io.idgraph.control.node.LostHistoryScreen;
-import io.idgraph.platform.PeerScreen;
 import io.idgraph.control.api.Administration;
 import io.idgraph.control.api.ControlSettings;
 import io.idgraph.control.api.Directory;
@@ -26,6 +24,7 @@ import io.idgraph.control.node.LoadMeter;
 import io.idgraph.control.node.LocalAdministration;
 import io.idgraph.control.node.LocalDirectory;
 import io.idgraph.control.node.LocalReplicas;
+import io.idgraph.control.node.LostHistoryScreen;
 import io.idgraph.control.node.PeerNews;
 import io.idgraph.control.node.PeerWatch;
 import io.idgraph.control.node.Problems;
@@ -33,6 +32,7 @@ import io.idgraph.control.node.Readiness;
 import io.idgraph.control.node.StallSurvey;
 import io.idgraph.platform.Disk;
 import io.idgraph.platform.Loop;
+import io.idgraph.platform.PeerScreen;
 import io.idgraph.platform.Platform;
 import io.idgraph.platform.Problem;
 import io.idgraph.replication.Replicas;

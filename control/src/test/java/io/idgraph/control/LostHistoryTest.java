@@ -19,7 +19,8 @@ class LostHistoryTest {
     void aNodeThatUnmarkedSnapshotsPredateIsKeptOutUntilItIsEmptied() {
         byte[] late = growAndThen(cluster.backUp(FOUNDERS, true));
 
-        assertThat(FOUNDERS).allSatisfy(node -> assertThat(objectionOf(node, late)).contains("empty directory"));
+        assertThat(FOUNDERS)
+                .allSatisfy(node -> assertThat(objectionOf(node, late)).contains("empty directory"));
 
         world.machine("n3").drive().wipe();
         cluster.start("n3");
@@ -28,12 +29,14 @@ class LostHistoryTest {
 
     @Test
     void afterAMarkedRestoreItComesIn() {
-        assertThat(objectionOf("n0", growAndThen(cluster.backUp(FOUNDERS, false)))).isNull();
+        assertThat(objectionOf("n0", growAndThen(cluster.backUp(FOUNDERS, false))))
+                .isNull();
     }
 
     @Test
     void soItDoesAfterAPowerLoss() {
-        byte[] late = growAndThen(() -> FOUNDERS.forEach(node -> world.machine(node).losePower()));
+        byte[] late =
+                growAndThen(() -> FOUNDERS.forEach(node -> world.machine(node).losePower()));
 
         assertThat(objectionOf("n0", late)).isNull();
     }
@@ -53,7 +56,9 @@ class LostHistoryTest {
     }
 
     private byte[] descriptionOfNewcomer() {
-        return new ByteWriter().add(cluster.control("n3").screen()::describeSelf).toBytes();
+        return new ByteWriter()
+                .add(cluster.control("n3").screen()::describeSelf)
+                .toBytes();
     }
 
     private String objectionOf(String node, byte[] description) {

@@ -166,10 +166,13 @@ public final class NodeProcess implements AutoCloseable {
         TcpNetwork network = TcpNetwork.start(loop, membership, options.peer(), options.advertisedPeer(), credentials);
         Futures.onSuccess(network.turnedAway(), reason -> stopAsTurnedAway(platformDisk, reason));
         Platform platform = new Platform(loop, network, disk);
-        CompletableFuture<Node> starting = CompletableFuture.supplyAsync(() -> {
- Node made = newNode(platform);
- network.consult(made.screen());
- return made; }, loop);
+        CompletableFuture<Node> starting = CompletableFuture.supplyAsync(
+                () -> {
+                    Node made = newNode(platform);
+                    network.consult(made.screen());
+                    return made;
+                },
+                loop);
         Metrics metrics = new Metrics();
         Node node = join(starting);
         drain = new Drain(loop, node, listener);

@@ -169,9 +169,10 @@ record Recovery(
     private record Run(
             Recovery recovery, TenantEntry tenant, TenantEntry standIn, LogEnd end, long pauseAt, long deadline) {
         CompletableFuture<RecoveryProgress> replay(List<HistoryRecord> records) {
-            return send(0, records).thenApply(StandInProgress::position).thenCompose(reached -> {
+            return send(0, records).thenCompose(progress -> {
+                long reached = progress.position();
                 if (reached > end.position()) {
-                    return takeOver(reached);
+                    return takeOverFinished(progress);
                 }
                 if (!records.isEmpty() && recovery.loop.millis() >= pauseAt) {
                     return CompletableFuture.completedFuture(unfinished(reached));
@@ -184,17 +185,13 @@ record Recovery(
         CompletableFuture<RecoveryProgress> copy() {
             return send(0, List.of()).thenCompose(reached -> {
                 if (reached.position() > end.position()) {
-                    return takeOver(reached.position());
+                    return takeOverFinished(reached);
                 }
                 if (reached.position() == 0) {
                     return copyAfter(reached.copiedEpoch());
                 }
                 // With no copied epoch it is a replay, begun before a former home's part of the log expired.
-                return reached.copiedEpoch() > 0
-                        ? finish()
-                        : recovery.directory
-                                .ensureStandIn(tenant, true, deadline)
-                                .thenApply(_ -> unfinished(0));
+                return reached.copiedEpoch() > 0 ? finish() : startAfresh();
             });
         }
 
@@ -211,6 +208,15 @@ record Recovery(
                     .thenCompose(_ -> recovery.loop.millis() < pauseAt
                             ? copy()
                             : CompletableFuture.completedFuture(unfinished(share)));
+        }
+
+        /** An empty one may be what an interrupted discard has left. */
+        private CompletableFuture<RecoveryProgress> takeOverFinished(StandInProgress found) {
+            return found.isEmpty() ? startAfresh() : takeOver(found.position());
+        }
+
+        private CompletableFuture<RecoveryProgress> startAfresh() {
+            return recovery.directory.ensureStandIn(tenant, true, deadline).thenApply(_ -> unfinished(0));
         }
 
         private RecoveryProgress unfinished(long position) {

@@ -74,6 +74,11 @@ public final class HistoryReads {
             if (unaware != null) {
                 unaware.requireNotLost(through);
             }
+            if (shard.histories().log().lastPosition(address.tenant()) < through) {
+                throw new ServiceException(
+                        Failure.GONE,
+                        "the positions up to " + through + " were lost with the last entries of shard " + shard.id());
+            }
             return page(shard, address, request, through, new ByteWriter());
         });
     }

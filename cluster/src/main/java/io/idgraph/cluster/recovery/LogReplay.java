@@ -105,7 +105,10 @@ public record LogReplay(Shards shards, Capacity capacity) {
                         homeOf(tenant).map(Home::position).orElse(0L),
                         tenant.filter(LogReplay::isCopy)
                                 .map(here -> here.slice().epoch())
-                                .orElse(0L)));
+                                .orElse(0L),
+                        homeOf(tenant)
+                                .map(home -> home.counts().identifiers() == 0)
+                                .orElse(true)));
     }
 
     /** A copy's home comes last, by a move. A replay makes its own, whose slice has epochs only after a loss. */

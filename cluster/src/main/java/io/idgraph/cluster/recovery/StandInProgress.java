@@ -9,10 +9,11 @@ import io.idgraph.wire.ByteWriter;
  *
  * @param position 0 until it has a home
  * @param copiedEpoch 0 unless records have been copied to it
+ * @param isEmpty whether it has no identifier
  */
-public record StandInProgress(long position, long copiedEpoch) {
+public record StandInProgress(long position, long copiedEpoch, boolean isEmpty) {
     public static StandInProgress read(ByteReader in) {
-        return new StandInProgress(in.varint(), in.varint());
+        return new StandInProgress(in.varint(), in.varint(), in.bool());
     }
 
     boolean isCopying() {
@@ -20,6 +21,6 @@ public record StandInProgress(long position, long copiedEpoch) {
     }
 
     ByteWriter writeTo(ByteWriter out) {
-        return out.varint(position).varint(copiedEpoch);
+        return out.varint(position).varint(copiedEpoch).bool(isEmpty);
     }
 }

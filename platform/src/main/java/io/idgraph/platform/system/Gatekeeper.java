@@ -1,10 +1,10 @@
 package io.idgraph.platform.system;
 
-import io.idgraph.wire.ByteWriter;
-import io.idgraph.wire.ByteReader;
-import io.idgraph.platform.PeerScreen;
 import io.idgraph.platform.Loop;
+import io.idgraph.platform.PeerScreen;
 import io.idgraph.platform.Problem;
+import io.idgraph.wire.ByteReader;
+import io.idgraph.wire.ByteWriter;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
@@ -38,7 +38,10 @@ final class Gatekeeper {
                 membership.lineage().origin(),
                 process,
                 loop.millis(),
-                express, screen == null ? null : new ByteWriter().add(screen::describeSelf).toBytes());
+                express,
+                screen == null
+                        ? null
+                        : new ByteWriter().add(screen::describeSelf).toBytes());
     }
 
     void consult(PeerScreen given) {
@@ -61,9 +64,8 @@ final class Gatekeeper {
             return Verdict.LATER;
         }
         String objection = objectionTo(peer, isShunned);
-        Verdict verdict = objection == null
-                ? judgeMember(peer, connection)
-                : new Verdict(Verdict.Kind.OTHER_CLUSTER, objection);
+        Verdict verdict =
+                objection == null ? judgeMember(peer, connection) : new Verdict(Verdict.Kind.OTHER_CLUSTER, objection);
         if (verdict.isWelcome()) {
             failures.clear(nameOf(peer));
         } else if (!verdict.equals(Verdict.LATER)) {

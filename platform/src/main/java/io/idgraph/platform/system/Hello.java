@@ -1,8 +1,8 @@
 package io.idgraph.platform.system;
 
-import org.jspecify.annotations.Nullable;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Who is at one end of a connection.
@@ -19,7 +19,8 @@ record Hello(
         Lineage.Origin origin,
         long process,
         long uptimeMillis,
-        boolean express, byte @Nullable [] description) {
+        boolean express,
+        byte @Nullable [] description) {
     static Hello read(ByteReader in) {
         return new Hello(
                 in.string(),
@@ -28,7 +29,8 @@ record Hello(
                 Lineage.Origin.read(in),
                 in.i64(),
                 in.varint(),
-                in.bool(), in.optional(ByteReader::blob));
+                in.bool(),
+                in.optional(ByteReader::blob));
     }
 
     void writeTo(ByteWriter out) {
@@ -38,6 +40,7 @@ record Hello(
                 .add(origin::writeTo)
                 .i64(process)
                 .varint(uptimeMillis)
-                .bool(express).optional(description, (bytes, to) -> to.blob(bytes));
+                .bool(express)
+                .optional(description, (bytes, to) -> to.blob(bytes));
     }
 }

@@ -72,7 +72,8 @@ final class NodeIdClaims {
             return new Verdict(
                     Verdict.Kind.DUPLICATE_NODE,
                     "two processes have the node ID " + claim.node() + ": the one at " + holder.hello.address()
-                            + " keeps it, and the one at " + claim.address() + " is turned away. Give each node an ID of its own");
+                            + " keeps it, and the one at " + claim.address()
+                            + " is turned away. Give each node an ID of its own");
         }
         long knownMillis = nowMillis - holder.metMillis;
         boolean claimIsOlder = claim.uptimeMillis() > holder.hello.uptimeMillis() + knownMillis;

@@ -1,9 +1,9 @@
 package io.idgraph.platform.system;
 
-import io.idgraph.platform.PeerScreen;
 import io.idgraph.platform.InternalErrors;
 import io.idgraph.platform.Network;
 import io.idgraph.platform.Network.Lane;
+import io.idgraph.platform.PeerScreen;
 import io.idgraph.platform.Problem;
 import io.idgraph.wire.MalformedException;
 import io.netty.channel.Channel;

@@ -1,12 +1,12 @@
 package io.idgraph.platform.system;
 
-import io.idgraph.wire.ByteWriter;
-import io.idgraph.wire.ByteReader;
-import io.idgraph.platform.PeerScreen;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.idgraph.platform.Network.Lane;
+import io.idgraph.platform.PeerScreen;
+import io.idgraph.wire.ByteReader;
+import io.idgraph.wire.ByteWriter;
 import java.io.IOException;
 import java.net.BindException;
 import java.net.InetAddress;
