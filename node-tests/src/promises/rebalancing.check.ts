@@ -21,7 +21,7 @@ async function nextMove(nodes: Nodes): Promise<void> {
   await sleep(below(700));
 }
 
-test("five to seven small nodes through faults while they rebalance", async (context) => {
+test("five to eight small nodes through faults while they rebalance", async (context) => {
   const nodes = await Nodes.start(1, 5, ["--memory=128m", "--rebuild-after=15"]);
   const trial = await Trial.begin(context, nodes, 100);
   const { home: crowded } = await nodes.ask<TenantInfo>("/v1/tenants/ballast", { method: "PUT", body: {} });
@@ -56,9 +56,9 @@ test("five to seven small nodes through faults while they rebalance", async (con
     await widening.insist({ kind: "policy", change: { partitions: 6 } });
     await restart(nodes, [await nodes.leaderOf(spread)]);
   });
-  // The ballast has by now nearly filled five nodes, which would soon refuse it.
-  await trial.step("add two nodes and kill all", async () => {
-    await nodes.up(7);
+  // The ballast has by now nearly filled five nodes, which would soon refuse it. The rebuild needs seven.
+  await trial.step("add three nodes and kill all", async () => {
+    await nodes.up(8);
     await restart(nodes, nodes.all());
   });
   await trial.step("write checkpoints", async () =>

@@ -5,7 +5,7 @@ import { times } from "../random.js";
 const FIRST_PORT = Number(process.env.IDGRAPH_TEST_PORT ?? 17400);
 const PORTS_PER_SLOT = 60;
 const PEER_OFFSET = 500;
-const MOST_NODES = 7;
+const MOST_NODES = 8;
 
 /** The ports of one cluster. */
 export class Ports {

@@ -31,6 +31,10 @@ class MovesUnderFaultsTest {
         assertThat(view.controlLeader()).isNotEqualTo(leaving);
         assertThat(replicasOn(view, leaving)).isEqualTo(3);
         assertThat(view.problems().toString()).contains("no_room");
+
+        cluster.world.addMachine("n4");
+        cluster.start("n4");
+        cluster.awaitView("n3", 120_000, after -> replicasOn(after, leaving) == 0);
     }
 
     @ParameterizedTest

@@ -74,6 +74,11 @@ final class TenantPlacement {
         Weight total = openShards.stream().map(shard -> shard.contents.load()).reduce(Weight.NONE, Weight::plus);
         long allowance = Math.ceilDiv(openShards.size(), SHARDS_PER_MOVING_TENANT)
                 - cell.tenants.stream().filter(tenant -> tenant.moving).count();
+        for (PlannedShard shard : openShards) {
+            if (allowance > 0 && isStranded(shard) && shrink(shard)) {
+                allowance--;
+            }
+        }
         for (PlannedTenant tenant : cell.tenants) {
             if (allowance > 0 && tenant.mayMove() && gather(tenant)) {
                 allowance--;
@@ -226,46 +231,80 @@ final class TenantPlacement {
         return moved > 0;
     }
 
-    /** Moves one part away. The heaviest stays, so a giant ends up with the shard to itself and is never copied. */
-    private boolean relieve(PlannedShard shard) {
-        List<PlannedTenant.Part> movable = shard.parts.stream()
+    /** Whether it has a replica that cannot stay, and that no node has room for. */
+    private boolean isStranded(PlannedShard shard) {
+        return layout.canSend(shard)
+                && !shard.shrinking
+                && layout.availableHosts.stream().allMatch(host -> host.measured)
+                && shard.hosts.stream()
+                        .anyMatch(host -> !host.isMember()
+                                && new ReplicaTargets(layout, shard)
+                                        .inPlaceOf(host)
+                                        .isEmpty());
+    }
+
+    /** The nodes may have room between them for what none can take whole. No target is stranded, so nothing comes back. */
+    private boolean shrink(PlannedShard shard) {
+        int moved = 0;
+        for (PlannedTenant.Part part : movableParts(shard)) {
+            if (moved < PARTS_SHED_MAX
+                    && part.weight().takesMemory()
+                    && part.tenant().mayMove()) {
+                moved += move(part, shard, cheapest(part, shard, _ -> true, Fill.FULL)) ? 1 : 0;
+            }
+        }
+        return moved > 0;
+    }
+
+    /** The heaviest stays, so a giant ends up with the shard to itself and is never copied. */
+    private List<PlannedTenant.Part> movableParts(PlannedShard shard) {
+        return shard.parts.stream()
                 .sorted(Comparator.comparingDouble(part -> -shard.contents.strainOf(part.weight())))
                 .skip(1)
                 .filter(part -> part.tenant().mayMove()
                         && part.tenant().cell().equals(cell)
                         && part.weight().bytes() + part.weight().work() > 0)
                 .toList();
+    }
+
+    /** Moves one part away. */
+    private boolean relieve(PlannedShard shard) {
+        List<PlannedTenant.Part> movable = movableParts(shard);
         // If a part is too large to move, so are those of about its size.
         for (int rank = 0; rank < movable.size(); rank += 1 + rank / 4) {
             PlannedTenant.Part part = movable.get(rank);
             double offer = shard.offerFor(part.weight());
             Optional<PlannedShard> target = cheapest(
-                            part, shard, other -> other.costOf(part.weight()) < offer && isWithinSize(other, part))
+                            part,
+                            shard,
+                            other -> other.costOf(part.weight()) < offer && isWithinSize(other, part),
+                            Fill.AMPLE)
                     .or(() -> cheapest(
                             part,
                             shard,
                             other -> makesRoom(
-                                    part,
-                                    shard,
-                                    other,
-                                    other.costOf(part.weight()) < offer ? Fill.AMPLE : Fill.TIGHT)));
-            if (target.isPresent()) {
-                layout.changes.add(
-                        part.tenant().wish(part.homeAfter(target.get()), part.slicesAfter(shard, target.get())));
+                                    part, shard, other, other.costOf(part.weight()) < offer ? Fill.AMPLE : Fill.TIGHT),
+                            Fill.AMPLE));
+            if (move(part, shard, target)) {
                 return true;
             }
         }
         return false;
     }
 
+    private boolean move(PlannedTenant.Part part, PlannedShard from, Optional<PlannedShard> target) {
+        target.ifPresent(to -> layout.changes.add(part.tenant().wish(part.homeAfter(to), part.slicesAfter(from, to))));
+        return target.isPresent();
+    }
+
     private Optional<PlannedShard> cheapest(
-            PlannedTenant.Part part, PlannedShard from, Predicate<PlannedShard> isWorthwhile) {
+            PlannedTenant.Part part, PlannedShard from, Predicate<PlannedShard> isWorthwhile, Fill fill) {
         return targets.stream()
                 .filter(isWorthwhile)
                 .filter(to -> !to.equals(from)
                         && !(part.isSlice() && part.tenant().slices.contains(to)))
                 .sorted(Comparator.comparingDouble(to -> to.costOf(part.weight())))
-                .filter(to -> part.tenant().fits(part.homeAfter(to), part.slicesAfter(from, to), Fill.AMPLE))
+                .filter(to -> part.tenant().fits(part.homeAfter(to), part.slicesAfter(from, to), fill))
                 .findFirst();
     }
 

@@ -198,6 +198,20 @@ class RoomTest {
         assertThat(shardsOn("n2")).isEmpty();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aShardThatFitsNoOtherNodeShedsTenantsUntilItDoes(boolean killed) {
+        cluster.addNodes(14, 1).settle();
+        fill(280, 0.55 * 14 / 3 / 280);
+        cluster.settle();
+        remove("n5", killed);
+
+        cluster.settle();
+
+        assertThat(shardsOn("n5")).isEmpty();
+        assertThat(fullest()).isLessThanOrEqualTo(0.7);
+    }
+
     private void fill(int tenants, double shareOfNode) {
         cluster.addTenants(tenants);
         IntStream.range(0, tenants).forEach(i -> cluster.tenantBytes.put("t" + i, shareOfNode * NODE_BYTES));
