@@ -65,4 +65,5 @@ and checks. Fewer system calls need `io_uring`, or lookups that share a request.
 
 Netty 4.2.21 takes a socket out of epoll when it has no interest left, as after a half-close, and fails to put it back. A long
 answer to such a client then broke off. The connection registers itself afresh before each write there. That was not enough: the test
-failed again once, at 30 of 32 MiB, and we put that down to Netty dropping its interest between bursts of one write. A write now goes on until the socket is full.
+failed again once, at 30 of 32 MiB, because Netty also drops its interest between bursts of one write. The bytecode of 4.2.21 confirms both:
+`submit` deletes the socket from epoll but leaves its state at `Added`, so the next call modifies what is not there, and `doWrite` clears `EPOLLOUT` after each burst. A write now goes on until the socket is full.

@@ -34,6 +34,10 @@ final class KnownColumns {
             "gaclientid",
             Column.TIME,
             "ts");
+    /** Of Segment's tracks, pages and screens. Its identifies can look like screens, and then keep their context. */
+    private static final List<List<String>> MARKS_OF_EVENT_TABLES =
+            List.of(List.of("event", "eventtext"), List.of("path", "url"), List.of("name", "contexttraitsemail"));
+
     private static final Map<String, String> TYPES = new HashMap<>();
 
     static {
@@ -72,8 +76,7 @@ final class KnownColumns {
 
     /** In Segment's, each property is a plain column, and an invitation's {@code email} is the friend's. */
     private static boolean isTableOfAnEvent(List<String> folded) {
-        return folded.contains("receivedat")
-                && (folded.containsAll(List.of("event", "eventtext")) || folded.containsAll(List.of("path", "url")));
+        return folded.contains("receivedat") && MARKS_OF_EVENT_TABLES.stream().anyMatch(folded::containsAll);
     }
 
     /** Lower is better. */

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 final class RowShape {
     private static final Pattern DATA = Pattern.compile("@|(?i)(?<!sha|sha2|sha25)\\d");
     private static final Pattern NAME_WITH_A_DIGIT = Pattern.compile("(?i)[a-z]+\\d[a-z]*([ _][a-z]+){1,4}");
+    private static final Pattern NEVER_A_NAME = Pattern.compile("@|^[^\\p{L}]+$");
     private static final Set<String> NEVER_A_WORD = Set.of("email", "phone", Column.TIME);
 
     private final List<Column> columns;
@@ -132,7 +133,7 @@ final class RowShape {
         return !isSameHeader
                 && !mayBeShiftedWord
                 && extra.stream().anyMatch(this::isName)
-                && extra.stream().noneMatch(RowShape::isData);
+                && extra.stream().noneMatch(NEVER_A_NAME.asPredicate());
     }
 
     private static boolean isData(String cell) {

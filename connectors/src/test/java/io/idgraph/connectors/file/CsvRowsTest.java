@@ -283,7 +283,7 @@ class CsvRowsTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"event,event_text", "path,url"})
+    @ValueSource(strings = {"event,event_text", "path,url", "name,id"})
     void thePropertiesInSegmentsTableOfAnEventAreNotTheSenders(String marks) throws IOException {
         assertThat(read("received_at," + marks + ",user_id,anonymous_id,context_traits_email,email,phone_number,login\n"
                         + "1,x,x,ann,c,ann@x.org,bob@x.org,+14155550152,bob"))
@@ -291,7 +291,7 @@ class CsvRowsTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"order_id,email", "\nb2b_id,email"})
+    @ValueSource(strings = {"order_id,email", "\nb2b_id,email", "order_id,email,address1"})
     void stopsAtTheHeaderOfAFileThatWasJoinedOn(String second) {
         assertThatThrownBy(() -> read("user_id,email\n17,a@x.org" + second + "\n17,b@x.org"))
                 .hasMessageContaining("this header differs");
