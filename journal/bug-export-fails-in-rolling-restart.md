@@ -4,4 +4,5 @@
 - **It showed** when the shard's leader got SIGTERM.
 - **Cause:** the export's parts are in that node's memory, and a stop waited only for its own connections.
 - **Fix:** it waits up to 25 s for those parts too. A longer export is still cut off, with an error line: no other replica has its old profiles.
+- **Not tried:** keeping them on a second replica, which would double their memory. The failure is explicit, and loses nothing.
 - **Test:** `FeedsTest.aSlowExportKeepsItsPlaceAndOneOfADeadNodeDoesNot`, and `anExportOutlastsTheNodeThatItBeganOn`, which is expected to fail.

@@ -4,4 +4,5 @@
 - **It showed** as a stranger's email in a customer's profile, and as a customer's email blocked after 20 invented logins.
 - **Cause:** the rules believe every link.
 - **No fix:** a lie has the same bytes as the truth. Ignoring `confirmed` from write keys would not help, as the same link on a second day confirms, and devices need no confirmation. Sparing a linked email from blocks would spare each placeholder, which its first login links too.
+- **It can also probe** for customers, by the status `held`. Hiding that would break the promise that a hold is explicit, and the gaps between positions would still tell of repairs.
 - **Test:** `IndistinguishableTest.aLyingSenderCannotAddAnEmailToACustomer` and `inventedLoginsCannotGetACustomersEmailBlocked`, expected to fail.
