@@ -200,7 +200,14 @@ class CallFuzzTest {
                 new TenantRef(901, 7)
                         .writeTo(new ByteWriter().varint(tenant.home()))
                         .varint(1)
+                        .varint(1)
                         .add(policy::writeTo));
+        add(Method.ASK_COPYABLE, home.request());
+        add(
+                Method.COPY_RECORDS,
+                new TenantRef(903, 7)
+                        .writeTo(home.request().varint(tenant.home()))
+                        .varint(0));
         add(Method.CLOSE_EXPORT, new ByteWriter().i64(1));
         add(
                 Method.REPORT_SHORTAGE,
