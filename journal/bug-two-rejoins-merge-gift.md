@@ -1,9 +1,11 @@
-# Two rejoins merged a gift's recipient with the buyer
+# A gift that was sent while the buyer was blocked merged its recipient
 
-- **Found by** a model testing the changes to the rules.
-- **It showed** when a login and its email were both blocked, the customer sent a gift, and the login was rejoined before the email.
-- **Cause:** a blocked login is alone in its profile, so the gift looked like its first email and was held without doubt. The first rejoin linked it, and the second brought the real email back.
-- **Fix:** an unconfirmed email for a blocked login is in doubt if that login already has a held pair with an email. The event's other pairs are left as they were: doubting them would split everybody who passes through a blocked placeholder login.
-- **Cost:** a customer's own new address, given while her login is blocked, needs a confirmation. Each new email for a blocked login reads its list of held partners, of 8 KiB at most.
-- **Still open:** a gift that is sent while only the email is blocked links at once, and so may one that comes back with the buyer's browser at the first of two rejoins. These are the very events of a customer who replaces a blocked placeholder. A model testing the fix added a gift that names the buyer's loyalty number while her login is blocked.
-- **Test:** `RejoinTest.aGiftFromABlockedLoginStaysApartThoughTheLoginIsRejoinedBeforeItsEmail`; and `IndistinguishableTest.aGiftThatIsSentWhileTheOwnEmailIsBlockedStaysApart` and `aGiftThatNamesALoyaltyNumberWhileTheLoginIsBlockedStaysApart`, expected to fail.
+- **Found by** a model testing the changes to the rules. Another, testing the first fix, added the loyalty number.
+- **It showed** in three ways: a login and its email were both blocked, and the login was rejoined first; only the email was blocked; or the gift named the buyer's loyalty number or browser while her login was blocked.
+- **Cause:** a block parts the login from its email, so the gift looked like a first email.
+- **Fix,** in `BlockedBuyers`:
+  - An unconfirmed email for a blocked login is in doubt if that login already has a held pair with an email. It then does not link to what the block cut from the login, and the login's new partners in that event are in doubt too, so a rejoin does not bring it back through them.
+  - A login counts the emails that blocks have cut from it. While it has such a one and no other, a new email is a second email.
+- **Rejected:** doubting all of the event's pairs, or any email that follows a blocked one. Either splits everybody who passes through a blocked placeholder. What a block cut is limited to the few who came before it.
+- **Cost:** those few, and a customer who gives a new address of her own during her block, need a confirmation. A browser that she first used for a gift meanwhile does not come back with the rejoin. `RightPeopleTest`'s figures did not change. Cuts by earlier releases are not counted.
+- **Test:** `RejoinTest`, from `aGiftFromABlockedLoginStaysApartThoughTheLoginIsRejoinedBeforeItsEmail` on.

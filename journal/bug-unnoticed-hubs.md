@@ -1,7 +1,8 @@
 # Some shared values are noticed late or never
 
 - **Found by** the developers, who listed it among the limits.
-- **It showed** in three ways. The hash of `noemail@` at an unusual domain is linked, though the address is left out. An email that ten guests a day give, or fewer, is never blocked and joins them up to the size cap. After an upgrade from 0.2.0 or earlier, a hub needs more than 20 emails.
-- **Cause:** a hash can be compared only with a finite list. A slow hub has the events of one person who gathers cookies. The first edition did not count held hashes as emails.
-- **Open, with no fix tried:** the first two lack the information, and blocking slow hubs shattered real people. The third needs a recount of the pair table at the upgrade.
-- **Test:** the first three of `UnnoticedHubsTest`, expected to fail.
+- **It shows** in two ways. The hash of `noemail@` at an unusual domain is linked, though the address is left out. An email that ten guests a day give, or fewer, is never blocked and joins them up to the size cap.
+- **No fix for the hash:** telling it from any other hash means inverting SHA-256 over all domains. It is blocked like any hub, at 20 logins.
+- **No fix for the slow hub:** one email with eight new cookies a day, and no login, is byte for byte one reader whose browser forgets its cookies. Rules see only events, so they block both or neither. Blocking both was the rule until 0.2.0, and [shattered real people](hubs-by-rate.md). A lower rate moves the line, and leaves the same pair of stories below it.
+- **Fixed:** after an upgrade from 0.2.0 or earlier a hub needed more than 20 emails, since the first edition did not count held hashes. It did list them, so the list is now counted too. That costs an upgraded tenant a read of up to 8 KiB for each new email of an identifier with 20 partners.
+- **Test:** the first two of `UnnoticedHubsTest`, expected to fail, and `hashesThatWereHeldBeforeAnUpgradeCountTowardsAHub`.

@@ -60,6 +60,10 @@ export class Graph {
     return edge;
   }
 
+  edgeIfKnown(a: string, b: string): Edge | undefined {
+    return this.edges.get(a)?.get(b);
+  }
+
   edgesAt(identifiers: readonly string[], state: Edge["state"]): Edge[] {
     const found = new Set<Edge>();
     for (const identifier of identifiers) {

@@ -89,14 +89,28 @@ export class Model {
     if (Object.entries(limits).some(([type, most]) => bothHave(type) && count(a, type) + count(b, type) > most)) {
       return "type_limit";
     }
-    if (ends.some((end) => this.isWeak(end)) && (bothHave("login") || bothHave("email"))) {
+    const isLost = () => a !== b && !edge.wasLinked && (this.takesALostPlace(a, b) || this.takesALostPlace(b, a));
+    if (ends.some((end) => this.isWeak(end)) && (bothHave("login") || bothHave("email") || isLost())) {
       return "shared";
     }
     const isRetry = op === "retry";
-    const isGift = kindOf(ends[0]) !== "login" && this.isSecondEmailOfAny(edge, logins);
+    const joinsABuyer = logins.some((login) => this.joinsBlockedBuyer(edge, login));
+    const isGift = kindOf(ends[0]) !== "login" && (this.isSecondEmailOfAny(edge, logins) || joinsABuyer);
     const doubtStands = isGift || (isRetry && edge.isDoubted && confirm_emails);
     const isInDoubt = this.isSecondEmail(ends[0], ends[1]) || this.isSecondEmail(ends[1], ends[0]) || doubtStands;
     return a !== b && isInDoubt && !edge.isConfirmed && !(isRetry && edge.wasLinked) ? "unconfirmed" : undefined;
+  }
+
+  /** Whether one profile has a login or an email, and a block has cut such a one from the other. */
+  private takesALostPlace(profile: Component, other: Component): boolean {
+    return this.graph
+      .edgesAt(other.members, "held")
+      .filter(({ ends, wasLinked }) => wasLinked && kindOf(ends[0]) === "login" && kindOf(ends[1]) === "email")
+      .some(
+        ({ ends: [login, email] }) =>
+          (other.members.includes(email) && profile.types.has("login")) ||
+          (other.members.includes(login) && profile.types.has("email")),
+      );
   }
 
   private isWeak(identifier: string): boolean {
@@ -111,7 +125,40 @@ export class Model {
     const profile = this.graph.profileOf(other);
     const has = (type: string) => (profile.types.get(type) ?? 0) > 0;
     const isNew = kindOf(end) === "email" && this.graph.profileOf(end) !== profile;
-    return this.policy.confirm_emails && isNew && has("login") && has("email");
+    return this.policy.confirm_emails && isNew && has("login") && (has("email") || this.followsACutEmail(end, other));
+  }
+
+  private followsACutEmail(email: string, login: string): boolean {
+    if (kindOf(login) !== "login" || this.blocked.has(keyOf(login))) {
+      return false;
+    }
+    const cut = this.graph.edgesAt([login], "held").flatMap(({ ends, wasLinked }) => (wasLinked ? ends : []));
+    return !cut.includes(email) && cut.some((end) => kindOf(end) === "email");
+  }
+
+  /** The held pair of a login that is blocked. */
+  private heldByBlock(login: string, partner: string): Edge | undefined {
+    const isBlockedLogin = kindOf(login) === "login" && this.blocked.has(keyOf(login));
+    const edge = this.policy.confirm_emails && isBlockedLogin ? this.graph.edgeIfKnown(login, partner) : undefined;
+    return edge?.state === "held" ? edge : undefined;
+  }
+
+  private isGiftOfBlocked(email: string, login: string): boolean {
+    const edge = this.heldByBlock(login, email);
+    return kindOf(email) === "email" && edge?.isDoubted === true && !edge.wasLinked;
+  }
+
+  private joinsBlockedBuyer({ ends: [a, b] }: Edge, login: string): boolean {
+    const isOwn = (end: string) => {
+      const edge = this.heldByBlock(login, end);
+      return edge !== undefined && (edge.wasLinked === true || (kindOf(end) === "email" && !edge.isDoubted));
+    };
+    return (this.isGiftOfBlocked(a, login) && isOwn(b)) || (this.isGiftOfBlocked(b, login) && isOwn(a));
+  }
+
+  private comesWithAGift({ ends: [login, other], wasLinked }: Edge, named: string[]): boolean {
+    const isPerson = ["login", "email"].includes(kindOf(other));
+    return !isPerson && !wasLinked && named.some((email) => this.isGiftOfBlocked(email, login));
   }
 
   /** Whether it has emails in doubt, and with its profile's own a hub's worth. */
@@ -190,7 +237,8 @@ export class Model {
     const reason = this.obstacle(edge, op, logins);
     const [a, b] = [this.graph.profileOf(edge.ends[0]), this.graph.profileOf(edge.ends[1])];
     const strong = named.filter((identifier) => !this.isWeak(identifier));
-    const mayBeAGift = this.isSecondEmailOfAny(edge, strong) || this.followsAHeldEmail(edge);
+    const mayBeAGift =
+      this.isSecondEmailOfAny(edge, strong) || this.followsAHeldEmail(edge) || this.comesWithAGift(edge, named);
     const wasDoubted = edge.state === "held" && edge.isDoubted === true;
     edge.isDoubted = !edge.isConfirmed && (wasDoubted || mayBeAGift || reason === "unconfirmed");
     this.tried.push(edge);

@@ -23,10 +23,12 @@ public final class Holds {
      * A pair's passage from one state to another.
      *
      * @param moreDoubted 1 if it has come into doubt, and -1 if it has left it
+     * @param moreCut the same for a pair of a login and an email that a block has cut
      * @param earliestMark its mark, if that counts towards {@link UnlinkedPairs#earliestMark}; else {@link Marks#NONE}
      * @param arrivalMark its mark, if that counts towards {@link UnlinkedPairs#arrivals}; else {@link Marks#NONE}
      */
-    public record Change(PairState from, PairState to, int moreDoubted, long earliestMark, long arrivalMark) {
+    public record Change(PairState from, PairState to, int moreDoubted, int moreCut, long earliestMark, long arrivalMark) {
+        
         int morePartners() {
             return (to == PairState.NONE ? 0 : 1) - (from == PairState.NONE ? 0 : 1);
         }
@@ -36,7 +38,7 @@ public final class Holds {
         }
 
         Change withoutMarks() {
-            return new Change(from, to, moreDoubted, Marks.NONE, Marks.NONE);
+            return new Change(from, to, moreDoubted, moreCut, Marks.NONE, Marks.NONE);
         }
     }
 
@@ -49,6 +51,7 @@ public final class Holds {
 
     private int members;
     private long heldEnds;
+ private long cutEnds;
     private long contentBytes;
     private long listBytes;
 
@@ -69,10 +72,23 @@ public final class Holds {
         return ends;
     }
 
+    /** Whether a block has cut a login from one of these members that are emails, or an email from one of the logins. */
+    boolean hasCut(Kind partner, IntPredicate ofMember) {
+        for (int member = 0; cutEnds > 0 && member < byMember.length; member++) {
+            UnlinkedPairs pairs = byMember[member];
+            if (pairs != null
+                    && (partner == Kind.LOGIN ? pairs.cutLogins() : pairs.cutEmails()) > 0
+                    && ofMember.test(member)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     /** Notes a change in the member's pair with the partner at {@code offset}, which counts as {@code kind}. */
     public void change(int member, byte[] array, int offset, Kind kind, Change change) {
         UnlinkedPairs pairs = take(member);
-        if (pairs == null && change.to == PairState.HELD && change.moreDoubted == 0) {
+        if (pairs == null && change.to == PairState.HELD && change.moreDoubted == 0 && change.moreCut == 0) {
             if (!lastFirstHold.holdsOnly(array, offset, kind)) {
                 lastFirstHold = UnlinkedPairs.NONE.with(array, offset, kind, change.withoutMarks());
             }
@@ -114,6 +130,7 @@ public final class Holds {
         byMember = EMPTY;
         members = 0;
         heldEnds = 0;
+ cutEnds = 0;
         contentBytes = 0;
         listBytes = 0;
     }
@@ -151,7 +168,8 @@ public final class Holds {
     private void tally(UnlinkedPairs pairs, int sign) {
         members += sign;
         heldEnds += sign * pairs.held();
-        listBytes += (long) sign * pairs.listBytes();
+        cutEnds += sign * (pairs.cutEmails() + pairs.cutLogins());
+ listBytes += (long) sign * pairs.listBytes();
         contentBytes += (long) sign * pairs.heapBytes();
     }
 }

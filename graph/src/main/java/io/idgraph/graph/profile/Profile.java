@@ -182,6 +182,11 @@ public final class Profile implements LargeRecord, Tally {
         return twins == null || holds.heldEnds() == 0 ? holds.heldEnds() : holds.heldEnds(this::has);
     }
 
+    /** Whether a block has cut a login from one of its emails, or an email from one of its logins. */
+    public boolean hasLost(Kind kind) {
+        return holds.hasCut(kind, this::has);
+    }
+
     /** Links two members that are not linked yet. */
     public void link(int a, int b, long mark) {
         edges.add(a, b, mark);

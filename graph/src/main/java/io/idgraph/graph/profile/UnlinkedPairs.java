@@ -28,7 +28,7 @@ public final class UnlinkedPairs {
     /** An earliest mark may be a wrong clock's, so it stands for no more partners than a hub soon outweighs. */
     private static final int PARTNERS_AT_EARLIEST_MARK_MAX = 200;
 
-    static final UnlinkedPairs NONE = new UnlinkedPairs(0, 0, 0, 0, NO_LIST, NO_TIME, 0, Arrivals.NONE);
+    static final UnlinkedPairs NONE = new UnlinkedPairs(0, 0, 0, 0, NO_LIST, NO_TIME, 0, 0, 0, Arrivals.NONE);
 
     private final long partners;
     private final long logins;
@@ -40,6 +40,8 @@ public final class UnlinkedPairs {
 
     private final long earliestMark;
     private final long doubtedEmails;
+ private final long cutEmails;
+ private final long cutLogins;
     private final Arrivals arrivals;
 
     private UnlinkedPairs(
@@ -49,8 +51,7 @@ public final class UnlinkedPairs {
             long held,
             byte[] heldList,
             long earliestMark,
-            long doubtedEmails,
-            Arrivals arrivals) {
+            long doubtedEmails, long cutEmails, long cutLogins, Arrivals arrivals) {
         this.partners = partners;
         this.logins = logins;
         this.emails = emails;
@@ -58,7 +59,9 @@ public final class UnlinkedPairs {
         this.heldList = heldList;
         this.earliestMark = earliestMark;
         this.doubtedEmails = doubtedEmails;
-        this.arrivals = arrivals;
+        this.cutEmails = cutEmails;
+ this.cutLogins = cutLogins;
+ this.arrivals = arrivals;
     }
 
     public long partners() {
@@ -77,6 +80,16 @@ public final class UnlinkedPairs {
     /** How many of the emails were, or are, held in doubt. */
     public long doubtedEmails() {
         return doubtedEmails;
+    }
+
+    /** For a login, how many of the emails a block has cut from it, and are still held. */
+    public long cutEmails() {
+        return cutEmails;
+    }
+
+    /** The same for an email and its logins. */
+    public long cutLogins() {
+        return cutLogins;
     }
 
     /** About when these partners came. */
@@ -119,6 +132,9 @@ public final class UnlinkedPairs {
                 moreHeld == 0 ? heldList : moreHeld > 0 ? listWith(array, offset) : listWithout(array, offset),
                 notesArrival ? NO_TIME : earliest,
                 doubtedEmails + (kind == Kind.EMAIL ? change.moreDoubted() : 0),
+ // Nor was a cut.
+ Math.max(0, cutEmails + (kind == Kind.EMAIL ? change.moreCut() : 0)),
+ Math.max(0, cutLogins + (kind == Kind.LOGIN ? change.moreCut() : 0)),
                 notesArrival ? arrivals().with(change.arrivalMark(), more) : arrivals);
     }
 
@@ -147,11 +163,13 @@ public final class UnlinkedPairs {
                 in.blob(),
                 withTime ? in.varint() : NO_TIME,
                 withArrivals ? in.varint() : 0,
-                withArrivals ? Arrivals.read(in) : Arrivals.NONE);
+ withArrivals ? in.varint() : 0,
+                withArrivals ? in.varint() : 0,
+ withArrivals ? Arrivals.read(in) : Arrivals.NONE);
     }
 
     void writeTo(ByteWriter out, boolean withTime) {
-        boolean withArrivals = doubtedEmails > 0 || !arrivals.isEmpty();
+        boolean withArrivals = doubtedEmails > 0 || cutEmails > 0 || cutLogins > 0 || !arrivals.isEmpty();
         if (withArrivals) {
             out.u8(WITH_ARRIVALS);
         }
@@ -160,7 +178,7 @@ public final class UnlinkedPairs {
             out.varint(earliestMark);
         }
         if (withArrivals) {
-            arrivals.writeTo(out.varint(doubtedEmails));
+            arrivals.writeTo(out.varint(doubtedEmails).varint(cutEmails).varint(cutLogins));
         }
     }
 

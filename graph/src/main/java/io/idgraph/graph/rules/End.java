@@ -1,5 +1,6 @@
 package io.idgraph.graph.rules;
 
+import io.idgraph.graph.state.Home;
 import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.identifier.Kind;
 import io.idgraph.graph.identifier.PackedIdentifier;
@@ -67,6 +68,11 @@ final class End {
 
     Profile profile() {
         return draft().profile;
+    }
+
+    boolean isBlockedIn(Home home) {
+        // A blocked identifier is alone in its profile, which spares most ends the search.
+        return profile().size() == 1 && home.blocklist().isBlocked(array, offset, length);
     }
 
     /** Whether the event spells an email otherwise than its profile does. */

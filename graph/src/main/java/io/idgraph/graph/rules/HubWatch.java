@@ -1,5 +1,7 @@
 package io.idgraph.graph.rules;
 
+import io.idgraph.graph.identifier.Identifier;
+import java.util.List;
 import io.idgraph.graph.identifier.Kind;
 import io.idgraph.graph.policy.Edition;
 import io.idgraph.graph.policy.Policy;
@@ -119,7 +121,7 @@ final class HubWatch {
         }
         Profile profile = end.profile();
         UnlinkedPairs unlinked = profile.holds().of(end.member);
-        long people = unlinked == null ? 0 : unlinked.partners(kind);
+        long people = unlinked == null ? 0 : unlinkedPeople(unlinked, kind);
         if (people + home.edition().count(profile, kind) < KNOWN_PEOPLE_PER_HUB) {
             return false;
         }
@@ -128,5 +130,17 @@ final class HubWatch {
             people += home.edition().kindOf(profile, neighbours.neighbour(end.member, i)) == kind ? 1 : 0;
         }
         return people >= KNOWN_PEOPLE_PER_HUB;
+    }
+
+    /** The first edition did not count hashes as emails, but it listed those that it held. */
+    private long unlinkedPeople(UnlinkedPairs unlinked, Kind kind) {
+        boolean mayLackHashes = kind == Kind.EMAIL
+                && home.edition() == Edition.CURRENT
+                && home.policy().editionSince() != 0;
+        List<Identifier> held = mayLackHashes ? unlinked.heldPartners() : null;
+        long listed = held == null
+                ? 0
+                : held.stream().filter(partner -> partner.countsAs() == kind).count();
+        return Math.max(listed, unlinked.partners(kind));
     }
 }

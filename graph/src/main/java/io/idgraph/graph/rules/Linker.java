@@ -100,7 +100,7 @@ final class Linker {
         PairRecord before = pairs.read(a, b);
         boolean tried = trial.isDue(event, before);
         if (!tried && op == Op.LINK && ts > before.mark()) {
-            pairs.write(a, b, before, before.afterRetraction(ts));
+            pairs.write(a, b, before, before.afterUnsureLink(ts));
         }
         HoldReason reason = tried ? tryPair(event, a, b, before, Math.max(ts, before.mark())) : before.reason();
         if (reason != null) {

@@ -22,18 +22,20 @@ final class Trial {
     private final Home home;
     private final Workspace workspace;
     private final Work work;
+ private final BlockedBuyers blockedBuyers;
 
     Trial(Decision decision) {
         home = decision.home();
         workspace = decision.workspace();
         work = decision.work();
+ blockedBuyers = new BlockedBuyers(decision);
     }
 
     /** Whether the event tries the pair. Nothing that is older than a retraction does, and no link does so twice. */
     boolean isDue(EventCursor event, PairRecord pair) {
         return switch (event.op()) {
             case RETRY -> pair.isHeld();
-            case RELEASE -> !isCurrent() || event.ts() >= pair.retractedAt();
+            case RELEASE -> !isCurrent() || event.ts() >= pair.releasableFrom(home.policy().editionSince());
             default ->
                 event.ts() > pair.mark()
                         ? !event.is(Flags.UNSURE) || pair.isHeld() || !pair.isStored()
@@ -58,7 +60,11 @@ final class Trial {
                 && b.profile().count(Kind.EMAIL) > 0) {
             work.addEdgesSeen(a.profile().size() + b.profile().size());
         }
-        HoldReason reason = limits.reasonBetween(a.profile(), b.profile(), isWeak(a) || isWeak(b));
+        boolean weakEnd = isWeak(a) || isWeak(b);
+        HoldReason reason = limits.reasonBetween(a.profile(), b.profile(), weakEnd);
+        if (reason == null && weakEnd && !before.wasLinked() && (takesALostPlace(a, b) || takesALostPlace(b, a))) {
+            return HoldReason.SHARED;
+        }
         return reason == null && lacksConfirmation(event, a, b, before) ? HoldReason.UNCONFIRMED : reason;
     }
 
@@ -70,6 +76,12 @@ final class Trial {
         long block =
                 reason == HoldReason.BLOCKED ? blockInTheWay(a, b, before) : before.wasLinked() ? before.block() : 0;
         return before.heldAgain(reason, mark, trustAfter(event, a, b, before, reason), block);
+    }
+
+    /** A block must not hand a person to whoever shares her tablet, so what it cut from her still counts as hers. */
+    private static boolean takesALostPlace(End end, End other) {
+        return (end.profile().count(Kind.LOGIN) > 0 && other.profile().hasLost(Kind.LOGIN))
+                || (end.profile().count(Kind.EMAIL) > 0 && other.profile().hasLost(Kind.EMAIL));
     }
 
     /** A confirmed link counts even if a plain one with the same time, or a later one, has come before it. */
@@ -103,26 +115,9 @@ final class Trial {
         if (event.op() == Op.RETRY) {
             return before.trust();
         }
-        boolean followsAnEmail = !before.isHeld() && (followsAHeldEmail(a, b) || followsAHeldEmail(b, a));
-        return followsAnEmail || mayBeAFriends(a) || mayBeAFriends(b) ? Trust.DOUBTED : Trust.PLAIN;
-    }
-
-    /** A blocked login is alone in its profile, so only its held pairs show that this email is not its first. */
-    private boolean followsAHeldEmail(End end, End login) {
-        if (end.kind != Kind.EMAIL
-                || login.kind != Kind.LOGIN
-                || !home.limits().confirmsEmails()
-                || !isBlocked(login)) {
-            return false;
-        }
-        UnlinkedPairs unlinked = login.profile().holds().of(login.member);
-        if (unlinked == null) {
-            return false;
-        }
-        List<Identifier> held = unlinked.heldPartners();
-        return held == null
-                ? unlinked.partners(Kind.EMAIL) > 0
-                : held.stream().anyMatch(partner -> home.edition().kindOf(partner.packed(), 0) == Kind.EMAIL);
+        boolean followsAnEmail = !before.isHeld() && blockedBuyers.followsAHeldEmail(b, a);
+        boolean comesWithAGift = !before.wasLinked() && blockedBuyers.mayBringARecipient(b, a);
+        return followsAnEmail || comesWithAGift || mayBeAFriends(a) || mayBeAFriends(b) ? Trust.DOUBTED : Trust.PLAIN;
     }
 
     /** Whether the event offers this end as a second email. Its pair with the buyer's browser is then no better. */
@@ -147,7 +142,7 @@ final class Trial {
                 return true;
             }
         }
-        return false;
+        return blockedBuyers.wouldJoinTheBuyer(end, partner);
     }
 
     private static boolean wasInDoubt(PairRecord pair) {
@@ -192,7 +187,7 @@ final class Trial {
     }
 
     private boolean isSecondEmail(End end, End other) {
-        return end.kind == Kind.EMAIL && home.limits().isSecondEmail(end.array, end.offset, other.profile());
+        return end.kind == Kind.EMAIL && (home.limits().isSecondEmail(end.array, end.offset, other.profile()) || blockedBuyers.followsACutEmail(end, other));
     }
 
     private boolean isWeak(End end) {
@@ -200,8 +195,7 @@ final class Trial {
     }
 
     private boolean isBlocked(End end) {
-        // A blocked identifier is alone in its profile, which spares most ends the search.
-        return end.profile().size() == 1 && home.blocklist().isBlocked(end.array, end.offset, end.length);
+        return end.isBlockedIn(home);
     }
 
     private boolean isCurrent() {

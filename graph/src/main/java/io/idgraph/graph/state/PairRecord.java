@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param wasLinked whether it has been held ever since a block cut it
  * @param trust a retracted pair keeps only a doubt, which its ends have counted
  * @param retractedAt the mark as of its last retraction, or {@link Marks#NONE}. Where that is not known, the mark
+ * @param retractionIsAssumed whether an earlier edition held it, so that it may never have been retracted
  * @param block the position at which the block began that cut or holds it, or 0
  */
 public record PairRecord(
@@ -29,8 +30,7 @@ public record PairRecord(
         long mark,
         boolean wasLinked,
         Trust trust,
-        long retractedAt,
-        long block) {
+        long retractedAt, boolean retractionIsAssumed, long block) {
     public static final PairRecord NEVER_SEEN = retracted(PairState.NONE, Marks.NONE, false);
 
     private static final PairState[] STATES = PairState.values();
@@ -41,29 +41,41 @@ public record PairRecord(
     private static final int WAS_LINKED = 1;
     private static final int HAS_RETRACTION = 2;
     private static final int HAS_BLOCK = 4;
+ private static final int RETRACTION_IS_ASSUMED = 8;
     private static final int TRUST_SHIFT = 6;
 
     /** As the editions before the current one hold a pair. */
     public static PairRecord held(HoldReason reason, long mark, boolean wasLinked) {
-        return new PairRecord(PairState.HELD, reason, mark, wasLinked, Trust.UNKNOWN, mark, 0);
-    }
+        return new PairRecord(PairState.HELD, reason, mark, wasLinked, Trust.UNKNOWN, mark, true, 0);
+ }
 
     public static PairRecord cut(long mark, long block) {
-        return new PairRecord(PairState.HELD, HoldReason.BLOCKED, mark, true, Trust.PLAIN, Marks.NONE, block);
+        return new PairRecord(PairState.HELD, HoldReason.BLOCKED, mark, true, Trust.PLAIN, Marks.NONE, false, block);
     }
 
     public static PairRecord retracted(PairState state, long mark, boolean doubted) {
-        return new PairRecord(state, null, mark, false, doubted ? Trust.DOUBTED : Trust.UNKNOWN, mark, 0);
+        return new PairRecord(state, null, mark, false, doubted ? Trust.DOUBTED : Trust.UNKNOWN, mark, false, 0);
     }
 
     /** This pair after a try that held it. */
     public PairRecord heldAgain(HoldReason newReason, long newMark, Trust newTrust, long newBlock) {
-        return new PairRecord(PairState.HELD, newReason, newMark, wasLinked, newTrust, retractedAt, newBlock);
+        long retraction = isHeld() ? retractedAt : mark;
+        return new PairRecord(PairState.HELD, newReason, newMark, wasLinked, newTrust, retraction, retractionIsAssumed, newBlock);
     }
 
     /** This pair, retracted, with a mark of at least this time. */
     public PairRecord afterRetraction(long ts) {
         return retracted(state == PairState.NONE ? state : PairState.FORMER, Math.max(mark, ts), isDoubted());
+    }
+
+    /** This retracted pair with a higher mark. The retraction keeps its time, so that a release need not wait. */
+    public PairRecord afterUnsureLink(long ts) {
+        return new PairRecord(state, null, ts, false, trust, retractedAt, false, 0);
+    }
+
+    /** The lowest time of a release that is no older than a retraction. One that is assumed came before the upgrade. */
+    public long releasableFrom(long upgradedAt) {
+        return retractionIsAssumed ? Math.min(retractedAt, upgradedAt) : retractedAt;
     }
 
     public boolean isHeld() {
@@ -113,7 +125,8 @@ public record PairRecord(
         long unstored = keepsRetraction(state, trust) ? Marks.NONE : mark;
         long retractedAt = (flags & HAS_RETRACTION) != 0 ? in.zigzag() : unstored;
         long block = (flags & HAS_BLOCK) != 0 ? in.varint() : 0;
-        return new PairRecord(state, reason, mark, (flags & WAS_LINKED) != 0, trust, retractedAt, block);
+        boolean isAssumed = state == PairState.HELD && (trust == Trust.UNKNOWN || (flags & RETRACTION_IS_ASSUMED) != 0);
+        return new PairRecord(state, reason, mark, (flags & WAS_LINKED) != 0, trust, retractedAt, isAssumed, block);
     }
 
     public boolean isStored() {
@@ -126,11 +139,12 @@ public record PairRecord(
             out.constant(reason);
         }
         out.zigzag(mark);
-        boolean hasRetraction = keepsRetraction(state, trust) && retractedAt != Marks.NONE;
+        boolean hasRetraction = retractedAt != (keepsRetraction(state, trust) ? Marks.NONE : mark);
         int flags = trust.ordinal() << TRUST_SHIFT
                 | (wasLinked ? WAS_LINKED : 0)
                 | (hasRetraction ? HAS_RETRACTION : 0)
-                | (block != 0 ? HAS_BLOCK : 0);
+                | (hasRetraction && retractionIsAssumed ? RETRACTION_IS_ASSUMED : 0)
+ | (block != 0 ? HAS_BLOCK : 0);
         if (flags != 0) {
             out.u8(flags);
         }

@@ -50,35 +50,6 @@ class IndistinguishableTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "looks like a customer who gives her own email in place of a placeholder",
-            withExceptions = AssertionError.class)
-    void aGiftThatIsSentWhileTheOwnEmailIsBlockedStaysApart() {
-        tenant.apply(link(NOW, LOGIN, EMAIL), event(Op.BLOCK, "b", NOW, EMAIL), link(NOW, LOGIN, STRANGER));
-
-        tenant.apply(event(Op.UNBLOCK, "u", NOW, EMAIL), event(Op.RETRY, "r", NOW, LOGIN, EMAIL));
-
-        assertThat(tenant.together(EMAIL, STRANGER)).isFalse();
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "looks like a customer who passes through a blocked placeholder login",
-            withExceptions = AssertionError.class)
-    void aGiftThatNamesALoyaltyNumberWhileTheLoginIsBlockedStaysApart() {
-        String card = "loyalty:48211";
-        tenant.apply(link(NOW, LOGIN, EMAIL), link(NOW, LOGIN, card), event(Op.BLOCK, "b", NOW, LOGIN));
-        tenant.apply(link(NOW + 1, LOGIN, STRANGER, card));
-
-        tenant.apply(
-                event(Op.UNBLOCK, "u", NOW + 2, LOGIN),
-                event(Op.RETRY, "r", NOW + 2, LOGIN, EMAIL),
-                event(Op.RETRY, "s", NOW + 2, LOGIN, card));
-
-        assertThat(tenant.together(EMAIL, STRANGER)).isFalse();
-    }
-
-    @Test
     @ExpectedToFail(value = "a sender's word cannot be checked", withExceptions = AssertionError.class)
     void aLyingSenderCannotAddAnEmailToACustomer() {
         tenant.apply(link(NOW, LOGIN, EMAIL), flagged(Flags.CONFIRMED, NOW, EMAIL, STRANGER));

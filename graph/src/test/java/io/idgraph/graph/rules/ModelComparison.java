@@ -76,7 +76,7 @@ final class ModelComparison {
         } else {
             if (model.policy().firstRules()) {
                 change(PolicyChange.upgrade(1));
-                model.dateBlocks(1);
+                model.dateUpgrade(1);
             }
             change = change.withEmails(policy.confirmEmails(), policy.hashedEmails());
         }

@@ -62,14 +62,23 @@ class OlderEventsTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "earlier releases did not store whether a held pair had been retracted",
-            withExceptions = AssertionError.class)
     void aPairThatAnEarlierReleaseHeldCanBeReleasedBeforeItsMark() {
         tenant.home.changePolicy(PolicyChange.NONE.underSecondEdition());
         tenant.apply(link(60, LOGINS));
         tenant.home.changePolicy(PolicyChange.upgrade(40));
 
+        assertThat(tenant.status(event(Op.RELEASE, "r", 50, LOGINS))).isEqualTo(Status.APPLIED);
+    }
+
+    @Test
+    void alsoOnceItIsClaimedAgainButNotFromBeforeTheUpgradeOrANewRetraction() {
+        tenant.home.changePolicy(PolicyChange.NONE.underSecondEdition());
+        tenant.apply(link(60, LOGINS), link(60, "login:c", "login:d"));
+        tenant.home.changePolicy(PolicyChange.upgrade(40));
+        tenant.apply(link(61, LOGINS), event(Op.UNLINK, "u", 55, "login:c", "login:d"), link(70, "login:c", "login:d"));
+
+        assertThat(tenant.status(event(Op.RELEASE, "old", 30, LOGINS))).isEqualTo(Status.HELD);
+        assertThat(tenant.status(event(Op.RELEASE, "r", 50, "login:c", "login:d"))).isEqualTo(Status.HELD);
         assertThat(tenant.status(event(Op.RELEASE, "r", 50, LOGINS))).isEqualTo(Status.APPLIED);
     }
 
@@ -83,6 +92,14 @@ class OlderEventsTest {
                 event(Op.UNBLOCK, "u", 4, KIOSK));
 
         assertThat(tenant.repair()).isEmpty();
+    }
+
+    @Test
+    void aLinkFromAClockThatMayBeFastDelaysNoRelease() {
+        tenant.apply(event(Op.UNLINK, "u", 10, LOGINS), flagged(Flags.UNSURE, 90, LOGINS));
+
+        assertThat(tenant.status(event(Op.RELEASE, "old", 9, LOGINS))).isEqualTo(Status.STALE);
+        assertThat(tenant.status(event(Op.RELEASE, "new", 20, LOGINS))).isEqualTo(Status.APPLIED);
     }
 
     @Test

@@ -5,6 +5,7 @@ import static io.idgraph.graph.rules.LocalTenant.flagged;
 import static io.idgraph.graph.rules.LocalTenant.link;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.params.provider.CsvSource;
 import io.idgraph.graph.answer.HeldPage;
 import io.idgraph.graph.event.Flags;
 import io.idgraph.graph.event.Op;
@@ -18,7 +19,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 class RejoinTest {
     private static final String LOGIN = "login:ida";
     private static final String EMAIL = "email:ida@example.com";
-    private static final String TABLET = "device:tablet";
+    private static final String FRIEND = "email:friend@example.com";
+ private static final String CARD = "loyalty:48211";
+ private static final String TABLET = "device:tablet";
 
     private LocalTenant tenant = new LocalTenant();
     private int events;
@@ -75,6 +78,84 @@ class RejoinTest {
         rejoin(EMAIL);
 
         assertThat(tenant.resolve(LOGIN).members()).map(Identifier::toString).containsExactlyInAnyOrder(LOGIN, EMAIL);
+    }
+
+    @Test
+    void aGiftThatIsSentWhileTheOwnEmailIsBlockedStaysApart() {
+        tenant.apply(link(1, LOGIN, EMAIL, TABLET));
+        send(Op.BLOCK, EMAIL);
+        tenant = tenant.restoredCopy();
+        tenant.apply(link(2, LOGIN, FRIEND, TABLET));
+
+        rejoin(EMAIL);
+
+        assertThat(tenant.resolve(FRIEND).size()).isEqualTo(1);
+        assertThat(tenant.resolve(LOGIN).size()).isEqualTo(3);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {CARD, TABLET, EMAIL})
+    void aGiftFromABlockedLoginDoesNotJoinWhatTheBlockCut(String own) {
+        tenant.apply(link(1, LOGIN, EMAIL), link(1, LOGIN, own));
+        send(Op.BLOCK, LOGIN);
+        tenant.apply(link(2, LOGIN, FRIEND, own));
+
+        rejoin(LOGIN);
+
+        assertThat(tenant.resolve(FRIEND).size()).isEqualTo(1);
+        assertThat(tenant.together(LOGIN, own)).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {CARD, TABLET})
+    void norDoesItComeBackWithSomethingNew(String fresh) {
+        tenant.apply(link(1, LOGIN, EMAIL));
+        send(Op.BLOCK, LOGIN, EMAIL);
+        tenant.apply(link(2, LOGIN, FRIEND, fresh));
+
+        rejoin(LOGIN);
+        rejoin(EMAIL);
+
+        assertThat(tenant.resolve(LOGIN).members()).map(Identifier::toString).containsExactlyInAnyOrder(LOGIN, EMAIL);
+    }
+
+    @ParameterizedTest
+    @CsvSource({LOGIN + ", login:bob", EMAIL + ", email:bob@example.com"})
+    void aBlockHandsNobodyToWhoeverSharesTheirTablet(String blocked, String bob) {
+        tenant.apply(link(1, LOGIN, EMAIL, TABLET), link(1, bob, "device:bob"), link(2, bob, TABLET));
+        send(Op.BLOCK, blocked);
+
+        tenant.repair();
+        tenant = tenant.restoredCopy();
+        tenant.apply(link(3, bob, TABLET));
+        rejoin(blocked);
+
+        assertThat(tenant.resolve(bob).size()).isEqualTo(2);
+        assertThat(tenant.resolve(LOGIN).size()).isEqualTo(3);
+    }
+
+    @Test
+    void thoseWhoPassThroughABlockedPlaceholderStayWhole() {
+        tenant.apply(link(1, "login:guest", "email:till@example.com"));
+        send(Op.BLOCK, "login:guest", "email:till@example.com");
+
+        tenant.apply(link(2, "login:guest", FRIEND, CARD), link(2, LOGIN, "email:till@example.com"), link(3, LOGIN, EMAIL));
+
+        assertThat(tenant.together(FRIEND, CARD)).isTrue();
+        assertThat(tenant.together(LOGIN, EMAIL)).isTrue();
+    }
+
+    @Test
+    void aCutEmailNeedsNoConfirmationAndOneThatIsRetractedLeavesNoDoubt() {
+        tenant.apply(link(1, LOGIN, EMAIL), link(1, "login:other", "email:till@example.com"));
+        send(Op.BLOCK, EMAIL, "email:till@example.com");
+        send(Op.UNBLOCK, EMAIL);
+        send(Op.UNLINK, "login:other", "email:till@example.com");
+
+        tenant.apply(link(9, LOGIN, EMAIL), link(9, "login:other", FRIEND));
+
+        assertThat(tenant.together(LOGIN, EMAIL)).isTrue();
+        assertThat(tenant.together("login:other", FRIEND)).isTrue();
     }
 
     @Test

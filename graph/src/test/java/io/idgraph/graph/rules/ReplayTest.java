@@ -71,8 +71,8 @@ class ReplayTest {
     @CsvSource({
         "SECOND, true, 1491345170",
         "SECOND, false, 3712126851",
-        "CURRENT, true, 322195531",
-        "CURRENT, false, 4013636124"
+        "CURRENT, true, 2760383344",
+        "CURRENT, false, 3798607666"
     })
     void confirmationsBlocksAndHubsGiveWhatTheirEditionFirstGave(Edition edition, boolean hashed, long expected) {
         Random random = new Random(1);

@@ -43,9 +43,6 @@ class UnnoticedHubsTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "the first edition did not count held hashes as emails",
-            withExceptions = AssertionError.class)
     void hashesThatWereHeldBeforeAnUpgradeCountTowardsAHub() {
         tenant.home.changePolicy(LocalTenant.maxProfileSize(1).underFirstEdition());
         tenant.home.changePolicy(new PolicyChange(null, null, null, false, null, null));

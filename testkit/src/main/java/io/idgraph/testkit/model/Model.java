@@ -38,12 +38,14 @@ public final class Model {
     private final Set<Pair> doubted = new HashSet<>();
     private final Set<Pair> confirmed = new HashSet<>();
     private final Set<Pair> cutByBlock = new HashSet<>();
+ private final Set<Pair> heldBeforeUpgrade = new HashSet<>();
     /** Each with the highest time of its blocks, or 0. */
     private final Map<String, Long> blocked = new HashMap<>();
 
     private final Map<String, String> listedAs = new HashMap<>();
     private final Set<Event> remembered = new HashSet<>();
     private Policy policy = Policy.DEFAULT;
+ private long upgradedAt = Long.MAX_VALUE;
 
     public Model() {
         spellings.follow(policy);
@@ -56,6 +58,7 @@ public final class Model {
             case Policy newPolicy -> {
                 if (policy.firstRules() && !newPolicy.firstRules()) {
                     held.keySet().forEach(this::takeAsRetracted);
+ heldBeforeUpgrade.addAll(held.keySet());
                 }
                 policy = newPolicy;
                 spellings.follow(policy);
@@ -66,9 +69,10 @@ public final class Model {
         };
     }
 
-    /** Gives the blocks of the first rules, which kept no times, the time of the upgrade. */
-    public void dateBlocks(long upgradedAt) {
-        blocked.replaceAll((_, _) -> upgradedAt);
+    /** The first rules kept no times of blocks and retractions, so the time of the upgrade stands in for them. */
+    public void dateUpgrade(long ts) {
+ upgradedAt = ts;
+ blocked.replaceAll((_, _) -> ts);
     }
 
     /** The net effect of the entry applied last. */
@@ -174,11 +178,12 @@ public final class Model {
                     && !cutByBlock.contains(pair)
                     && link.ts() > retractions.getOrDefault(pair, Long.MIN_VALUE);
             if ((raiseMark(pair, link.ts()) || confirmsLate) && !linked.contains(pair)) {
-                boolean mayBeAGift = !isLogin(pair.stronger()) && namesSecondEmail(link, pair, Model::isLogin);
+                boolean mayBeAGift = !isLogin(pair.stronger()) && (namesSecondEmail(link, pair, Model::isLogin) || joinsABlockedBuyer(link, pair));
                 boolean isLaterEmail = !isHeld && followsAHeldEmail(pair);
+ boolean comesWithAGift = comesWithAGift(link, pair);
                 tryPair(pair, Op.LINK, link.confirmed() || claimedAgain, mayBeAGift);
                 if (held.containsKey(pair)
-                        && (isLaterEmail || namesSecondEmail(link, pair, not(new Obstacles(policy)::isWeak)))) {
+                        && (isLaterEmail || comesWithAGift || namesSecondEmail(link, pair, not(new Obstacles(policy)::isWeak)))) {
                     doubted.add(pair);
                 }
             }
@@ -213,6 +218,44 @@ public final class Model {
                 && held.keySet().stream().anyMatch(other -> other.stronger().equals(login) && isEmail(other.weaker()));
     }
 
+    /** Whether the login has no email only because a block has cut another one from it. */
+    private boolean followsACutEmail(String email, String login) {
+        return policy.confirmEmails()
+                && isLogin(login)
+                && isEmail(email)
+                && !blocked.containsKey(login)
+                && new Obstacles(policy).count(profiles.of(login), "email") == 0
+                && !cutByBlock.contains(spellings.key(Pair.of(login, email)))
+                && cutByBlock.stream().anyMatch(cut -> cut.stronger().equals(login) && isEmail(cut.weaker()));
+    }
+
+    /** Whether the login is blocked, and has this email in doubt. */
+    private boolean isGift(String email, String login) {
+        if (!policy.confirmEmails() || !isLogin(login) || !isEmail(email) || !blocked.containsKey(login)) {
+            return false;
+        }
+        Pair pair = spellings.key(Pair.of(login, email));
+        return isInDoubt(pair) && !cutByBlock.contains(pair);
+    }
+
+    private boolean isOwn(String identifier, String login) {
+        Pair pair = spellings.key(Pair.of(login, identifier));
+        return cutByBlock.contains(pair) || (isEmail(identifier) && held.containsKey(pair) && !isInDoubt(pair));
+    }
+
+    private boolean joinsABlockedBuyer(Event link, Pair pair) {
+        return link.identifiers().stream()
+                .anyMatch(login -> (isGift(pair.stronger(), login) && isOwn(pair.weaker(), login))
+                        || (isGift(pair.weaker(), login) && isOwn(pair.stronger(), login)));
+    }
+
+    private boolean comesWithAGift(Event link, Pair pair) {
+        return !isLogin(pair.weaker())
+                && !isEmail(pair.weaker())
+                && !cutByBlock.contains(pair)
+                && link.identifiers().stream().anyMatch(email -> isGift(email, pair.stronger()));
+    }
+
     private boolean isEmail(String identifier) {
         return Identifiers.kindOf(identifier, policy.firstRules()).equals("email");
     }
@@ -223,9 +266,9 @@ public final class Model {
         return link.identifiers().stream()
                 .map(this::shown)
                 .filter(such)
-                .map(profiles::of)
-                .anyMatch(profile -> Stream.of(shown(pair.stronger()), shown(pair.weaker()))
-                        .anyMatch(end -> profiles.of(end).id != profile.id && obstacles.isSecondEmail(end, profile)));
+                .anyMatch(other -> Stream.of(shown(pair.stronger()), shown(pair.weaker()))
+                        .filter(end -> profiles.of(end).id != profiles.of(other).id)
+                        .anyMatch(end -> obstacles.isSecondEmail(end, profiles.of(other)) || followsACutEmail(end, other)));
     }
 
     private Outcome unlink(List<Pair> pairs, long ts) {
@@ -248,7 +291,8 @@ public final class Model {
     private Outcome release(List<Pair> pairs, long ts) {
         for (Pair pair : pairs) {
             if (!policy.firstRules()) {
-                if (ts < retractions.getOrDefault(pair, Long.MIN_VALUE)) {
+                boolean isAfterUpgrade = heldBeforeUpgrade.contains(pair) && ts >= upgradedAt;
+ if (ts < retractions.getOrDefault(pair, Long.MIN_VALUE) && !isAfterUpgrade) {
                     continue;
                 }
                 raiseMark(pair, ts);
@@ -345,7 +389,24 @@ public final class Model {
         boolean trusted = confirmed.contains(pair) || (op == Op.RETRY && cutByBlock.contains(pair));
         HoldReason reason =
                 new Obstacles(policy).between(a, profiles.of(a), b, profiles.of(b), op == Op.RELEASE, trusted);
-        return reason == null && inDoubt && !trusted && !inOneProfile(pair) ? HoldReason.UNCONFIRMED : reason;
+        boolean weakEnd = Stream.of(a, b).anyMatch(new Obstacles(policy)::isWeak);
+        boolean mayBeShared = op != Op.RELEASE && weakEnd && !inOneProfile(pair) && !cutByBlock.contains(pair);
+        if ((reason == null || reason == HoldReason.UNCONFIRMED)
+                && mayBeShared
+                && (takesALostPlace(a, b) || takesALostPlace(b, a))) {
+            return HoldReason.SHARED;
+        }
+        return reason == null && (inDoubt || followsACutEmail(b, a)) && !trusted && !inOneProfile(pair) ? HoldReason.UNCONFIRMED : reason;
+    }
+
+    /** Whether one end's profile has a login or an email, and a block has cut such a one from the other's. */
+    private boolean takesALostPlace(String end, String other) {
+        var obstacles = new Obstacles(policy);
+        Set<String> members = Set.copyOf(profiles.of(other).members);
+        return cutByBlock.stream()
+                .filter(cut -> isLogin(cut.stronger()) && isEmail(cut.weaker()))
+                .anyMatch(cut -> (members.contains(shown(cut.weaker())) && obstacles.count(profiles.of(end), "login") > 0)
+                        || (members.contains(cut.stronger()) && obstacles.count(profiles.of(end), "email") > 0));
     }
 
     private void endHold(Pair pair) {
@@ -353,6 +414,7 @@ public final class Model {
         doubted.remove(pair);
         confirmed.remove(pair);
         cutByBlock.remove(pair);
+ heldBeforeUpgrade.remove(pair);
     }
 
     /** Nothing is known of the past of a pair that the first rules held, so it counts as retracted once too. */
