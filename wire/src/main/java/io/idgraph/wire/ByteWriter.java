@@ -143,6 +143,14 @@ public final class ByteWriter {
         size = newSize;
     }
 
+    /** Empties it, and gives up its array if that is larger than this. */
+    public void clear(int keptBytesMax) {
+        size = 0;
+        if (bytes.length > keptBytesMax) {
+            bytes = new byte[0];
+        }
+    }
+
     public void reserve(int moreBytes) {
         if (moreBytes > bytes.length - size) {
             bytes = Arrays.copyOf(bytes, Math.max(size + moreBytes + moreBytes / SLACK_ONE_IN, bytes.length * 2));

@@ -39,6 +39,9 @@ public final class Fragments {
                 rest = new ByteReader(array);
             }
             byte[] bytes = rest.raw(Math.min(bytesMax, rest.remaining()));
+            if (!isMidArray()) {
+                rest = new ByteReader(new byte[0]); // The next array may need its room.
+            }
             return new Fragment(bytes, !isMidArray());
         }
 

@@ -17,7 +17,7 @@ final class IndexChanges {
     private static final int FEW_REMOVALS = 1024;
 
     /** Each value is a handle, shifted to make room for {@link #REMOVED}. */
-    private Entries changes = new Entries();
+    private final Entries changes = new Entries();
 
     private int recentRemovals;
     private long lastRemovedFrom;
@@ -95,7 +95,7 @@ final class IndexChanges {
     /** Sorting brings the changes to one entry together. */
     private void cancelOut() {
         changes.sort();
-        Entries kept = new Entries();
+        int kept = 0;
         for (int i = 0; i < changes.size(); ) {
             long key = changes.key(i);
             long handle = handle(i);
@@ -104,10 +104,10 @@ final class IndexChanges {
                 net += isRemoval(i) ? -1 : 1;
             }
             for (int left = Math.abs(net); left > 0; left--) {
-                kept.add(key, handle << 1 | (net < 0 ? REMOVED : 0));
+                changes.set(kept++, key, handle << 1 | (net < 0 ? REMOVED : 0));
             }
         }
-        changes = kept;
+        changes.truncate(kept);
         recentRemovals = 0;
         recentRuns = 0;
     }

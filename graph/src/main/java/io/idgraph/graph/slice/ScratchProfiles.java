@@ -1,5 +1,11 @@
 package io.idgraph.graph.slice;
 
+import io.idgraph.graph.table.RecordTable;
+import io.idgraph.graph.table.Memory;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.stream.Stream;
+import java.util.stream.IntStream;
+import java.util.Objects;
 import io.idgraph.graph.profile.Marks;
 import io.idgraph.graph.profile.PackedProfile;
 import io.idgraph.graph.profile.Profile;
@@ -27,35 +33,40 @@ final class ScratchProfiles {
     private final Keys keys;
     private final ScratchBytes stashed;
     private final Long2ObjectOpenHashMap<Slot> slots;
-    private final List<Slot> changed = new ArrayList<>();
+    private final LongArrayList changedKeys = new LongArrayList();
+    /** Where each stashed record lies. Such a profile has no slot until it is used again. */
+    private final RecordTable places;
+
+    private final ByteWriter place = new ByteWriter();
 
     /** How many more bytes of new profiles may stay on the heap. */
     private long roomForNew;
 
-    ScratchProfiles(Keys keys, int expected, int partBytes) {
-        this.keys = keys;
+    ScratchProfiles(Keys keys, Memory memory, int expected, int partBytes) {
+ this.keys = keys;
+ places = new RecordTable(memory);
         stashed = new ScratchBytes(partBytes);
         roomForNew = (long) partBytes * Stash.PARTS_ON_HEAP;
         slots = new Long2ObjectOpenHashMap<>(expected, 0.5f);
     }
 
     boolean read(long key, ByteWriter into) {
-        Slot slot = slots.get(key);
+        Slot slot = find(key);
         return slot != null && slot.read(into);
     }
 
     @Nullable
     LargeRecord live(long key) {
-        Slot slot = slots.get(key);
+        Slot slot = find(key);
         return slot == null ? null : slot.live;
     }
 
     int size(long key) {
-        Slot slot = slot(key);
-        if (slot.live instanceof Profile live) {
+        Slot slot = find(key);
+        if (slot != null && slot.live instanceof Profile live) {
             return live.size();
         }
-        if (slot.length == 0) {
+        if (slot == null || slot.length == 0) {
             return 0;
         }
         ByteReader record = slot.record();
@@ -89,22 +100,18 @@ final class ScratchProfiles {
     }
 
     void put(long key, byte[] record, int offset, int length) {
-        boolean stays = staysOnHeap(key, length);
-        Slot slot = noteChange(key, true);
-        if (stays) {
-            slot.setCopy(record, offset, length);
+        if (staysOnHeap(key, length)) {
+            noteChange(key, true).setCopy(record, offset, length);
         } else {
-            slot.stash(out -> out.raw(record, offset, length));
+            stash(key, out -> out.raw(record, offset, length));
         }
     }
 
     void put(long key, LargeRecord live) {
-        boolean stays = staysOnHeap(key, live.bytes());
-        Slot slot = noteChange(key, true);
-        if (stays) {
-            slot.live = live;
+        if (staysOnHeap(key, live.bytes())) {
+            noteChange(key, true).live = live;
         } else {
-            slot.stash(live::writeTo);
+            stash(key, live::writeTo);
         }
     }
 
@@ -114,11 +121,37 @@ final class ScratchProfiles {
 
     void close() {
         stashed.close();
+        places.clear();
+    }
+
+    private void stash(long key, Consumer<ByteWriter> record) {
+        ByteWriter out = stashed.forNextItem();
+        int start = out.size();
+        place.resize(0);
+        place.varint(stashed.lastPart()).varint(start).varint(out.add(record).size() - start);
+        places.put(key, place.array(), 0, place.size());
+        changedKeys.add(key);
+    }
+
+    /** The slot of a stashed profile is made anew each time, and not kept. */
+    private @Nullable Slot find(long key) {
+        Slot slot = slots.get(key);
+        place.resize(0);
+        if (slot == null && outgrewHeap() && places.read(key, place)) {
+            ByteReader in = place.reader();
+            slot = new Slot(key);
+            slot.part = in.smallVarint();
+            slot.offset = in.smallVarint();
+            slot.length = in.smallVarint();
+            slot.isChanged = true;
+            slot.isReshaped = true;
+        }
+        return slot;
     }
 
     /** One that is written again does, since a stash would keep every version of it. */
     private boolean staysOnHeap(long key, long bytes) {
-        if (slots.containsKey(key)) {
+        if (find(key) != null) {
             return true;
         }
         roomForNew -= bytes;
@@ -139,22 +172,30 @@ final class ScratchProfiles {
         Slot slot = slot(key);
         if (!slot.isChanged) {
             slot.isChanged = true;
-            changed.add(slot);
+            changedKeys.add(key);
         }
         slot.isReshaped |= reshapes;
         return slot;
     }
 
-    List<Slot> changed() {
-        return changed;
+    int changedCount() {
+        return changedKeys.size();
     }
 
-    Iterable<Slot> all() {
-        return slots.values();
+    Slot changed(int index) {
+        return Objects.requireNonNull(find(changedKeys.getLong(index)));
+    }
+
+    Stream<Slot> changed() {
+        return IntStream.range(0, changedCount()).mapToObj(this::changed);
+    }
+
+    Stream<Slot> all() {
+ return Stream.concat(slots.values().stream(), changed().filter(slot -> !slots.containsKey(slot.key)));
     }
 
     private Slot slot(long key) {
-        return slots.computeIfAbsent(key, Slot::new);
+        return slots.computeIfAbsent(key, (long _) -> outgrewHeap() && find(key) instanceof Slot found ? found : new Slot(key));
     }
 
     final class Slot {
@@ -212,13 +253,6 @@ final class ScratchProfiles {
         private byte[] ownCopy() {
             ByteReader record = record();
             return setCopy(record.array(), record.position(), length);
-        }
-
-        private void stash(Consumer<ByteWriter> record) {
-            ByteWriter out = stashed.forNextItem();
-            int start = out.size();
-            set(NOTHING, start, out.add(record).size() - start);
-            part = stashed.lastPart();
         }
 
         private void set(byte[] newArray, int newOffset, int newLength) {

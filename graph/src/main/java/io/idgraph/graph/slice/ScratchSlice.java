@@ -38,7 +38,7 @@ public final class ScratchSlice extends Slice {
      */
     public ScratchSlice(Keys keys, Memory memory, int events, int partBytes) {
         super(keys, memory);
-        profiles = new ScratchProfiles(keys, events, partBytes);
+        profiles = new ScratchProfiles(keys, memory, events, partBytes);
         idChanges = new Pending(partBytes);
         entryChanges = new Pending(partBytes);
         store.expect(Table.INDEX, 0, Keys.END, 2 * events);
@@ -133,7 +133,7 @@ public final class ScratchSlice extends Slice {
 
     /** The keys of the profiles in which more than marks has changed, deleted ones too. */
     public long[] reshapedProfileKeys() {
-        return profiles.changed().stream()
+        return profiles.changed()
                 .filter(slot -> slot.isReshaped)
                 .mapToLong(slot -> slot.key)
                 .toArray();
@@ -156,7 +156,7 @@ public final class ScratchSlice extends Slice {
     /** About as much as the {@link #writeSetSteps} write. */
     public long writeSetBytes() {
         return (long) indexChanges.size() * BYTES_PER_INDEX_CHANGE
-                + profiles.changed().stream()
+                + profiles.changed()
                         .mapToLong(ScratchProfiles.Slot::mutationBytes)
                         .sum()
                 + idChanges.bytes.size()
@@ -167,8 +167,10 @@ public final class ScratchSlice extends Slice {
     public List<Runnable> writeSetSteps(LongFunction<ByteWriter> streamOfKey) {
         List<Runnable> steps = new ArrayList<>();
         addSteps(steps, indexChanges.size(), i -> indexChanges.writeMutation(i, streamOfKey));
-        List<ScratchProfiles.Slot> changed = profiles.changed();
-        addSteps(steps, changed.size(), i -> changed.get(i).writeTo(streamOfKey.apply(changed.get(i).key)));
+        addSteps(steps, profiles.changedCount(), i -> {
+            ScratchProfiles.Slot slot = profiles.changed(i);
+            slot.writeTo(streamOfKey.apply(slot.key));
+        });
         for (Pending pending : List.of(idChanges, entryChanges)) {
             addSteps(steps, pending.count, _ -> {
                 ByteReader in = pending.atNext();
@@ -203,7 +205,7 @@ public final class ScratchSlice extends Slice {
         ByteWriter records = new ByteWriter();
         profiles.all().forEach(slot -> slot.writeTo(records));
         out.bool(true).blob(records.toBytes()).bool(false);
-        out.list(profiles.changed(), (slot, to) -> to.i64(slot.key));
+        out.list(profiles.changed().toList(), (slot, to) -> to.i64(slot.key));
         out.varint(0); // Version 1 had the IDs in the content, and listed them here.
         indexChanges.writeTo(out);
         out.nested(new ByteWriter()

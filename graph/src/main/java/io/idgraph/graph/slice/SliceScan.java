@@ -112,6 +112,6 @@ final class SliceScan implements Scan, WriteWatcher {
 
     private void finishPiece() {
         ready.add(piece.array(), piece.size());
-        piece.resize(0);
+        piece.clear(CHUNK_BYTES); // It would else stay as large as a giant.
     }
 }

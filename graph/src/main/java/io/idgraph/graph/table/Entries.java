@@ -28,6 +28,11 @@ public final class Entries {
         values[size++] = value;
     }
 
+    public void set(int index, long key, long value) {
+        keys[index] = key;
+        values[index] = value;
+    }
+
     void reserve(int more) {
         if (size + more > keys.length) {
             keys = Arrays.copyOf(keys, Math.max(size + more, size * 2));
@@ -64,7 +69,7 @@ public final class Entries {
         }
     }
 
-    void truncate(int newSize) {
+    public void truncate(int newSize) {
         size = newSize;
     }
 
