@@ -35,7 +35,10 @@ class FeedsTest {
                 .filter(tenant -> tenant.home() == quiet.home())
                 .findFirst()
                 .orElseThrow();
-        long lastChange = cluster.write("n0", quiet, link(1, "cookie:a", "cookie:b"), link(2, "cookie:a", "cookie:b"))
+        String[] overItsShare = IntStream.range(0, 8)
+                .mapToObj(i -> "cookie:" + "long-".repeat(90) + i)
+                .toArray(String[]::new);
+        long lastChange = cluster.write("n0", quiet, link(1, overItsShare), link(2, overItsShare))
                 .position(0);
 
         for (int i = 0; i < 4; i++) {

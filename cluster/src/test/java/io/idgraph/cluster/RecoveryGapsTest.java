@@ -68,7 +68,6 @@ class RecoveryGapsTest {
     }
 
     @Test
-    @ExpectedToFail(value = "a shard's tenants share one history", withExceptions = AssertionError.class)
     void aBusyNeighbourLeavesAQuietTenantItsChanges() {
         TenantEntry neighbour = IntStream.range(0, 20)
                 .mapToObj(i -> cluster.put("neighbour" + i, 1))

@@ -14,6 +14,7 @@ final class Block {
 
     private final ScratchFile scratch;
     private final Int2LongOpenHashMap lastPositions = new Int2LongOpenHashMap(2);
+    private final Int2LongOpenHashMap weights = new Int2LongOpenHashMap(2);
     private @Nullable ByteWriter inMemory;
     private ScratchFile.@Nullable Extent onDisk;
     private long weight;
@@ -32,12 +33,18 @@ final class Block {
     void add(HistoryRecord record) {
         record.writeTo(Objects.requireNonNull(inMemory));
         lastPositions.put(record.tenant(), record.lastPosition());
+        weights.addTo(record.tenant(), record.weight());
         weight += record.weight();
     }
 
     /** The newest position of each tenant with a record here, and 0 for the others. */
     Int2LongMap lastPositions() {
         return lastPositions;
+    }
+
+    /** By tenant. */
+    Int2LongMap weights() {
+        return weights;
     }
 
     /** Only while it takes records. */

@@ -8,32 +8,36 @@ import it.unimi.dsi.fastutil.ints.Int2LongAVLTreeMap;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.io.IOException;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
+import java.util.function.IntToLongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The newest records of all the tenants whose home is one shard: either their logs, or their changes. */
+/**
+ * The newest records of all the tenants whose home is one shard: either their logs, or their changes. However busy its
+ * neighbours are, a tenant keeps its own newest records up to an even share of half the limit.
+ */
 public final class History {
     private static final int PAGE_BLOCKS_MAX = 16;
     private static final int PAGE_BYTES_WANTED = 1 << 20;
+    private static final int SIFTED_PER_DROPPED_BLOCK = 3;
 
     private final ScratchFile scratch;
     private final long weightKept;
     private final IntPredicate keepsAllOf;
     private final Consumer<IOException> onDamage;
-    private final Deque<Block> blocks = new ArrayDeque<>();
-
-    /** Older than the blocks, and outside the limit: records that would have been dropped but for {@link #keepsAllOf}. */
-    private final Deque<Block> spared = new ArrayDeque<>();
+    private final BlockRow newest;
+    /** Older, and outside the limit: what would have been dropped but for a share or {@link #keepsAllOf}. */
+    private BlockRow spared;
+    /** The oldest of all: spared records that the sifting under way has kept. */
+    private BlockRow sifted;
 
     private final Int2LongMap droppedThrough = new Int2LongAVLTreeMap();
     private final Int2LongMap lastPositions = new Int2LongOpenHashMap();
-    private long weight;
+    private long weightSinceSifting;
     private int openSnapshots;
 
     /**
@@ -45,15 +49,17 @@ public final class History {
         this.onDamage = onDamage;
         this.scratch = scratch;
         this.weightKept = weightKept;
+        newest = new BlockRow(scratch);
+        spared = new BlockRow(scratch);
+        sifted = new BlockRow(scratch);
     }
 
     public void append(HistoryRecord record) {
-        if (!blocks.isEmpty() && !blocks.getLast().hasRoomFor(record)) {
+        if (newest.wouldGrowBy(record)) {
             dropOldBlocks();
         }
-        addTo(blocks, record);
+        newest.add(record);
         lastPositions.put(record.tenant(), record.lastPosition());
-        weight += record.weight();
     }
 
     /** Stops serving what the tenant has up to this position. */
@@ -117,7 +123,7 @@ public final class History {
                         (entry, out) -> out.varint(entry.getIntKey()).varint(entry.getLongValue()));
         boolean hasGaps = !droppedThrough.isEmpty();
         Iterator<Block> remaining = allBlocks().iterator();
-        int lastBlockBytes = blocks.isEmpty() ? 0 : blocks.getLast().bytesInMemory();
+        int lastBlockBytes = newest.bytesInLastBlock();
         return new Snapshot() {
             private ByteWriter header = dropped;
             private boolean isFirst = true;
@@ -160,25 +166,11 @@ public final class History {
     }
 
     public void close() {
-        allBlocks().forEach(Block::free);
-        blocks.clear();
-        spared.clear();
+        List.of(sifted, spared, newest).forEach(BlockRow::clear);
     }
 
     private List<Block> allBlocks() {
-        return Stream.concat(spared.stream(), blocks.stream()).toList();
-    }
-
-    private void addTo(Deque<Block> row, HistoryRecord record) {
-        Block last = row.peekLast();
-        if (last == null || !last.hasRoomFor(record)) {
-            if (last != null) {
-                last.moveToDisk();
-            }
-            last = new Block(scratch, last == null);
-            row.add(last);
-        }
-        last.add(record);
+        return Stream.of(sifted, spared, newest).flatMap(BlockRow::blocks).toList();
     }
 
     private @Nullable ByteReader read(Block block) {
@@ -191,34 +183,54 @@ public final class History {
     }
 
     private void dropOldBlocks() {
-        if (openSnapshots > 0) {
-            return;
-        }
-        while (!spared.isEmpty() && !holdsAnyToKeep(spared.getFirst())) {
-            drop(spared.removeFirst());
-        }
-        while (blocks.size() > 1 && weight - blocks.getFirst().weight() >= weightKept) {
-            Block oldest = blocks.removeFirst();
-            weight -= oldest.weight();
-            ByteReader records = holdsAnyToKeep(oldest) ? read(oldest) : null;
-            while (records != null && records.hasMore()) {
-                var record = HistoryRecord.read(records);
-                if (keepsAllOf.test(record.tenant())) {
-                    addTo(spared, record);
-                }
+        while (openSnapshots == 0 && newest.canSpareFirst(weightKept)) {
+            Block oldest = newest.removeFirst();
+            weightSinceSifting += oldest.weight();
+            sift(oldest, newest::weightOf, spared);
+            if (weightSinceSifting >= weightKept / 2) {
+                siftSomeSpared();
             }
-            drop(oldest);
         }
     }
 
-    private boolean holdsAnyToKeep(Block block) {
-        return block.lastPositions().keySet().intStream().anyMatch(keepsAllOf);
+    /** What was spared goes too once its tenant has newer records. This gains on the sparing, so it comes to an end. */
+    private void siftSomeSpared() {
+        for (int i = 0; i < SIFTED_PER_DROPPED_BLOCK && !spared.isEmpty(); i++) {
+            sift(spared.removeFirst(), tenant -> spared.weightOf(tenant) + newest.weightOf(tenant), sifted);
+        }
+        if (spared.isEmpty()) {
+            spared = sifted;
+            sifted = new BlockRow(scratch);
+            weightSinceSifting = 0;
+        }
     }
 
-    private void drop(Block block) {
-        for (var last : block.lastPositions().int2LongEntrySet()) {
-            if (!keepsAllOf.test(last.getIntKey())) {
-                dropThrough(last.getIntKey(), last.getLongValue());
+    /** Frees a block, after passing on those of its records that lie within their tenants' shares. */
+    private void sift(Block block, IntToLongFunction newerWeightOf, BlockRow kept) {
+        long share = weightKept / 2 / lastPositions.size();
+        Int2LongMap lastInBlock = block.lastPositions();
+        boolean mayKeepAny = lastInBlock
+                .keySet()
+                .intStream()
+                .anyMatch(tenant -> keepsAllOf.test(tenant) || newerWeightOf.applyAsLong(tenant) < share);
+        ByteReader records = mayKeepAny ? read(block) : null;
+        if (records == null) {
+            lastInBlock
+                    .keySet()
+                    .intStream()
+                    .filter(keepsAllOf.negate())
+                    .forEach(tenant -> dropThrough(tenant, lastInBlock.get(tenant)));
+        }
+        var weightsLeft = new Int2LongOpenHashMap(block.weights());
+        while (records != null && records.hasMore()) {
+            var record = HistoryRecord.read(records);
+            int tenant = record.tenant();
+            long weightFromHere = weightsLeft.addTo(tenant, -record.weight()) + newerWeightOf.applyAsLong(tenant);
+            if (keepsAllOf.test(tenant)
+                    || (weightFromHere <= share && record.lastPosition() > droppedThrough.get(tenant))) {
+                kept.add(record);
+            } else {
+                dropThrough(tenant, record.lastPosition());
             }
         }
         block.free();

@@ -53,7 +53,26 @@ class HistoryTest {
         assertThat(positions(history, 1)).containsExactly(1L, 2L, 3L);
         setAside.clear();
         append(history, 3, 31, 40);
-        assertThat(history.keeps(1, 2)).isFalse();
+        assertThat(history.keeps(1, 1)).isFalse();
+        assertThat(positions(history, 1)).containsExactly(3L);
+    }
+
+    @Test
+    void eachTenantKeepsItsShareBesideABusyOneAndTheRestIsDropped() {
+        History history = new History(scratch, 40, setAside::contains, damage::add);
+        append(history, 1, 1, 2);
+        for (int round = 1; round <= 20; round++) {
+            append(history, 2, round, round);
+            append(history, 3, 25 * round - 24, 25 * round);
+
+            assertThat(history.keeps(2, Math.max(0, round - 6))).isTrue();
+        }
+
+        assertThat(history.keeps(1, 0)).isTrue();
+        assertThat(positions(history, 1)).containsExactly(1L, 2L);
+        assertThat(positions(history, 2)).hasSizeBetween(6, 8).isSorted().endsWith(19L, 20L);
+        assertThat(history.keeps(2, 11)).isFalse();
+        assertThat(history.keeps(3, 450)).isFalse();
     }
 
     @Test

@@ -27,8 +27,9 @@ public final class Holds {
      * @param earliestMark its mark, if that counts towards {@link UnlinkedPairs#earliestMark}; else {@link Marks#NONE}
      * @param arrivalMark its mark, if that counts towards {@link UnlinkedPairs#arrivals}; else {@link Marks#NONE}
      */
-    public record Change(PairState from, PairState to, int moreDoubted, int moreCut, long earliestMark, long arrivalMark) {
-        
+    public record Change(
+            PairState from, PairState to, int moreDoubted, int moreCut, long earliestMark, long arrivalMark) {
+
         int morePartners() {
             return (to == PairState.NONE ? 0 : 1) - (from == PairState.NONE ? 0 : 1);
         }
@@ -51,7 +52,7 @@ public final class Holds {
 
     private int members;
     private long heldEnds;
- private long cutEnds;
+    private long cutEnds;
     private long contentBytes;
     private long listBytes;
 
@@ -130,7 +131,7 @@ public final class Holds {
         byMember = EMPTY;
         members = 0;
         heldEnds = 0;
- cutEnds = 0;
+        cutEnds = 0;
         contentBytes = 0;
         listBytes = 0;
     }
@@ -169,7 +170,7 @@ public final class Holds {
         members += sign;
         heldEnds += sign * pairs.held();
         cutEnds += sign * (pairs.cutEmails() + pairs.cutLogins());
- listBytes += (long) sign * pairs.listBytes();
+        listBytes += (long) sign * pairs.listBytes();
         contentBytes += (long) sign * pairs.heapBytes();
     }
 }

@@ -40,8 +40,8 @@ public final class UnlinkedPairs {
 
     private final long earliestMark;
     private final long doubtedEmails;
- private final long cutEmails;
- private final long cutLogins;
+    private final long cutEmails;
+    private final long cutLogins;
     private final Arrivals arrivals;
 
     private UnlinkedPairs(
@@ -51,7 +51,10 @@ public final class UnlinkedPairs {
             long held,
             byte[] heldList,
             long earliestMark,
-            long doubtedEmails, long cutEmails, long cutLogins, Arrivals arrivals) {
+            long doubtedEmails,
+            long cutEmails,
+            long cutLogins,
+            Arrivals arrivals) {
         this.partners = partners;
         this.logins = logins;
         this.emails = emails;
@@ -60,8 +63,8 @@ public final class UnlinkedPairs {
         this.earliestMark = earliestMark;
         this.doubtedEmails = doubtedEmails;
         this.cutEmails = cutEmails;
- this.cutLogins = cutLogins;
- this.arrivals = arrivals;
+        this.cutLogins = cutLogins;
+        this.arrivals = arrivals;
     }
 
     public long partners() {
@@ -132,9 +135,9 @@ public final class UnlinkedPairs {
                 moreHeld == 0 ? heldList : moreHeld > 0 ? listWith(array, offset) : listWithout(array, offset),
                 notesArrival ? NO_TIME : earliest,
                 doubtedEmails + (kind == Kind.EMAIL ? change.moreDoubted() : 0),
- // Nor was a cut.
- Math.max(0, cutEmails + (kind == Kind.EMAIL ? change.moreCut() : 0)),
- Math.max(0, cutLogins + (kind == Kind.LOGIN ? change.moreCut() : 0)),
+                // Nor was a cut.
+                Math.max(0, cutEmails + (kind == Kind.EMAIL ? change.moreCut() : 0)),
+                Math.max(0, cutLogins + (kind == Kind.LOGIN ? change.moreCut() : 0)),
                 notesArrival ? arrivals().with(change.arrivalMark(), more) : arrivals);
     }
 
@@ -163,9 +166,9 @@ public final class UnlinkedPairs {
                 in.blob(),
                 withTime ? in.varint() : NO_TIME,
                 withArrivals ? in.varint() : 0,
- withArrivals ? in.varint() : 0,
                 withArrivals ? in.varint() : 0,
- withArrivals ? Arrivals.read(in) : Arrivals.NONE);
+                withArrivals ? in.varint() : 0,
+                withArrivals ? Arrivals.read(in) : Arrivals.NONE);
     }
 
     void writeTo(ByteWriter out, boolean withTime) {

@@ -1,12 +1,12 @@
 package io.idgraph.graph.rules;
 
-import io.idgraph.graph.state.Home;
 import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.identifier.Kind;
 import io.idgraph.graph.identifier.PackedIdentifier;
 import io.idgraph.graph.policy.Edition;
 import io.idgraph.graph.profile.Edges;
 import io.idgraph.graph.profile.Profile;
+import io.idgraph.graph.state.Home;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 

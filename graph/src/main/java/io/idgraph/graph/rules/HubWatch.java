@@ -1,7 +1,6 @@
 package io.idgraph.graph.rules;
 
 import io.idgraph.graph.identifier.Identifier;
-import java.util.List;
 import io.idgraph.graph.identifier.Kind;
 import io.idgraph.graph.policy.Edition;
 import io.idgraph.graph.policy.Policy;
@@ -13,6 +12,7 @@ import io.idgraph.graph.profile.Profile;
 import io.idgraph.graph.profile.UnlinkedPairs;
 import io.idgraph.graph.state.Home;
 import io.idgraph.graph.state.TopList;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongPredicate;
 import java.util.stream.IntStream;

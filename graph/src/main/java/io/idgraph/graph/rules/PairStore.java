@@ -62,19 +62,19 @@ final class PairStore {
         }
         home.counters().heldPairs += (to.isHeld() ? 1 : 0) - (from.isHeld() ? 1 : 0);
         boolean countsCuts = home.edition() == Edition.CURRENT && (isLoginAndEmail(a, b) || isLoginAndEmail(b, a));
- var change = new Holds.Change(
+        var change = new Holds.Change(
                 from.state(),
                 to.state(),
                 (to.isDoubted() ? 1 : 0) - (from.isDoubted() ? 1 : 0),
- countsCuts ? (to.wasLinked() ? 1 : 0) - (from.wasLinked() ? 1 : 0) : 0,
+                countsCuts ? (to.wasLinked() ? 1 : 0) - (from.wasLinked() ? 1 : 0) : 0,
                 home.edition() == Edition.SECOND ? to.mark() : Marks.NONE,
                 home.edition() == Edition.CURRENT ? Math.max(from.mark(), to.mark()) : Marks.NONE);
         tell(a, b, change);
- tell(b, a, change);
+        tell(b, a, change);
     }
 
     private void tell(End end, End partner, Holds.Change change) {
- profiles.willChange(end.draft());
+        profiles.willChange(end.draft());
         end.profile().holds().change(end.member, partner.array, partner.offset, partner.kind, change);
     }
 

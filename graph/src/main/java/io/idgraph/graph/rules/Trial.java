@@ -3,7 +3,6 @@ package io.idgraph.graph.rules;
 import io.idgraph.graph.event.EventCursor;
 import io.idgraph.graph.event.Flags;
 import io.idgraph.graph.event.Op;
-import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.identifier.Kind;
 import io.idgraph.graph.policy.Edition;
 import io.idgraph.graph.policy.Limits;
@@ -13,7 +12,6 @@ import io.idgraph.graph.result.HoldReason;
 import io.idgraph.graph.result.Trust;
 import io.idgraph.graph.state.Home;
 import io.idgraph.graph.state.PairRecord;
-import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -22,20 +20,21 @@ final class Trial {
     private final Home home;
     private final Workspace workspace;
     private final Work work;
- private final BlockedBuyers blockedBuyers;
+    private final BlockedBuyers blockedBuyers;
 
     Trial(Decision decision) {
         home = decision.home();
         workspace = decision.workspace();
         work = decision.work();
- blockedBuyers = new BlockedBuyers(decision);
+        blockedBuyers = new BlockedBuyers(decision);
     }
 
     /** Whether the event tries the pair. Nothing that is older than a retraction does, and no link does so twice. */
     boolean isDue(EventCursor event, PairRecord pair) {
         return switch (event.op()) {
             case RETRY -> pair.isHeld();
-            case RELEASE -> !isCurrent() || event.ts() >= pair.releasableFrom(home.policy().editionSince());
+            case RELEASE ->
+                !isCurrent() || event.ts() >= pair.releasableFrom(home.policy().editionSince());
             default ->
                 event.ts() > pair.mark()
                         ? !event.is(Flags.UNSURE) || pair.isHeld() || !pair.isStored()
@@ -187,7 +186,9 @@ final class Trial {
     }
 
     private boolean isSecondEmail(End end, End other) {
-        return end.kind == Kind.EMAIL && (home.limits().isSecondEmail(end.array, end.offset, other.profile()) || blockedBuyers.followsACutEmail(end, other));
+        return end.kind == Kind.EMAIL
+                && (home.limits().isSecondEmail(end.array, end.offset, other.profile())
+                        || blockedBuyers.followsACutEmail(end, other));
     }
 
     private boolean isWeak(End end) {

@@ -1,24 +1,22 @@
 package io.idgraph.graph.slice;
 
-import io.idgraph.graph.table.RecordTable;
-import io.idgraph.graph.table.Memory;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.stream.Stream;
-import java.util.stream.IntStream;
-import java.util.Objects;
 import io.idgraph.graph.profile.Marks;
 import io.idgraph.graph.profile.PackedProfile;
 import io.idgraph.graph.profile.Profile;
 import io.idgraph.graph.table.Keys;
 import io.idgraph.graph.table.LargeRecord;
+import io.idgraph.graph.table.Memory;
+import io.idgraph.graph.table.RecordTable;
 import io.idgraph.graph.table.Stash;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
-import java.util.ArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
-import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,8 +41,8 @@ final class ScratchProfiles {
     private long roomForNew;
 
     ScratchProfiles(Keys keys, Memory memory, int expected, int partBytes) {
- this.keys = keys;
- places = new RecordTable(memory);
+        this.keys = keys;
+        places = new RecordTable(memory);
         stashed = new ScratchBytes(partBytes);
         roomForNew = (long) partBytes * Stash.PARTS_ON_HEAP;
         slots = new Long2ObjectOpenHashMap<>(expected, 0.5f);
@@ -191,11 +189,12 @@ final class ScratchProfiles {
     }
 
     Stream<Slot> all() {
- return Stream.concat(slots.values().stream(), changed().filter(slot -> !slots.containsKey(slot.key)));
+        return Stream.concat(slots.values().stream(), changed().filter(slot -> !slots.containsKey(slot.key)));
     }
 
     private Slot slot(long key) {
-        return slots.computeIfAbsent(key, (long _) -> outgrewHeap() && find(key) instanceof Slot found ? found : new Slot(key));
+        return slots.computeIfAbsent(
+                key, (long _) -> outgrewHeap() && find(key) instanceof Slot found ? found : new Slot(key));
     }
 
     final class Slot {

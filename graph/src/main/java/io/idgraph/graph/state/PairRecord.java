@@ -30,7 +30,9 @@ public record PairRecord(
         long mark,
         boolean wasLinked,
         Trust trust,
-        long retractedAt, boolean retractionIsAssumed, long block) {
+        long retractedAt,
+        boolean retractionIsAssumed,
+        long block) {
     public static final PairRecord NEVER_SEEN = retracted(PairState.NONE, Marks.NONE, false);
 
     private static final PairState[] STATES = PairState.values();
@@ -41,13 +43,13 @@ public record PairRecord(
     private static final int WAS_LINKED = 1;
     private static final int HAS_RETRACTION = 2;
     private static final int HAS_BLOCK = 4;
- private static final int RETRACTION_IS_ASSUMED = 8;
+    private static final int RETRACTION_IS_ASSUMED = 8;
     private static final int TRUST_SHIFT = 6;
 
     /** As the editions before the current one hold a pair. */
     public static PairRecord held(HoldReason reason, long mark, boolean wasLinked) {
         return new PairRecord(PairState.HELD, reason, mark, wasLinked, Trust.UNKNOWN, mark, true, 0);
- }
+    }
 
     public static PairRecord cut(long mark, long block) {
         return new PairRecord(PairState.HELD, HoldReason.BLOCKED, mark, true, Trust.PLAIN, Marks.NONE, false, block);
@@ -60,7 +62,8 @@ public record PairRecord(
     /** This pair after a try that held it. */
     public PairRecord heldAgain(HoldReason newReason, long newMark, Trust newTrust, long newBlock) {
         long retraction = isHeld() ? retractedAt : mark;
-        return new PairRecord(PairState.HELD, newReason, newMark, wasLinked, newTrust, retraction, retractionIsAssumed, newBlock);
+        return new PairRecord(
+                PairState.HELD, newReason, newMark, wasLinked, newTrust, retraction, retractionIsAssumed, newBlock);
     }
 
     /** This pair, retracted, with a mark of at least this time. */
@@ -144,7 +147,7 @@ public record PairRecord(
                 | (wasLinked ? WAS_LINKED : 0)
                 | (hasRetraction ? HAS_RETRACTION : 0)
                 | (hasRetraction && retractionIsAssumed ? RETRACTION_IS_ASSUMED : 0)
- | (block != 0 ? HAS_BLOCK : 0);
+                | (block != 0 ? HAS_BLOCK : 0);
         if (flags != 0) {
             out.u8(flags);
         }

@@ -10,7 +10,6 @@ import io.idgraph.graph.event.Op;
 import io.idgraph.graph.policy.PolicyChange;
 import io.idgraph.graph.result.Status;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Nothing that is older than a retraction or a block undoes it, and nor does anything that the system invents. */
 class OlderEventsTest {
@@ -78,7 +77,8 @@ class OlderEventsTest {
         tenant.apply(link(61, LOGINS), event(Op.UNLINK, "u", 55, "login:c", "login:d"), link(70, "login:c", "login:d"));
 
         assertThat(tenant.status(event(Op.RELEASE, "old", 30, LOGINS))).isEqualTo(Status.HELD);
-        assertThat(tenant.status(event(Op.RELEASE, "r", 50, "login:c", "login:d"))).isEqualTo(Status.HELD);
+        assertThat(tenant.status(event(Op.RELEASE, "r", 50, "login:c", "login:d")))
+                .isEqualTo(Status.HELD);
         assertThat(tenant.status(event(Op.RELEASE, "r", 50, LOGINS))).isEqualTo(Status.APPLIED);
     }
 

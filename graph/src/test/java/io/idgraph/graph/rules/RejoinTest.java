@@ -5,7 +5,6 @@ import static io.idgraph.graph.rules.LocalTenant.flagged;
 import static io.idgraph.graph.rules.LocalTenant.link;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junit.jupiter.params.provider.CsvSource;
 import io.idgraph.graph.answer.HeldPage;
 import io.idgraph.graph.event.Flags;
 import io.idgraph.graph.event.Op;
@@ -13,6 +12,7 @@ import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.policy.PolicyChange;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a rejoin relies on: which block a pair is due to, and that a retry is enough. */
@@ -20,8 +20,8 @@ class RejoinTest {
     private static final String LOGIN = "login:ida";
     private static final String EMAIL = "email:ida@example.com";
     private static final String FRIEND = "email:friend@example.com";
- private static final String CARD = "loyalty:48211";
- private static final String TABLET = "device:tablet";
+    private static final String CARD = "loyalty:48211";
+    private static final String TABLET = "device:tablet";
 
     private LocalTenant tenant = new LocalTenant();
     private int events;
@@ -139,7 +139,8 @@ class RejoinTest {
         tenant.apply(link(1, "login:guest", "email:till@example.com"));
         send(Op.BLOCK, "login:guest", "email:till@example.com");
 
-        tenant.apply(link(2, "login:guest", FRIEND, CARD), link(2, LOGIN, "email:till@example.com"), link(3, LOGIN, EMAIL));
+        tenant.apply(
+                link(2, "login:guest", FRIEND, CARD), link(2, LOGIN, "email:till@example.com"), link(3, LOGIN, EMAIL));
 
         assertThat(tenant.together(FRIEND, CARD)).isTrue();
         assertThat(tenant.together(LOGIN, EMAIL)).isTrue();

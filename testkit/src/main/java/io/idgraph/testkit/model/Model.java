@@ -38,14 +38,14 @@ public final class Model {
     private final Set<Pair> doubted = new HashSet<>();
     private final Set<Pair> confirmed = new HashSet<>();
     private final Set<Pair> cutByBlock = new HashSet<>();
- private final Set<Pair> heldBeforeUpgrade = new HashSet<>();
+    private final Set<Pair> heldBeforeUpgrade = new HashSet<>();
     /** Each with the highest time of its blocks, or 0. */
     private final Map<String, Long> blocked = new HashMap<>();
 
     private final Map<String, String> listedAs = new HashMap<>();
     private final Set<Event> remembered = new HashSet<>();
     private Policy policy = Policy.DEFAULT;
- private long upgradedAt = Long.MAX_VALUE;
+    private long upgradedAt = Long.MAX_VALUE;
 
     public Model() {
         spellings.follow(policy);
@@ -58,7 +58,7 @@ public final class Model {
             case Policy newPolicy -> {
                 if (policy.firstRules() && !newPolicy.firstRules()) {
                     held.keySet().forEach(this::takeAsRetracted);
- heldBeforeUpgrade.addAll(held.keySet());
+                    heldBeforeUpgrade.addAll(held.keySet());
                 }
                 policy = newPolicy;
                 spellings.follow(policy);
@@ -71,8 +71,8 @@ public final class Model {
 
     /** The first rules kept no times of blocks and retractions, so the time of the upgrade stands in for them. */
     public void dateUpgrade(long ts) {
- upgradedAt = ts;
- blocked.replaceAll((_, _) -> ts);
+        upgradedAt = ts;
+        blocked.replaceAll((_, _) -> ts);
     }
 
     /** The net effect of the entry applied last. */
@@ -178,12 +178,15 @@ public final class Model {
                     && !cutByBlock.contains(pair)
                     && link.ts() > retractions.getOrDefault(pair, Long.MIN_VALUE);
             if ((raiseMark(pair, link.ts()) || confirmsLate) && !linked.contains(pair)) {
-                boolean mayBeAGift = !isLogin(pair.stronger()) && (namesSecondEmail(link, pair, Model::isLogin) || joinsABlockedBuyer(link, pair));
+                boolean mayBeAGift = !isLogin(pair.stronger())
+                        && (namesSecondEmail(link, pair, Model::isLogin) || joinsABlockedBuyer(link, pair));
                 boolean isLaterEmail = !isHeld && followsAHeldEmail(pair);
- boolean comesWithAGift = comesWithAGift(link, pair);
+                boolean comesWithAGift = comesWithAGift(link, pair);
                 tryPair(pair, Op.LINK, link.confirmed() || claimedAgain, mayBeAGift);
                 if (held.containsKey(pair)
-                        && (isLaterEmail || comesWithAGift || namesSecondEmail(link, pair, not(new Obstacles(policy)::isWeak)))) {
+                        && (isLaterEmail
+                                || comesWithAGift
+                                || namesSecondEmail(link, pair, not(new Obstacles(policy)::isWeak)))) {
                     doubted.add(pair);
                 }
             }
@@ -268,7 +271,8 @@ public final class Model {
                 .filter(such)
                 .anyMatch(other -> Stream.of(shown(pair.stronger()), shown(pair.weaker()))
                         .filter(end -> profiles.of(end).id != profiles.of(other).id)
-                        .anyMatch(end -> obstacles.isSecondEmail(end, profiles.of(other)) || followsACutEmail(end, other)));
+                        .anyMatch(end ->
+                                obstacles.isSecondEmail(end, profiles.of(other)) || followsACutEmail(end, other)));
     }
 
     private Outcome unlink(List<Pair> pairs, long ts) {
@@ -292,7 +296,7 @@ public final class Model {
         for (Pair pair : pairs) {
             if (!policy.firstRules()) {
                 boolean isAfterUpgrade = heldBeforeUpgrade.contains(pair) && ts >= upgradedAt;
- if (ts < retractions.getOrDefault(pair, Long.MIN_VALUE) && !isAfterUpgrade) {
+                if (ts < retractions.getOrDefault(pair, Long.MIN_VALUE) && !isAfterUpgrade) {
                     continue;
                 }
                 raiseMark(pair, ts);
@@ -396,7 +400,9 @@ public final class Model {
                 && (takesALostPlace(a, b) || takesALostPlace(b, a))) {
             return HoldReason.SHARED;
         }
-        return reason == null && (inDoubt || followsACutEmail(b, a)) && !trusted && !inOneProfile(pair) ? HoldReason.UNCONFIRMED : reason;
+        return reason == null && (inDoubt || followsACutEmail(b, a)) && !trusted && !inOneProfile(pair)
+                ? HoldReason.UNCONFIRMED
+                : reason;
     }
 
     /** Whether one end's profile has a login or an email, and a block has cut such a one from the other's. */
@@ -405,7 +411,8 @@ public final class Model {
         Set<String> members = Set.copyOf(profiles.of(other).members);
         return cutByBlock.stream()
                 .filter(cut -> isLogin(cut.stronger()) && isEmail(cut.weaker()))
-                .anyMatch(cut -> (members.contains(shown(cut.weaker())) && obstacles.count(profiles.of(end), "login") > 0)
+                .anyMatch(cut -> (members.contains(shown(cut.weaker()))
+                                && obstacles.count(profiles.of(end), "login") > 0)
                         || (members.contains(cut.stronger()) && obstacles.count(profiles.of(end), "email") > 0));
     }
 
@@ -414,7 +421,7 @@ public final class Model {
         doubted.remove(pair);
         confirmed.remove(pair);
         cutByBlock.remove(pair);
- heldBeforeUpgrade.remove(pair);
+        heldBeforeUpgrade.remove(pair);
     }
 
     /** Nothing is known of the past of a pair that the first rules held, so it counts as retracted once too. */
