@@ -193,8 +193,10 @@ final class ScratchProfiles {
     }
 
     private Slot slot(long key) {
-        return slots.computeIfAbsent(
-                key, (long _) -> outgrewHeap() && find(key) instanceof Slot found ? found : new Slot(key));
+        return slots.computeIfAbsent(key, (long _) -> {
+            Slot found = outgrewHeap() ? find(key) : null;
+            return found == null ? new Slot(key) : found;
+        });
     }
 
     final class Slot {
