@@ -1,9 +1,11 @@
 # Connections on the loop wait while it waits for a frozen volume
 
-**Open.** It is what remains of [the directory's save](bug-directory-saved-on-the-loop.md) and [readiness](bug-ready-while-loop-stands.md).
+It is what remained of [the directory's save](bug-directory-saved-on-the-loop.md) and [readiness](bug-ready-while-loop-stands.md).
 
-- **Found by** a model that froze a node's volume. The calls below were found by reading the code, and not set off on real nodes.
-- **It shows** as lookups and small writes that get no answer until the thaw, on connections that have moved to the loop.
-- **Cause:** the loop still creates, renames and deletes checkpoints and log segments, and writes history's scratch file when 32 writes are waiting. A busy node reaches one of those during a freeze. Its requests' timers are on the same thread.
-- **Two fixes are left to try.** Those calls could go to the disk's threads, one at a time, since a late rename must never publish a newer draft. Or no connection moves to the loop, which costs small requests [18 to 43%](http-cost.md) more CPU.
-- **Test:** `LateAnswersTest.aConnectionOnTheLoopKeepsToItsLimitsWhileTheLoopWaitsForADisk`, expected to fail.
+- **Found by** a model that froze a node's volume, and by reading the code.
+- **It showed** as lookups and small writes that got no answer until the thaw, on connections that had moved to the loop.
+- **Cause:** the loop created, renamed and deleted checkpoints and log segments. Its requests' timers are on the same thread.
+- **Fix:** those calls go to the disk's threads, one at a time, since a late rename must never publish a newer draft.
+- **Cost:** a new segment or checkpoint takes a few more turns of the loop.
+- **Test:** `FailingDiskTest.aFrozenVolumeWouldHoldUpNoLoopAtACheckpointOrANewSegment`.
+- **Still open:** the loop writes history's scratch file when 32 writes are waiting, which is what bounds their memory. It also reads that file, and a checkpoint's header, which a stalled device blocks though a freeze does not. Keeping every connection off the loop would cost small requests [18 to 43%](http-cost.md) more CPU. `LateAnswersTest.aConnectionOnTheLoopKeepsToItsLimitsWhileTheLoopWaitsForADisk` is expected to fail.

@@ -128,7 +128,8 @@ class DiskRuleTest {
         cluster.world.runFor(1000);
         cluster.machine("a").kill();
         List<Message.Vote> votes = new ArrayList<>();
-        cluster.drop((_, message) -> message instanceof Message.Vote vote && !vote.isTrial() && votes.add(vote));
+        cluster.drop((_, message) -> (message instanceof Message.VoteRequest request && request.startId() != 7)
+                || (message instanceof Message.Vote vote && !vote.isTrial() && votes.add(vote)));
 
         cluster.sendAs("a", "b", voteRequest(40));
 

@@ -1,5 +1,6 @@
 package io.idgraph.replication;
 
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Comparator;
@@ -11,6 +12,22 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class FailingDiskTest {
     private final TestCluster cluster = TestCluster.ofThree(ReplicationSettings.defaults());
+
+    @Test
+    void aFrozenVolumeWouldHoldUpNoLoopAtACheckpointOrANewSegment() {
+        TestCluster tiny = TestCluster.ofThree(ReplicationSettings.tiny());
+        long ofLeader = tiny.drive("a").changesOnLoop();
+        long ofLaggard = tiny.drive("c").changesOnLoop();
+
+        tiny.world.network().isolate(List.of("c"));
+        tiny.write(0, 1000, 1000);
+        tiny.world.network().heal();
+        tiny.awaitAgreement();
+
+        assertThat(tiny.ledger("c", 0).restored()).isPositive();
+        assertThat(tiny.drive("a").changesOnLoop()).isEqualTo(ofLeader);
+        assertThat(tiny.drive("c").changesOnLoop()).isEqualTo(ofLaggard);
+    }
 
     @Test
     void aLeaderShortOfSpaceHandsOverAndCatchesUpLater() {

@@ -17,6 +17,7 @@ final class SimulatedDisk implements Disk {
     private final Drive drive;
     private final SimulatedLoop loop;
     private long lastSyncMillis;
+    private boolean isOffLoop;
 
     SimulatedDisk(Drive drive, SimulatedLoop loop) {
         this.drive = drive;
@@ -33,6 +34,7 @@ final class SimulatedDisk implements Disk {
         requireRunning();
         Inode inode = drive.find(name);
         if (inode == null) {
+            countChange();
             inode = drive.newInode();
             drive.changeDirectory(null, name, inode);
         }
@@ -52,6 +54,7 @@ final class SimulatedDisk implements Disk {
     @Override
     public void rename(String from, String to) throws IOException {
         requireRunning();
+        countChange();
         drive.changeDirectory(from, to, existing(from));
     }
 
@@ -60,6 +63,7 @@ final class SimulatedDisk implements Disk {
         requireRunning();
         Inode inode = drive.find(name);
         if (inode != null) {
+            countChange();
             drive.changeDirectory(name, null, inode);
         }
     }
@@ -79,7 +83,7 @@ final class SimulatedDisk implements Disk {
         CompletableFuture<T> done = new CompletableFuture<>();
         drive.afterAccessDelay(() -> loop.execute(() -> {
             try {
-                done.complete(calls.call());
+                done.complete(callOffLoop(calls));
             } catch (IOException failure) {
                 done.completeExceptionally(failure);
             }
@@ -108,6 +112,19 @@ final class SimulatedDisk implements Disk {
     @Override
     public byte[] lastNote() {
         return drive.note;
+    }
+
+    private <T> T callOffLoop(Blocking<T> calls) throws IOException {
+        isOffLoop = true;
+        try {
+            return calls.call();
+        } finally {
+            isOffLoop = false;
+        }
+    }
+
+    private void countChange() {
+        drive.changesOnLoop += isOffLoop ? 0 : 1;
     }
 
     private Inode existing(String name) throws IOException {
@@ -155,7 +172,10 @@ final class SimulatedDisk implements Disk {
                 int padded = length + Math.floorMod(-end - length, PADDING_BYTES);
                 byte[] bytes = new byte[padded];
                 System.arraycopy(source, 0, bytes, 0, length);
-                file.write(end, bytes, 0, padded);
+                callOffLoop(() -> {
+                    file.write(end, bytes, 0, padded);
+                    return padded;
+                });
             } catch (IOException e) {
                 return CompletableFuture.failedFuture(e);
             }
@@ -191,6 +211,7 @@ final class SimulatedDisk implements Disk {
         @Override
         public void write(long position, byte[] source, int offset, int length) throws IOException {
             requireOpen();
+            countChange();
             int fitting = Math.clamp(inode.size() + drive.freeBytes() - position, 0, length);
             inode.write(Math.toIntExact(position), Arrays.copyOfRange(source, offset, offset + fitting));
             if (fitting < length) {

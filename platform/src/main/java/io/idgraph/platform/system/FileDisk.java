@@ -63,7 +63,11 @@ public final class FileDisk implements Disk, AutoCloseable {
 
     @Override
     public DiskFile open(String name) throws IOException {
-        return new ChannelFile(OwnerOnly.open(path(name), CREATE, READ, WRITE), threads);
+        // On a frozen volume CREATE blocks, even for a file that is there.
+        FileChannel channel = Files.exists(path(name))
+                ? FileChannel.open(path(name), READ, WRITE)
+                : OwnerOnly.open(path(name), CREATE, READ, WRITE);
+        return new ChannelFile(channel, threads);
     }
 
     @Override

@@ -28,7 +28,7 @@ public final class CheckpointWriter {
     private final CommitPoint position;
     private final Runnable onFailure;
     private final ByteWriter frame = FrameFile.newFrame();
-    private @Nullable FrameFile file;
+    private @Nullable CompletableFuture<FrameFile> file;
     private long size;
     private long syncedSize;
     private boolean closed;
@@ -61,8 +61,7 @@ public final class CheckpointWriter {
 
     /** Writes what was put in {@link #frame}, if anything, off the loop. Nothing may be put there meanwhile. */
     public void writeFrame(Runnable next) {
-        afterwards(next, IoSteps.start(() -> {
-            FrameFile draft = draft();
+        afterwards(next, draft().thenCompose(draft -> {
             long offset = size;
             return disk.offLoop(() -> frameBytes() > 0 ? draft.writeFrame(offset, frame) : offset)
                     .thenCompose(end -> IoSteps.start(() -> written(draft, end)));
@@ -84,15 +83,9 @@ public final class CheckpointWriter {
 
     /** Ends the file and makes it the group's checkpoint, durably. */
     public void finish(Runnable whenDurable) {
-        Runnable publish = () -> afterwards(whenDurable, IoSteps.start(() -> {
-            disk.rename(CheckpointFiles.draftName(group), CheckpointFiles.name(group));
-            return disk.syncDirectory();
-        }));
-        afterwards(publish, IoSteps.start(() -> {
-            FrameFile draft = draft();
-            size = draft.writeFrame(size, FrameFile.newFrame());
-            return draft.sync();
-        }));
+        Runnable publish = () -> afterwards(
+                whenDurable, store.changes().publish(CheckpointFiles.draftName(group), CheckpointFiles.name(group)));
+        afterwards(publish, draft().thenCompose(draft -> append(draft, FrameFile.newFrame()).thenCompose(_ -> draft.sync())));
     }
 
     /** Deletes the draft, unless it was finished. */
@@ -101,19 +94,25 @@ public final class CheckpointWriter {
             closed = true;
             store.discard(CheckpointFiles.draftName(group));
             if (file != null) {
-                file.close();
+                file.thenAccept(FrameFile::close);
             }
         }
     }
 
-    private FrameFile draft() throws IOException {
+    private CompletableFuture<FrameFile> draft() {
         if (file == null) {
-            file = FrameFile.create(
-                    disk, CheckpointFiles.draftName(group), loop.random().nextLong());
-            size = file.writeFrame(
-                    FrameFile.HEADER_BYTES, position.write(FrameFile.newFrame().i32(group)));
+            long salt = loop.random().nextLong();
+            size = FrameFile.HEADER_BYTES;
+            file = store.changes().run(() -> FrameFile.create(disk, CheckpointFiles.draftName(group), salt));
+            ByteWriter head = position.write(FrameFile.newFrame().i32(group));
+            return file.thenCompose(draft -> append(draft, head).thenApply(_ -> draft));
         }
         return file;
+    }
+
+    private CompletableFuture<Void> append(FrameFile draft, ByteWriter content) {
+        long offset = size;
+        return disk.offLoop(() -> draft.writeFrame(offset, content)).thenAccept(end -> size = end);
     }
 
     private void afterwards(Runnable next, CompletableFuture<Void> step) {

@@ -42,6 +42,7 @@ public final class NodeStore {
     private final Disk disk;
     private final ReplicationSettings settings;
     private final SyncNote note;
+    private final DirectoryChanges changes;
     private final SharedLog log;
     private final DiskRecord record;
     private final Map<Integer, GroupStore> groups = new TreeMap<>();
@@ -58,7 +59,8 @@ public final class NodeStore {
         this.disk = platform.disk();
         this.settings = settings;
         this.note = new SyncNote(disk, platform.network().localNode());
-        this.log = new SharedLog(platform, settings, note, this::writeAllStates);
+        this.changes = new DirectoryChanges(disk);
+        this.log = new SharedLog(platform, settings, note, changes, this::writeAllStates);
         // Stands unless recovery finds a record.
         this.record = new DiskRecord(newIncarnation());
     }
@@ -74,7 +76,7 @@ public final class NodeStore {
             ByteWriter frame = FrameFile.newFrame();
             new DiskRecord(Member.FOUNDER).write(frame);
             Segment first = Segment.draft(disk, 0, FORMAT_SALT, Segment.NO_NUMBER, 0);
-            return first.publish(disk, frame).whenComplete((done, failure) -> first.file.close());
+            return first.publish(new DirectoryChanges(disk), frame).whenComplete((done, failure) -> first.file.close());
         });
     }
 
@@ -105,6 +107,10 @@ public final class NodeStore {
 
     public BackgroundIo io() {
         return new BackgroundIo(loop, disk);
+    }
+
+    public DirectoryChanges changes() {
+        return changes;
     }
 
     public SharedLog log() {
@@ -221,11 +227,11 @@ public final class NodeStore {
 
     /** Deletes a file that nothing depends on. If that fails, the next start deletes it. */
     public void discard(String name) {
-        try {
-            disk.delete(name);
-        } catch (IOException e) {
-            LOG.warn("Cannot delete {}: {}", name, e.toString());
-        }
+        changes.delete(name).whenComplete((_, failure) -> {
+            if (failure != null) {
+                LOG.warn("Cannot delete {}: {}", name, IoSteps.describe(failure));
+            }
+        });
     }
 
     private void segmentDamaged(Segment segment, CorruptFileException damage) {

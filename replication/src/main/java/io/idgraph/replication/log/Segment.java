@@ -73,12 +73,10 @@ final class Segment {
     }
 
     /** Writes a draft's first records and gives it its name. So a segment with a name always has them whole. */
-    CompletableFuture<Void> publish(Disk disk, ByteWriter frame) throws IOException {
-        file.writeFrame(RECORDS_OFFSET, frame);
-        return IoSteps.then(file.sync(), () -> {
-            disk.rename(DRAFT_NAME, name(number));
-            return disk.syncDirectory();
-        });
+    CompletableFuture<Void> publish(DirectoryChanges changes, ByteWriter frame) {
+        return changes.run(() -> file.writeFrame(RECORDS_OFFSET, frame))
+                .thenCompose(_ -> file.sync())
+                .thenCompose(_ -> changes.publish(DRAFT_NAME, name(number)));
     }
 
     /**

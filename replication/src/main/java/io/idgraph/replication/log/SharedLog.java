@@ -43,6 +43,7 @@ public final class SharedLog {
     private final ReplicationSettings settings;
     private final Consumer<ByteWriter> writeAllStates;
     private final SyncNote note;
+    private final DirectoryChanges changes;
     private final EntryCache cache;
     private final SyncTimes syncTimes = new SyncTimes();
     private final List<Segment> segments = new ArrayList<>();
@@ -62,7 +63,8 @@ public final class SharedLog {
     private long flushedAtMillis;
 
     /** The callback writes every state record into each new segment, so that older segments can be deleted. */
-    SharedLog(Platform platform, ReplicationSettings settings, SyncNote note, Consumer<ByteWriter> writeAllStates) {
+    SharedLog(Platform platform, ReplicationSettings settings, SyncNote note, DirectoryChanges changes, Consumer<ByteWriter> writeAllStates) {
+        this.changes = changes;
         this.loop = platform.loop();
         this.disk = platform.disk();
         this.beat = platform.beat();
@@ -214,15 +216,17 @@ public final class SharedLog {
                 : IoSteps.then(segments.getLast().rewriteLastFrame(), () -> publishSegment(batch));
     }
 
-    private CompletableFuture<Void> publishSegment(Batch batch) throws IOException {
+    private CompletableFuture<Void> publishSegment(Batch batch) {
         Segment last = segments.isEmpty() ? null : segments.getLast();
-        draft = Segment.draft(
-                disk,
-                nextNumber,
-                loop.random().nextLong(),
-                last == null ? Segment.NO_NUMBER : last.number,
-                last == null ? 0 : last.length);
-        return draft.publish(disk, batch.frame);
+        long number = nextNumber;
+        long salt = loop.random().nextLong();
+        long previousNumber = last == null ? Segment.NO_NUMBER : last.number;
+        long previousLength = last == null ? 0 : last.length;
+        return changes.run(() -> Segment.draft(disk, number, salt, previousNumber, previousLength))
+                .thenCompose(made -> {
+                    draft = made;
+                    return made.publish(changes, batch.frame);
+                });
     }
 
     private void retry(Batch batch, boolean startsSegment, @Nullable Throwable failure) {
