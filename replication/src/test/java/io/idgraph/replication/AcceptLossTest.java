@@ -84,6 +84,33 @@ class AcceptLossTest {
                 .isEqualTo(cluster.ledger("a", 0).values());
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"nothing", "restarts", "cut"})
+    void emptyDisksFollowAReopeningThatTakesLong(String meanwhile) {
+        for (String node : List.of("b", "c")) {
+            forget(node, "empty", null);
+        }
+        List.of("b", "c").forEach(cluster::start);
+        cluster.world.runFor(5000);
+        cluster.ledger("a", 0).setBacklog(true);
+        cluster.acceptLoss(List.of());
+        if (meanwhile.equals("restarts")) {
+            List.of("b", "c").forEach(node -> cluster.machine(node).kill());
+            List.of("b", "c").forEach(cluster::start);
+        }
+        cluster.world.runFor(5000);
+
+        cluster.ledger("a", 0).setBacklog(false);
+        if (meanwhile.equals("cut")) {
+            cluster.drop((_, _) -> true);
+            cluster.world.runFor(5000);
+            cluster.drop((_, _) -> false);
+        }
+
+        cluster.awaitAgreement();
+        cluster.write(1);
+    }
+
     @Test
     void aLoneSurvivorWaitsForASecondNode() {
         cluster.machine("a").kill();

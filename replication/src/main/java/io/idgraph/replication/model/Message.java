@@ -85,7 +85,7 @@ public sealed interface Message {
      */
     record Answer(long nonce, ReplicaState state, boolean releases, Hint hint) implements Message {}
 
-    /** Answers a roll call in place of a replica that is reopening the group, and so has no state to count. */
+    /** The sender is reopening the group. It answers no roll call meanwhile, having no state that would count. */
     record Reopening() implements Message {}
 
     /** Asks a node to account for the newest {@link Run} that the sender has known of it. */

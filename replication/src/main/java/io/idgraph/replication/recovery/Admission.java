@@ -94,8 +94,9 @@ public final class Admission {
     }
 
     /** A leader is on its way, so the group is not stalled, and nobody else may reopen it. */
-    public void heardOfReopening() {
+    public void heardOfReopening(String heir) {
         contact.expectLeader();
+        invitedBy(heir);
     }
 
     public void heartbeat() {
@@ -103,7 +104,8 @@ public final class Admission {
         contact.heartbeat(owner.isRaftLeader());
         if (!isWanted()) {
             if (wasWanted) {
-                leave();
+                // It has promised nothing since its call began, so a reopening that heard the call still releases it.
+                leave(rollCall.withoutAnswers());
             }
             return;
         }
@@ -123,7 +125,7 @@ public final class Admission {
         if (context.store().log().isFailing()) {
             return;
         }
-        callers.put(node, call.nonce());
+        noteCaller(node, call);
         ReplicaState own = state();
         ReplicaState caller = call.caller();
         boolean releases = Long.valueOf(call.nonce()).equals(released.get(node));
@@ -136,6 +138,10 @@ public final class Admission {
                 && !caller.last().isBefore(own.committed().entry())) {
             invitedBy(node);
         }
+    }
+
+    void noteCaller(String node, Call call) {
+        callers.put(node, call.nonce());
     }
 
     public void answered(String node, Answer answer) {
@@ -181,7 +187,11 @@ public final class Admission {
     }
 
     void reset() {
-        rollCall = new RollCall(context, store.id());
+        reset(new RollCall(context, store.id()));
+    }
+
+    private void reset(RollCall next) {
+        rollCall = next;
         copy = null;
         inDoubtSinceMillis = Long.MAX_VALUE;
         waitedHeartbeats = 0;
@@ -311,12 +321,12 @@ public final class Admission {
         owner.stopRaft();
         owner.applied().discard();
         store.dismiss(removal);
-        leave();
+        leave(new RollCall(context, store.id()));
     }
 
-    private void leave() {
+    private void leave(RollCall next) {
         owner.checkpoints().drop();
-        reset();
+        reset(next);
     }
 
     private void complainIfLate() {

@@ -1,5 +1,6 @@
 package io.idgraph.replication.recovery;
 
+import java.util.List;
 import io.idgraph.replication.Stall;
 import io.idgraph.replication.log.GroupStore;
 import io.idgraph.replication.model.Message;
@@ -26,6 +27,7 @@ public final class Rescue {
 
     private @Nullable Reopening reopening;
     private @Nullable Stall accepted;
+    private List<String> members = List.of();
 
     public Rescue(NodeContext context, GroupStore store, RecoveryOwner owner, Admission admission) {
         this.context = context;
@@ -56,8 +58,8 @@ public final class Rescue {
             earlierLeader.heard(probe.commitIndex());
             return true;
         }
-        if (reopening != null && message instanceof Message.Call) {
-            context.send(from, store.id(), new Message.Reopening());
+        if (reopening != null && message instanceof Message.Call call) {
+            admission.noteCaller(from, call);
         }
         return reopening != null;
     }
@@ -88,6 +90,7 @@ public final class Rescue {
         } else {
             owner.applied().wake();
             reopening.carryOn();
+            announce();
         }
     }
 
@@ -152,6 +155,14 @@ public final class Rescue {
         earlierLeader.forget();
         reopening = new Reopening(context, store, owner.applied(), owner.checkpoints(), survivors);
         reopening.carryOn();
+        members = survivors.present().members();
+        announce();
+    }
+
+    private void announce() {
+        members.stream()
+                .filter(node -> !node.equals(context.self()))
+                .forEach(node -> context.send(node, store.id(), new Message.Reopening()));
     }
 
     private void end() {

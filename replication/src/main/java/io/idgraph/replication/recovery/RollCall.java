@@ -29,9 +29,17 @@ final class RollCall {
     private boolean isReleased;
 
     RollCall(NodeContext context, int group) {
+        this(context, group, context.loop().random().nextLong());
+    }
+
+    private RollCall(NodeContext context, int group, long nonce) {
         this.context = context;
         this.group = group;
-        this.nonce = context.loop().random().nextLong();
+        this.nonce = nonce;
+    }
+
+    RollCall withoutAnswers() {
+        return new RollCall(context, group, nonce);
     }
 
     /** Notes a node that has spoken of the group, and says if it is new. The members on record may be long gone. */

@@ -200,7 +200,7 @@ final class Replica implements RaftOwner, CheckpointOwner, RecoveryOwner {
                 admission.called(from, m);
             }
             case Message.Answer m -> admission.answered(from, m);
-            case Message.Reopening _ -> admission.heardOfReopening();
+            case Message.Reopening _ -> admission.heardOfReopening(from);
             case Message.Recall _, Message.Recalled _ -> {} // These concern the whole node.
             case Message.Pull m -> LogCopy.serve(context, store, this, from, m);
             case Message.Pulled m -> admission.pulled(from, m);
