@@ -97,7 +97,7 @@ class FeedsTest {
         var cluster = new TestCluster(NodeSettings.defaults());
         TenantEntry tenant = cluster.put("t", 1);
         cluster.write("n0", tenant, people(0, 100));
-        String leader = cluster.leaderOfHome(tenant);
+        String leader = cluster.lastingLeaderOfHome(tenant);
         String other = leader.equals("n0") ? "n1" : "n0";
         IdentityService.Export slow = cluster.call(leader, service -> service.export(tenant));
         for (int i = 0; i < 7; i++) {

@@ -211,6 +211,12 @@ public final class TestCluster {
                 .isTrue();
     }
 
+    /** For tests that need it to stay: a new cluster's leaderships are still being evened out. */
+    String lastingLeaderOfHome(TenantEntry tenant) {
+        world.runFor(10_000);
+        return leaderOfHome(tenant);
+    }
+
     String leaderOfHome(TenantEntry tenant) {
         int home = call("n0", service -> service.describe(tenant)).home();
         return nodes.get("n0").replicas().group(home).leader();

@@ -22,7 +22,7 @@ import org.junit.jupiter.api.Test;
 class TimeLimitTest {
     private final TestCluster cluster = new TestCluster(NodeSettings.defaults());
     private final TenantEntry tenant = cluster.put("t", 1);
-    private final String leader = cluster.leaderOfHome(tenant);
+    private final String leader = cluster.lastingLeaderOfHome(tenant);
     private final String gateway = Stream.of("n0", "n1", "n2")
             .filter(node -> !node.equals(leader)
                     && !cluster.node(node)
