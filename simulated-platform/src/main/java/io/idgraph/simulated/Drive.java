@@ -31,6 +31,7 @@ public final class Drive {
 
     /** Kept in the machine's memory, so only a power loss touches it. */
     byte[] note = new byte[Disk.NOTE_BYTES];
+
     long changesOnLoop;
 
     Drive(World world) {
@@ -124,6 +125,11 @@ public final class Drive {
         replaceFiles(copyOf(image.files, sameIdentities));
     }
 
+    /** The calls for which a frozen volume would have held up the loop. */
+    public long changesOnLoop() {
+        return changesOnLoop;
+    }
+
     /** What the machine's memory holds for this drive. */
     public byte[] note() {
         return note.clone();
@@ -142,11 +148,6 @@ public final class Drive {
     }
 
     /** How many syncs have been asked for, of files and of the directory. */
-    /** The calls for which a frozen volume would have held up the loop. */
-    public long changesOnLoop() {
-        return changesOnLoop;
-    }
-
     public long syncs() {
         return syncs;
     }

@@ -85,7 +85,9 @@ public final class CheckpointWriter {
     public void finish(Runnable whenDurable) {
         Runnable publish = () -> afterwards(
                 whenDurable, store.changes().publish(CheckpointFiles.draftName(group), CheckpointFiles.name(group)));
-        afterwards(publish, draft().thenCompose(draft -> append(draft, FrameFile.newFrame()).thenCompose(_ -> draft.sync())));
+        afterwards(
+                publish,
+                draft().thenCompose(draft -> append(draft, FrameFile.newFrame()).thenCompose(_ -> draft.sync())));
     }
 
     /** Deletes the draft, unless it was finished. */

@@ -2,7 +2,6 @@ package io.idgraph.replication.log;
 
 import io.idgraph.platform.Disk;
 import java.io.IOException;
-import java.nio.file.NoSuchFileException;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
 
@@ -55,8 +54,8 @@ public final class FileCheck {
     private FrameFile open(Disk disk) throws IOException {
         try {
             return FrameFile.of(disk.openUncached(name), name);
-        } catch (NoSuchFileException e) {
-            throw new CorruptFileException("the file is missing");
+        } catch (IOException e) {
+            throw disk.list().contains(name) ? e : new CorruptFileException("the file is missing");
         }
     }
 }

@@ -63,7 +63,12 @@ public final class SharedLog {
     private long flushedAtMillis;
 
     /** The callback writes every state record into each new segment, so that older segments can be deleted. */
-    SharedLog(Platform platform, ReplicationSettings settings, SyncNote note, DirectoryChanges changes, Consumer<ByteWriter> writeAllStates) {
+    SharedLog(
+            Platform platform,
+            ReplicationSettings settings,
+            SyncNote note,
+            DirectoryChanges changes,
+            Consumer<ByteWriter> writeAllStates) {
         this.changes = changes;
         this.loop = platform.loop();
         this.disk = platform.disk();

@@ -1,12 +1,12 @@
 package io.idgraph.replication.recovery;
 
-import java.util.List;
 import io.idgraph.replication.Stall;
 import io.idgraph.replication.log.GroupStore;
 import io.idgraph.replication.model.Message;
 import io.idgraph.replication.model.Trust;
 import io.idgraph.replication.node.NodeContext;
 import java.util.Collection;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

@@ -166,7 +166,9 @@ public final class ReplicaHost implements Replicas {
             return;
         }
         Message message = envelope.message();
-        boolean invites = message instanceof Message.Probe || message instanceof Message.Call || message instanceof Message.Reopening;
+        boolean invites = message instanceof Message.Probe
+                || message instanceof Message.Call
+                || message instanceof Message.Reopening;
         Replica replica = invites ? replica(envelope.group()) : replicas.get(envelope.group());
         if (replica != null) {
             replica.receive(from, message);

@@ -70,7 +70,8 @@ class LogRecordFuzzTest {
         Platform platform = world.addMachine("a").start();
         Disk disk = platform.disk();
         Segment segment = Segment.draft(disk, 0, 1, Segment.NO_NUMBER, 0);
-        world.await(segment.publish(new DirectoryChanges(disk), FrameFile.newFrame().raw(records)), 1000);
+        world.await(
+                segment.publish(new DirectoryChanges(disk), FrameFile.newFrame().raw(records)), 1000);
 
         var store = new NodeStore(platform, ReplicationSettings.tiny());
         var recovery = new LogRecovery(disk, new SyncNote(disk, "a"), new DiskRecord(1), store::group);
