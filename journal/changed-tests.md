@@ -1,0 +1,38 @@
+# Tests that changed in 0.4.0
+
+A model that had written none of the changes read every line that was removed from a test, checker, simulator fault or planted
+bug since 0.3.0, and from tests that were new in this release. Most follow a changed signature or format. These needed a verdict.
+
+## Made strict again
+
+| Test | What had been lost | Now |
+|---|---|---|
+| `DoubtTest` | It took any doubt before the last value, where it had demanded that all lie at 5 | All lie at 5 if all three nodes rebooted. Otherwise the surviving leader may have logged an attempt first, and all must precede the acknowledged write. 300 seeds pass |
+| `PlanningEndsTest` | 50 of its 150 seeds | It has them again, and they pass |
+| `LeftoversTest` | An `accept-loss` that lay in a paused node had become a direct call with a time that was over. Nothing tested the time that the sender puts in | It has both |
+
+## Weaker, and left so
+
+| Test | Change | Why it stays |
+|---|---|---|
+| The drills | The operator runs `accept-loss` five times in 25 seconds, not twice | The drills had gained random restarts and lost messages, and the command exits with 1 while a shard waits. No check of data was eased. An order that works only when repeated would pass here, but not in `AcceptedLossTest` |
+| `DiskEvidenceTest`, the directory at a reused path | It accepts a loss before it demands agreement | The test itself puts back two disks of three, and the group then rightly waits. Nobody may serve without the third, and every value must survive |
+| `FailingDiskTest` (before 0.3.0) | A proposal that no follower can store waits, where it had to fail | It is in the leader's log and may yet commit, so a refusal would be untrue. The test demands that it completes once there is room, and that the group reports none until then |
+| `ArchitectureTest` | `cli` may use `graph` | A dry run of `import` spells identifiers with the node's own code. It makes no cycle |
+| The promise check's `rebalancing` | It went back to seven nodes, and then to 0.3.0's eight again | A rebuild waits for room, and its data needs seven live nodes. Its ballast is no longer slowed down |
+
+## As strict, for a changed behaviour
+
+| Test | Change |
+|---|---|
+| `MemoryBudgetTest` | A stalled upload without a key gives way after a second, not 250 ms, as the [API](../docs/http-api.md) says. It must still give way at that very time, and new cases cover what does so earlier |
+| `SegmentCallsTest`, `SegmentFormatTest`, `EverydayCommandsTest` | `stale` for `refused`, no `properties.email` beside the sender's own, and exit code 3. Each is in the changelog |
+| `unconfirmed.txt`, `RepairTest`, `RejoinTest`, `EmailRulesTest`, both models | The third edition of the [rules](../docs/rules.md). The models changed with the rules, so their agreement does not show that the new rules are wise |
+| `DirectoryTest`, `MembershipTest` | Tenant IDs no longer count from 1, so a new one need only be unused |
+| The `kiosk` and `placeholder` storms | They excuse an email that is held as `unconfirmed`, after asking the node for that reason. They now run under the default policy |
+| Two planted bugs | They patch the same logic where it has moved to |
+
+## Stricter than in 0.3.0
+
+`NodeTest` floods through a follower again, and `RulesAgainstModelTest` demands giants of every seed. The simulator calls the
+operator after a destroyed machine only if another has lost power since. The promise check allows a 410 only within a leap.
