@@ -14,10 +14,12 @@ import io.idgraph.simulated.World;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Joins, drains and faults in random order. Afterwards nothing acknowledged is lost, and the cluster is whole. */
+@Tag("long")
 class ChurnTest {
     private static final int STEPS = 12;
 

@@ -14,12 +14,14 @@ import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The control group, on n0 to n2, goes back while other nodes keep their disks. */
+@Tag("long")
 class ControlLossTest {
     private static final List<String> FOUNDERS = List.of("n0", "n1", "n2");
     private static final List<String> NODES = List.of("n0", "n1", "n2", "n3", "n4", "n5");

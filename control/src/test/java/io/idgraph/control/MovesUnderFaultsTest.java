@@ -9,11 +9,13 @@ import io.idgraph.control.api.ShardLoad;
 import io.idgraph.platform.Network;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What the control leader decides when it is new, and when a move gets nowhere though every node reports. */
+@Tag("long")
 class MovesUnderFaultsTest {
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3})

@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Hunting them all takes minutes, and is left to {@code ./idgraph simulate planted}. */
+@Tag("long")
 class PlantedBugTest {
     private static final Path CHECKOUT = Path.of("..");
 

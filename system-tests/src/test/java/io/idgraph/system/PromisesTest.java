@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
@@ -62,6 +63,7 @@ class PromisesTest {
         }
     }
 
+    @Tag("long")
     @ParameterizedTest
     @EnumSource(names = {"KILL", "KILL_ALL"})
     void everyPromiseHoldsThrough(Fault fault) throws IOException {

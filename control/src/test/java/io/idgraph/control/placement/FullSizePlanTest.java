@@ -6,10 +6,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.idgraph.control.api.TenantEntry;
 import java.util.Collections;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** 2,400 tenants grow to 3 billion identifiers of 90 bytes and 3 million events a second, then machines fail. */
+@Tag("long")
 class FullSizePlanTest {
     private static final double BYTES = 3e9 * 90;
     private static final double EVENTS_PER_SECOND = 3e6;

@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -20,6 +21,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  * Random histories of clusters with uneven zones and full nodes, in which copies take time and control leaders change.
  * After each event planning must end, must have overfilled no node on the way, and must say what it has left undone.
  */
+@Tag("long")
 class PlanningEndsTest {
     private static final double NODE_BYTES = 4.0 * GIB;
     private static final int EVENTS = 12;

@@ -34,11 +34,13 @@ import java.util.concurrent.Semaphore;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** Answers that a healthy cluster never gives, from a stand-in whose methods return what a test has set. */
+@Tag("long")
 class StrainedClusterTest {
     private static final String EVENTS = "/v1/tenants/t/events";
     private static final String BLOCK = "{op:'block', id:'b', identifiers:['device:k']}";

@@ -15,11 +15,13 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Opens what each release wrote. If this fails, users cannot upgrade: change the code, never the archive. */
+@Tag("long")
 class SavedDirectoryTest {
     static List<Path> archives() throws IOException {
         try (Stream<Path> archives = Files.list(SaveDirectory.ARCHIVES)) {
