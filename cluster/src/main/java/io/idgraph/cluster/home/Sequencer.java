@@ -61,6 +61,7 @@ public final class Sequencer {
     private final MoveConsent consent;
     private final Repairer repairer;
     private final GiantThreshold giantThreshold;
+ private final HotspotRefiller hotspotRefiller;
     private final ExclusiveTasks exclusiveTasks = new ExclusiveTasks();
 
     private boolean inStep;
@@ -88,7 +89,8 @@ public final class Sequencer {
         epochs = new Epochs(context, shard, tenant, queue, sender, turns, this::epochsProgressed);
         repairer = new Repairer(context.loop(), tenant.ref(), this, queue);
         giantThreshold = new GiantThreshold(context, tenant.ref(), this::commitExclusively);
-        handover = new Handover(context, shard, tenant);
+        hotspotRefiller = new HotspotRefiller(tenant.ref(), this);
+ handover = new Handover(context, shard, tenant);
         rivals = new Rivals(context, shard, tenant.ref());
         consent = new MoveConsent(context, tenant.ref().id(), () -> {
             relocationDue = true;
@@ -148,7 +150,12 @@ public final class Sequencer {
 
     /** Commits a command between epochs, so that no plan is spoilt by it. */
     CompletableFuture<?> commitExclusively(Command command) {
-        CompletableFuture<?> result = exclusiveTasks.addChange(_ -> shard.propose(command));
+        return commitExclusively(_ -> CompletableFuture.completedFuture(command));
+    }
+
+    /** The same for a command that is worked out in that pause. */
+    CompletableFuture<?> commitExclusively(Function<HomeReplica, CompletableFuture<Command>> command) {
+        CompletableFuture<?> result = exclusiveTasks.addChange(home -> command.apply(home).thenCompose(shard::propose));
         advance();
         return result;
     }
@@ -201,6 +208,7 @@ public final class Sequencer {
         if (home != null) {
             repairer.look(home);
             giantThreshold.look(home);
+ hotspotRefiller.look(home);
             // A leap adds an epoch that no step has sent.
             if (caughtUp) {
                 Futures.detach(sender.deliver(home));

@@ -124,6 +124,8 @@ public record Command(Kind kind, TenantRef tenant, byte[] requestBytes, byte[] a
         /** An epoch that every slice has, so that a home which has fallen idle can free its write sets. */
         FORGET_EPOCHS,
         /** The position before which the tenant that a stand-in replaces had repaired every split. */
-        REPAIRED_BEFORE
+        REPAIRED_BEFORE,
+        /** A page for the list of the largest profiles. */
+        REFILL_LARGEST
     }
 }

@@ -1,5 +1,6 @@
 package io.idgraph.cluster.shard;
 
+import io.idgraph.graph.state.TopListRefill;
 import io.idgraph.cluster.history.HistoryRecord;
 import io.idgraph.cluster.history.LogEntry;
 import io.idgraph.cluster.request.RequestPart;
@@ -141,7 +142,8 @@ final class CommandRunner {
             case REPAIRS_DONE -> ownership.require().rules().repairsDone(RepairProgress.read(body));
             case REPAIRED_BEFORE -> ownership.require().rules().repairs().dropSplitsBefore(body.varint());
             case MOVE_GIANT_LINE -> ownership.require().rules().giantLine().moveTo(body.smallVarint());
-            case HAND_OVER -> ownership.handOver(EpochHeader.read(body), slice);
+            case REFILL_LARGEST -> ownership.require().rules().refillLargest(TopListRefill.Page.read(body));
+ case HAND_OVER -> ownership.handOver(EpochHeader.read(body), slice);
             case ADOPT -> ownership.adopt(Chunk.read(body), slice);
             case FORGET -> ownership.forget(body.smallVarint());
             case LEAP -> ownership.resumeAfterLoss(Leap.read(body), slice);

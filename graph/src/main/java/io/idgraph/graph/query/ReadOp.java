@@ -8,12 +8,14 @@ public enum ReadOp {
     PAIR,
     HELD_PAIRS,
     LOOKUP_ENTRY,
-    // Only a home answers the rest.
+    // Only a home answers these.
     BLOCKED_PAGE,
     IS_BLOCKED,
     HOTSPOTS,
     REPAIR_BACKLOG,
-    LAST_BLOCK;
+    LAST_BLOCK,
+    // Both do.
+    LARGEST_PROFILES;
 
     /** What a {@link #PROFILE} question wants to know about the profile, or about the member that it found. */
     public enum Detail {

@@ -36,7 +36,8 @@ public final class ReadResponder {
                 case PROFILE -> profiles.answer(in, out);
                 case LOOKUP_ENTRY -> out.optional(LookupEntry.find(slice, LookupKey.read(in)), LookupEntry::writeTo);
                 case PAIR -> writePair(slice, in.i64(), in.blob(), out);
-                case HELD_PAIRS -> HeldWalk.answer(slice, in, out);
+                case LARGEST_PROFILES -> LargestProfiles.answer(slice, in, out);
+ case HELD_PAIRS -> HeldWalk.answer(slice, in, out);
                 default -> throw new MalformedException("not a question for a slice");
             }
         }
@@ -53,7 +54,8 @@ public final class ReadResponder {
                     blockedPage(home, in.smallVarint(), in.smallVarint()).writeTo(out);
                 case IS_BLOCKED -> out.bool(home.blocklist().isBlocked(Identifier.read(in)));
                 case LAST_BLOCK -> out.zigzag(home.blocklist().lastBlockOf(Identifier.read(in)));
-                case HOTSPOTS -> hotspots(home).writeTo(out);
+                case LARGEST_PROFILES -> LargestProfiles.answer(home.giants(), in, out);
+ case HOTSPOTS -> hotspots(home).writeTo(out);
                 case REPAIR_BACKLOG -> RepairBacklog.of(home).writeTo(out);
                 default -> throw new MalformedException("not a question for a home");
             }

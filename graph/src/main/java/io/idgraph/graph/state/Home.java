@@ -23,8 +23,9 @@ public final class Home implements AutoCloseable {
         SUMMARY,
         BLOCKLIST,
         GIANTS,
-        LOOKUP_COVERAGE
-    }
+        LOOKUP_COVERAGE,
+ REFILL
+ }
 
     /** The rest of an event that ran out of its budget of work. */
     public interface PausedEvent {
@@ -48,7 +49,8 @@ public final class Home implements AutoCloseable {
     private final GiantLine giantLine = new GiantLine();
     private final RepairQueue repairs = new RepairQueue();
     private final TopList largestProfiles = new TopList();
-    private final TopList busiestHubs = new TopList();
+    private final TopListRefill refillOfLargest = new TopListRefill(largestProfiles);
+ private final TopList busiestHubs = new TopList();
     private LookupCoverage lookupCoverage = LookupCoverage.NONE;
     private Policy policy = Policy.DEFAULT;
     private Limits limits = new Limits(policy);
@@ -177,6 +179,15 @@ public final class Home implements AutoCloseable {
         return largestProfiles;
     }
 
+    public TopListRefill refillOfLargest() {
+        return refillOfLargest;
+    }
+
+    /** Takes no position. */
+    public void refillLargest(TopListRefill.Page page) {
+        refillOfLargest.take(page, position());
+    }
+
     /** Keyed by the identifier's age. */
     public TopList busiestHubs() {
         return busiestHubs;
@@ -214,6 +225,9 @@ public final class Home implements AutoCloseable {
         ready.add(lookupCoverage
                 .writeTo(new ByteWriter().constant(Chunk.LOOKUP_COVERAGE))
                 .toBytes());
+        if (!refillOfLargest.isBlank()) {
+            ready.add(refillOfLargest.writeTo(new ByteWriter().constant(Chunk.REFILL)).toBytes());
+        }
         for (int from = 0; from < blocklist.size(); from += BLOCKLIST_ENTRIES_PER_CHUNK) {
             ByteWriter out = new ByteWriter().constant(Chunk.BLOCKLIST);
             blocklist.writeTo(out, from, Math.min(blocklist.size(), from + BLOCKLIST_ENTRIES_PER_CHUNK));
@@ -247,7 +261,8 @@ public final class Home implements AutoCloseable {
         switch (in.constant(Chunk.values())) {
             case SUMMARY -> readSummary(in);
             case BLOCKLIST -> blocklist.readMore(in);
-            case GIANTS -> giants.apply(in);
+            case REFILL -> refillOfLargest.restore(in);
+ case GIANTS -> giants.apply(in);
             case LOOKUP_COVERAGE -> lookupCoverage = LookupCoverage.read(in);
         }
     }

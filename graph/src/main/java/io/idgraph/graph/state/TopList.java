@@ -8,11 +8,19 @@ import java.util.List;
 
 /**
  * The few things with the highest counts. Listed counts are exact. But something pushed off the list comes back only
- * when its own count next changes, so the list keeps more entries than it shows.
+ * when its own count next changes, or by a {@link TopListRefill}, so the list keeps more entries than it shows.
  */
 public final class TopList {
     /** One thing, told from others by its key, with an identifier to show for it. */
-    public record Entry(long key, long count, Identifier identifier) {}
+    public record Entry(long key, long count, Identifier identifier) {
+        public static Entry read(ByteReader in) {
+            return new Entry(in.varint(), in.varint(), Identifier.read(in));
+        }
+
+        public void writeTo(ByteWriter out) {
+            out.varint(key).varint(count).raw(identifier.packed());
+        }
+    }
 
     private static final int KEPT = 64;
     private static final int SHOWN = 20;
@@ -23,7 +31,12 @@ public final class TopList {
 
     private long floor = LOWEST_COUNT;
 
-    TopList() {}
+    /** Nothing unlisted has a count above both this and the floor. */
+    private long highestUnlisted;
+
+    public List<Entry> all() {
+        return List.copyOf(entries);
+    }
 
     public List<Entry> highest() {
         return List.copyOf(entries.subList(0, Math.min(SHOWN, entries.size())));
@@ -60,18 +73,31 @@ public final class TopList {
     public void remove(long key, long count) {
         int place = count + 1 >= floor ? placeOf(key) : -1;
         if (place >= 0) {
-            entries.remove(place);
+            highestUnlisted = Math.max(highestUnlisted, entries.size() < KEPT ? 0 : floor - 1);
+ entries.remove(place);
             updateFloor();
         }
     }
 
+    /** Whether something that is not listed may belong among the {@link #highest}. */
+    boolean mayLackAny() {
+        return highestUnlisted > (entries.size() < SHOWN ? 0 : entries.get(SHOWN - 1).count);
+    }
+
+    long highestUnlisted() {
+        return highestUnlisted;
+    }
+
+    void setHighestUnlisted(long count) {
+        highestUnlisted = count;
+    }
+
     void writeTo(ByteWriter out) {
-        out.list(
-                entries, (entry, _) -> out.varint(entry.key).varint(entry.count).raw(entry.identifier.packed()));
+        out.list(entries, Entry::writeTo);
     }
 
     void restore(ByteReader in) {
-        entries.addAll(in.list(_ -> new Entry(in.varint(), in.varint(), Identifier.read(in))));
+        entries.addAll(in.list(Entry::read));
         updateFloor();
     }
 
