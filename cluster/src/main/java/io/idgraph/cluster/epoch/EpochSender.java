@@ -69,7 +69,7 @@ public final class EpochSender {
     }
 
     private CompletableFuture<Void> send(Outbox outbox) {
-        shard.group().announceCommits();
+        shard.announceCommits();
         return new Delivery(context).send(shard.id(), tenant, outbox).thenAccept(low -> {
             rooms.noteLow(low);
             deliveredEpoch = outbox.epoch();

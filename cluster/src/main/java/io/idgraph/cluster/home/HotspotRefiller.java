@@ -22,7 +22,8 @@ final class HotspotRefiller {
     void look(HomeReplica home) {
         if (!underWay && home.rules().refillOfLargest().isDue()) {
             underWay = true;
-            Futures.whenDone(Futures.attempt(() -> sequencer.commitExclusively(this::nextPage)), (_, _) -> underWay = false);
+            Futures.whenDone(
+                    Futures.attempt(() -> sequencer.commitExclusively(this::nextPage)), (_, _) -> underWay = false);
         }
     }
 
@@ -30,6 +31,7 @@ final class HotspotRefiller {
         long fromKey = home.rules().refillOfLargest().nextKey();
         return sequencer
                 .inquire(home, reads -> LargestProfiles.page(reads, fromKey))
-                .thenApply(page -> Command.of(Command.Kind.REFILL_LARGEST, tenant, new ByteWriter().add(page::writeTo)));
+                .thenApply(
+                        page -> Command.of(Command.Kind.REFILL_LARGEST, tenant, new ByteWriter().add(page::writeTo)));
     }
 }

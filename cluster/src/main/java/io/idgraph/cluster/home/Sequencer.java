@@ -61,7 +61,7 @@ public final class Sequencer {
     private final MoveConsent consent;
     private final Repairer repairer;
     private final GiantThreshold giantThreshold;
- private final HotspotRefiller hotspotRefiller;
+    private final HotspotRefiller hotspotRefiller;
     private final ExclusiveTasks exclusiveTasks = new ExclusiveTasks();
 
     private boolean inStep;
@@ -90,7 +90,7 @@ public final class Sequencer {
         repairer = new Repairer(context.loop(), tenant.ref(), this, queue);
         giantThreshold = new GiantThreshold(context, tenant.ref(), this::commitExclusively);
         hotspotRefiller = new HotspotRefiller(tenant.ref(), this);
- handover = new Handover(context, shard, tenant);
+        handover = new Handover(context, shard, tenant);
         rivals = new Rivals(context, shard, tenant.ref());
         consent = new MoveConsent(context, tenant.ref().id(), () -> {
             relocationDue = true;
@@ -155,7 +155,8 @@ public final class Sequencer {
 
     /** The same for a command that is worked out in that pause. */
     CompletableFuture<?> commitExclusively(Function<HomeReplica, CompletableFuture<Command>> command) {
-        CompletableFuture<?> result = exclusiveTasks.addChange(home -> command.apply(home).thenCompose(shard::propose));
+        CompletableFuture<?> result =
+                exclusiveTasks.addChange(home -> command.apply(home).thenCompose(shard::propose));
         advance();
         return result;
     }
@@ -208,7 +209,7 @@ public final class Sequencer {
         if (home != null) {
             repairer.look(home);
             giantThreshold.look(home);
- hotspotRefiller.look(home);
+            hotspotRefiller.look(home);
             // A leap adds an epoch that no step has sent.
             if (caughtUp) {
                 Futures.detach(sender.deliver(home));

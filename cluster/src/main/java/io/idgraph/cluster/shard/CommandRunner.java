@@ -1,6 +1,5 @@
 package io.idgraph.cluster.shard;
 
-import io.idgraph.graph.state.TopListRefill;
 import io.idgraph.cluster.history.HistoryRecord;
 import io.idgraph.cluster.history.LogEntry;
 import io.idgraph.cluster.request.RequestPart;
@@ -20,6 +19,7 @@ import io.idgraph.graph.result.Outcomes;
 import io.idgraph.graph.rules.Rules;
 import io.idgraph.graph.state.Home;
 import io.idgraph.graph.state.RepairProgress;
+import io.idgraph.graph.state.TopListRefill;
 import io.idgraph.graph.table.Memory;
 import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.ServiceException;
@@ -143,7 +143,7 @@ final class CommandRunner {
             case REPAIRED_BEFORE -> ownership.require().rules().repairs().dropSplitsBefore(body.varint());
             case MOVE_GIANT_LINE -> ownership.require().rules().giantLine().moveTo(body.smallVarint());
             case REFILL_LARGEST -> ownership.require().rules().refillLargest(TopListRefill.Page.read(body));
- case HAND_OVER -> ownership.handOver(EpochHeader.read(body), slice);
+            case HAND_OVER -> ownership.handOver(EpochHeader.read(body), slice);
             case ADOPT -> ownership.adopt(Chunk.read(body), slice);
             case FORGET -> ownership.forget(body.smallVarint());
             case LEAP -> ownership.resumeAfterLoss(Leap.read(body), slice);

@@ -74,6 +74,14 @@ public final class Shard implements StateMachine {
         return Objects.requireNonNull(group);
     }
 
+    /** A write set may have waited for its turn until after this replica was closed. */
+    public void announceCommits() {
+        if (group == null) {
+            throw ServiceException.tryOtherNode();
+        }
+        group.announceCommits();
+    }
+
     /** Rises whenever a tenant here may have changed, so that nobody has to look at thousands of idle ones. */
     public long activity() {
         return activity;

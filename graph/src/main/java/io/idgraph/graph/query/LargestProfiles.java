@@ -64,7 +64,8 @@ public final class LargestProfiles {
 
     private static void offer(Profile profile, TopList largest) {
         if (largest.admits(profile.size())) {
-            largest.put(new TopList.Entry(profile.id(), profile.size(), profile.members().get(profile.owner())));
+            largest.put(new TopList.Entry(
+                    profile.id(), profile.size(), profile.members().get(profile.owner())));
         }
     }
 

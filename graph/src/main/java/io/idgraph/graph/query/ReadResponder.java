@@ -37,7 +37,7 @@ public final class ReadResponder {
                 case LOOKUP_ENTRY -> out.optional(LookupEntry.find(slice, LookupKey.read(in)), LookupEntry::writeTo);
                 case PAIR -> writePair(slice, in.i64(), in.blob(), out);
                 case LARGEST_PROFILES -> LargestProfiles.answer(slice, in, out);
- case HELD_PAIRS -> HeldWalk.answer(slice, in, out);
+                case HELD_PAIRS -> HeldWalk.answer(slice, in, out);
                 default -> throw new MalformedException("not a question for a slice");
             }
         }
@@ -55,7 +55,7 @@ public final class ReadResponder {
                 case IS_BLOCKED -> out.bool(home.blocklist().isBlocked(Identifier.read(in)));
                 case LAST_BLOCK -> out.zigzag(home.blocklist().lastBlockOf(Identifier.read(in)));
                 case LARGEST_PROFILES -> LargestProfiles.answer(home.giants(), in, out);
- case HOTSPOTS -> hotspots(home).writeTo(out);
+                case HOTSPOTS -> hotspots(home).writeTo(out);
                 case REPAIR_BACKLOG -> RepairBacklog.of(home).writeTo(out);
                 default -> throw new MalformedException("not a question for a home");
             }

@@ -24,8 +24,8 @@ public final class Home implements AutoCloseable {
         BLOCKLIST,
         GIANTS,
         LOOKUP_COVERAGE,
- REFILL
- }
+        REFILL
+    }
 
     /** The rest of an event that ran out of its budget of work. */
     public interface PausedEvent {
@@ -50,7 +50,7 @@ public final class Home implements AutoCloseable {
     private final RepairQueue repairs = new RepairQueue();
     private final TopList largestProfiles = new TopList();
     private final TopListRefill refillOfLargest = new TopListRefill(largestProfiles);
- private final TopList busiestHubs = new TopList();
+    private final TopList busiestHubs = new TopList();
     private LookupCoverage lookupCoverage = LookupCoverage.NONE;
     private Policy policy = Policy.DEFAULT;
     private Limits limits = new Limits(policy);
@@ -226,7 +226,9 @@ public final class Home implements AutoCloseable {
                 .writeTo(new ByteWriter().constant(Chunk.LOOKUP_COVERAGE))
                 .toBytes());
         if (!refillOfLargest.isBlank()) {
-            ready.add(refillOfLargest.writeTo(new ByteWriter().constant(Chunk.REFILL)).toBytes());
+            ready.add(refillOfLargest
+                    .writeTo(new ByteWriter().constant(Chunk.REFILL))
+                    .toBytes());
         }
         for (int from = 0; from < blocklist.size(); from += BLOCKLIST_ENTRIES_PER_CHUNK) {
             ByteWriter out = new ByteWriter().constant(Chunk.BLOCKLIST);
@@ -262,7 +264,7 @@ public final class Home implements AutoCloseable {
             case SUMMARY -> readSummary(in);
             case BLOCKLIST -> blocklist.readMore(in);
             case REFILL -> refillOfLargest.restore(in);
- case GIANTS -> giants.apply(in);
+            case GIANTS -> giants.apply(in);
             case LOOKUP_COVERAGE -> lookupCoverage = LookupCoverage.read(in);
         }
     }

@@ -74,7 +74,7 @@ public final class TopList {
         int place = count + 1 >= floor ? placeOf(key) : -1;
         if (place >= 0) {
             highestUnlisted = Math.max(highestUnlisted, entries.size() < KEPT ? 0 : floor - 1);
- entries.remove(place);
+            entries.remove(place);
             updateFloor();
         }
     }

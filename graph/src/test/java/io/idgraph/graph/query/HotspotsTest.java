@@ -4,14 +4,13 @@ import static io.idgraph.graph.rules.LocalTenant.event;
 import static io.idgraph.graph.rules.LocalTenant.link;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.idgraph.graph.state.TopListRefill;
-import io.idgraph.graph.event.Event;
 import io.idgraph.graph.answer.Hotspots.LargeProfile;
+import io.idgraph.graph.event.Event;
 import io.idgraph.graph.event.Op;
 import io.idgraph.graph.rules.LocalTenant;
+import io.idgraph.graph.state.TopListRefill;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class HotspotsTest {
     private static final int LARGER_PROFILES = 100;
@@ -54,7 +53,8 @@ class HotspotsTest {
 
     /** Among enough others for several pages. */
     private void splitAllButOne() {
-        tenant.apply(IntStream.range(0, 20_000).mapToObj(i -> link(1, "login:" + i)).toArray(Event[]::new));
+        tenant.apply(
+                IntStream.range(0, 20_000).mapToObj(i -> link(1, "login:" + i)).toArray(Event[]::new));
         tenant.apply(link(1, "login:quiet", "cookie:a", "cookie:b"));
         for (int i = 0; i < LARGER_PROFILES * 3; i++) {
             tenant.apply(link(1, "device:" + i / 3, "cookie:" + i));
@@ -64,6 +64,7 @@ class HotspotsTest {
     }
 
     private TopListRefill.Page nextPage() {
-        return tenant.read(reads -> LargestProfiles.page(reads, tenant.home.refillOfLargest().nextKey()));
+        return tenant.read(reads ->
+                LargestProfiles.page(reads, tenant.home.refillOfLargest().nextKey()));
     }
 }
