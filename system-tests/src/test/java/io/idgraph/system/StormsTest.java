@@ -28,7 +28,7 @@ class StormsTest {
     @BeforeAll
     static void startNeighbours() throws IOException {
         api = new Api(SharedCluster.cluster().urls(), SharedCluster.cluster().adminKey(), null);
-        runner = new StormRunner(api, List.of(), Strength.SMALL, 1);
+        runner = new StormRunner(api, null, Strength.SMALL, 1);
     }
 
     @AfterAll

@@ -66,8 +66,10 @@ public final class StormsCommand implements Callable<Integer> {
             for (List<Integer> counts :
                     storm.fillsNodes() ? partitions.stream().map(List::of).toList() : List.of(partitions)) {
                 long ownSeed = (long) seed + i;
-                Target.Test test = (api, pids, _) ->
-                        run(storm, counts, new StormRunner(api, pids, Strength.FULL.with(flood, members), ownSeed));
+                Target.Test test = (api, _, _) -> run(
+                        storm,
+                        counts,
+                        new StormRunner(api, target.ownNodes(), Strength.FULL.with(flood, members), ownSeed));
                 passed &= target.run(terminal, test) == Exit.OK;
             }
         }

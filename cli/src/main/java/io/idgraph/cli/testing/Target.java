@@ -4,10 +4,12 @@ import io.idgraph.cli.local.LocalCluster;
 import io.idgraph.cli.remote.Connection;
 import io.idgraph.cli.terminal.Exit;
 import io.idgraph.cli.terminal.Terminal;
+import io.idgraph.testkit.faults.Nodes;
 import io.idgraph.testkit.http.Api;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -44,6 +46,14 @@ final class Target {
     @SuppressWarnings("NullAway.Init")
     private CommandSpec command;
 
+    private @Nullable Nodes own;
+
+    /** While a test runs: the cluster that was started for it, if one was. */
+    @Nullable
+    Nodes ownNodes() {
+        return own;
+    }
+
     void defaultNodeOption(String option) {
         scratch.defaultNodeOption(option);
     }
@@ -58,6 +68,7 @@ final class Target {
         return scratch.run(nodes, terminal, cluster -> {
             terminal.remark("starting " + nodes + " nodes");
             cluster.growTo(nodes);
+            own = cluster;
             try (Api api = cluster.connect()) {
                 return test.passes(api, cluster.pids(), cluster.directory());
             }

@@ -99,7 +99,11 @@ public final class Api implements AutoCloseable {
 
     /** Tries one node after another until some node gives a final answer, for up to a minute. */
     public Response insist(Request request) throws IOException {
-        long deadline = System.nanoTime() + PATIENCE.toNanos();
+        return insist(request, PATIENCE);
+    }
+
+    public Response insist(Request request, Duration patience) throws IOException {
+        long deadline = System.nanoTime() + patience.toNanos();
         while (true) {
             Response response = send(anyNode(), request, ANSWER_TIME);
             if (!response.asksForRetry()) {

@@ -13,6 +13,7 @@ import java.net.Socket;
 import java.net.URI;
 import java.util.Arrays;
 import java.util.Locale;
+import java.util.zip.GZIPInputStream;
 import javax.net.ssl.SSLParameters;
 import javax.net.ssl.SSLSocket;
 import javax.net.ssl.SSLSocketFactory;
@@ -34,8 +35,9 @@ public final class Connection implements Closeable {
     Connection(URI node, String key, SSLSocketFactory tls) throws IOException {
         socket = connect(node, tls);
         in = new BufferedInputStream(socket.getInputStream());
-        commonHeaders = " HTTP/1.1\r\nHost: " + node.getAuthority() + "\r\nAuthorization: Bearer " + key
-                + "\r\nContent-Type: application/json\r\nContent-Length: ";
+        commonHeaders =
+                " HTTP/1.1\r\nHost: " + node.getAuthority() + (key.isEmpty() ? "" : "\r\nAuthorization: Bearer " + key)
+                        + "\r\nContent-Type: application/json\r\nContent-Length: ";
     }
 
     Response exchange(Request request, int timeoutMillis) throws IOException {
@@ -47,7 +49,8 @@ public final class Connection implements Closeable {
     /** Sends the head, and only this much of the body. */
     public void send(Request request, int bodyBytes) throws IOException {
         byte[] body = request.body();
-        byte[] head = (request.method() + " " + request.target() + commonHeaders + body.length + "\r\n\r\n")
+        byte[] head = (request.method() + " " + request.target() + commonHeaders + body.length
+                        + (isGzip(body) ? "\r\nContent-Encoding: gzip" : "") + "\r\n\r\n")
                 .getBytes(US_ASCII);
         byte[] message = Arrays.copyOf(head, head.length + bodyBytes);
         System.arraycopy(body, 0, message, head.length, bodyBytes);
@@ -57,6 +60,16 @@ public final class Connection implements Closeable {
     /** Reads an answer of any length without keeping it, and gives its status. */
     public int skipAnswer() throws IOException {
         return readResponse(false).status();
+    }
+
+    /** Reads an answer, of which a body that comes in chunks may be left out. */
+    public Response readAnswer(boolean keepChunks) throws IOException {
+        return readResponse(keepChunks);
+    }
+
+    /** Tells the node that nothing more will be sent. */
+    public void closeOwnHalf() throws IOException {
+        socket.shutdownOutput();
     }
 
     boolean isReusable() {
@@ -78,6 +91,10 @@ public final class Connection implements Closeable {
 
     static int portOf(URI node) {
         return node.getPort() >= 0 ? node.getPort() : isSecure(node) ? HTTPS_PORT : HTTP_PORT;
+    }
+
+    private static boolean isGzip(byte[] body) {
+        return body.length > 1 && ((body[0] & 0xff) | ((body[1] & 0xff) << 8)) == GZIPInputStream.GZIP_MAGIC;
     }
 
     private static Socket connect(URI node, SSLSocketFactory tls) throws IOException {

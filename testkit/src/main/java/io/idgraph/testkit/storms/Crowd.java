@@ -1,8 +1,11 @@
 package io.idgraph.testkit.storms;
 
+import io.idgraph.testkit.history.Promise;
+import io.idgraph.testkit.history.Violations;
 import io.idgraph.testkit.http.Api;
 import io.idgraph.testkit.http.Connection;
 import io.idgraph.testkit.http.Request;
+import io.idgraph.testkit.http.Response;
 import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
@@ -17,17 +20,30 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.IntPredicate;
+import java.util.function.Consumer;
 
-/** Makes {@link Demand}s, and counts the answers by their status. */
+/** Makes {@link Demand}s, counts the answers by their status, and judges them. */
 final class Crowd {
     /** Faster than this, the driver's own threads would delay its neighbours. */
     private static final Duration PAUSE_PER_CONNECTION = Duration.ofNanos(100_000);
 
+    private static final int TOO_LARGE = 413;
+
+    /** Of each demand. The others' long answers would not fit the driver's memory. */
+    private static final int CONNECTIONS_JUDGED = 6;
+
+    /** A call has 7 seconds. With every node up, nothing else may end it with a 503. */
+    private static final Duration UNAVAILABLE_AFTER = Duration.ofMillis(6_500);
+
     private final Api api;
+    private final Violations violations;
+    private final Consumer<Request> refusals;
     private final Map<Integer, LongAdder> statuses = new ConcurrentHashMap<>();
 
-    Crowd(Api api) {
+    /** {@code refusals} hears of each request that got 413 or 429. */
+    Crowd(Api api, Violations violations, Consumer<Request> refusals) {
+        this.violations = violations;
+        this.refusals = refusals;
         this.api = api;
     }
 
@@ -35,13 +51,6 @@ final class Crowd {
         var counts = new TreeMap<Integer, Long>();
         statuses.forEach((status, count) -> counts.put(status, count.sum()));
         return counts;
-    }
-
-    long answers(IntPredicate status) {
-        return statuses.entrySet().stream()
-                .filter(entry -> status.test(entry.getKey()))
-                .mapToLong(entry -> entry.getValue().sum())
-                .sum();
     }
 
     /** Connections that do nothing all go to the one node, and the others to each in turn. */
@@ -53,7 +62,8 @@ final class Crowd {
             for (Demand demand : demands) {
                 for (int i = 0; i < demand.connections(); i++) {
                     URI node = demand.manner() == Demand.Manner.SILENT ? oneNode : nodes.get(i % nodes.size());
-                    threads.execute(() -> make(demand, node, open, over));
+                    boolean isJudged = i < CONNECTIONS_JUDGED && demand.isRight() != null;
+                    threads.execute(() -> make(demand, node, isJudged, open, over));
                     LockSupport.parkNanos(PAUSE_PER_CONNECTION.toNanos());
                 }
             }
@@ -65,21 +75,46 @@ final class Crowd {
         }
     }
 
-    private void make(Demand demand, URI node, Queue<Connection> open, AtomicBoolean over) {
+    private void make(Demand demand, URI node, boolean isJudged, Queue<Connection> open, AtomicBoolean over) {
         try {
             Connection connection = api.connect(node, demand.key());
             open.add(connection);
             while (demand.manner() != Demand.Manner.SILENT && !over.get()) {
                 Request request = demand.requests().get();
+                long start = System.nanoTime();
                 connection.send(request, demand.manner() == Demand.Manner.NEVER_FINISHES ? 1 : request.body().length);
+                for (Request next : demand.behind()) {
+                    connection.send(next, next.body().length);
+                }
+                if (demand.manner() == Demand.Manner.HALF_CLOSES) {
+                    connection.closeOwnHalf();
+                }
                 if (demand.manner() != Demand.Manner.EAGER) {
                     return;
                 }
-                statuses.computeIfAbsent(connection.skipAnswer(), _ -> new LongAdder())
-                        .increment();
+                Response answer = connection.readAnswer(isJudged);
+                statuses.computeIfAbsent(answer.status(), _ -> new LongAdder()).increment();
+                Duration took = Duration.ofNanos(System.nanoTime() - start);
+                if (!isRight(demand, request, answer, isJudged, took)) {
+                    violations.add(Promise.EXPLICIT, request + " was answered " + answer + " after " + took);
+                }
             }
         } catch (IOException displacedOrOver) {
             // A node may hang up on a tenant that has more than its share of connections.
         }
+    }
+
+    private boolean isRight(Demand demand, Request request, Response answer, boolean isJudged, Duration took) {
+        return switch (answer.status()) {
+            case TOO_LARGE, Response.OVERLOADED -> {
+                refusals.accept(request);
+                yield true;
+            }
+            case Response.UNAVAILABLE -> took.compareTo(UNAVAILABLE_AFTER) > 0;
+            default ->
+                (demand.isRight() == null || (answer.isOk() && !isJudged))
+                        ? answer.isOk()
+                        : demand.isRight().test(request, answer);
+        };
     }
 }

@@ -91,6 +91,10 @@ final class Scene {
         return partitions > 1;
     }
 
+    Violations violations() {
+        return violations;
+    }
+
     TenantRecord record() {
         return record;
     }

@@ -18,6 +18,7 @@ public enum Storm {
     STARS,
     DENSE,
     SHATTER,
+    BATCHES,
     OVERLOAD,
     GREED;
 
@@ -42,12 +43,12 @@ public enum Storm {
         return switch (this) {
             // Without repair the hub is never blocked, and the cap alone must hold.
             case HUB -> Policy.cappedAt(Policy.DEFAULT.maxProfileSize());
-            case RING, CHAIN, STARS, DENSE, SHATTER, GREED -> Policy.cappedAt(LARGEST_CAP);
+            case RING, CHAIN, STARS, DENSE, SHATTER, BATCHES, GREED -> Policy.cappedAt(LARGEST_CAP);
             case BLOB, KIOSK, PLACEHOLDER, RACES, OVERLOAD -> Policy.DEFAULT;
         };
     }
 
-    void play(Scene scene) throws IOException {
+    void play(Scene scene, Servers servers) throws IOException {
         switch (this) {
             case HUB -> Floods.atHub(scene);
             case BLOB -> Floods.withoutHub(scene);
@@ -59,6 +60,7 @@ public enum Storm {
             case STARS -> new Cuts(scene, Shape.STARS).inHalf();
             case DENSE -> new Cuts(scene, Shape.DENSE).inHalf();
             case SHATTER -> new Cuts(scene, Shape.STARS).toPieces();
+            case BATCHES -> new CutBatches(scene, servers).play();
             case OVERLOAD -> new Overload(scene).play();
             case GREED -> new Greed(scene).play();
         }

@@ -1,12 +1,13 @@
 package io.idgraph.testkit.storms;
 
-import io.idgraph.testkit.bench.ServerProcesses;
+import io.idgraph.testkit.faults.Nodes;
 import io.idgraph.testkit.history.Violations;
 import io.idgraph.testkit.http.Api;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Runs storms on one cluster, each in a new tenant and beside the same calm neighbours. */
 public final class StormRunner {
@@ -19,15 +20,15 @@ public final class StormRunner {
     }
 
     private final Api api;
-    private final ServerProcesses servers;
+    private final Servers servers;
     private final Strength strength;
     private final long seed;
     private final Neighbours neighbours;
 
-    /** {@code serverPids} are all the cluster's processes, or empty if they run on other machines. */
-    public StormRunner(Api api, List<Long> serverPids, Strength strength, long seed) throws IOException {
+    /** {@code ownNodes} is null for a cluster that was not started for the storms. */
+    public StormRunner(Api api, @Nullable Nodes ownNodes, Strength strength, long seed) throws IOException {
         this.api = api;
-        this.servers = new ServerProcesses(serverPids);
+        this.servers = new Servers(ownNodes);
         this.strength = strength;
         this.seed = seed;
         this.neighbours = new Neighbours(api, strength, seed);
@@ -50,8 +51,8 @@ public final class StormRunner {
                 neighbours,
                 violations,
                 listener.andThen(figures::add));
-        storm.play(scene);
-        if (!servers.pids().isEmpty()) {
+        storm.play(scene, servers);
+        if (servers.areOwn()) {
             scene.report(
                     Figure.atMost("node_peak_resident_mib", servers.peakResidentBytes() >> 20, storm.nodeMebibytes()));
         }

@@ -11,17 +11,26 @@ import java.time.Duration;
  * @param calm how long the neighbours are timed before a storm; they warm the nodes up for twice as long
  * @param overload how long a tenant offers too much
  * @param sendersMax the most requests in flight
+ * @param logMebibytes what another tenant writes during batches of cuts, to bring on checkpoints
  */
 public record Strength(
-        int flood, int people, int merges, int members, int cuts, Duration calm, Duration overload, int sendersMax) {
+        int flood,
+        int people,
+        int merges,
+        int members,
+        int cuts,
+        Duration calm,
+        Duration overload,
+        int sendersMax,
+        int logMebibytes) {
     public static final Strength FULL = new Strength(
-            5_000_000, 100_000, 1_000_000, 50_000, 150, Duration.ofSeconds(5), Duration.ofSeconds(12), 400);
+            5_000_000, 100_000, 1_000_000, 50_000, 150, Duration.ofSeconds(5), Duration.ofSeconds(12), 400, 600);
 
     /** Still past the cap, the hubs' thresholds and the size at which a profile stays at its home. */
     public static final Strength SMALL =
-            new Strength(4_000, 1_000, 2_000, 2_400, 3, Duration.ofMillis(100), Duration.ofMillis(500), 8);
+            new Strength(4_000, 1_000, 2_000, 2_400, 3, Duration.ofMillis(100), Duration.ofMillis(500), 8, 8);
 
     public Strength with(int newFlood, int newMembers) {
-        return new Strength(newFlood, people, merges, newMembers, cuts, calm, overload, sendersMax);
+        return new Strength(newFlood, people, merges, newMembers, cuts, calm, overload, sendersMax, logMebibytes);
     }
 }
