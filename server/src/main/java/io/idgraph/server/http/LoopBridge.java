@@ -1,6 +1,7 @@
 package io.idgraph.server.http;
 
 import io.idgraph.rpc.Futures;
+import io.netty.channel.EventLoop;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -16,10 +17,12 @@ final class LoopBridge {
     private final Mailbox calls;
     private final Mailbox results;
 
+    private final EventLoop httpThread;
     private final Executor loop;
     private final boolean isOnLoop;
 
-    LoopBridge(Executor httpThread, Executor loop, boolean isOnLoop) {
+    LoopBridge(EventLoop httpThread, Executor loop, boolean isOnLoop) {
+        this.httpThread = httpThread;
         this.loop = loop;
         this.isOnLoop = isOnLoop;
         calls = new Mailbox(httpThread, loop);
@@ -31,6 +34,10 @@ final class LoopBridge {
     }
 
     <T> CompletableFuture<T> call(Supplier<CompletableFuture<T>> call) {
+        if (!httpThread.inEventLoop()) {
+            // A request that ran out of time may go on where it began, after its connection has moved here.
+            return CompletableFuture.supplyAsync(() -> call(call), httpThread).thenCompose(result -> result);
+        }
         if (isOnLoop) {
             // A later result waits for a task of its own, or the next request would run in the midst of protocol code.
             CompletableFuture<T> direct = Futures.attempt(call);
