@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a rejoin relies on: which block a pair is due to, and that a retry is enough. */
 class RejoinTest {
@@ -132,6 +133,17 @@ class RejoinTest {
 
         assertThat(tenant.resolve(bob).size()).isEqualTo(2);
         assertThat(tenant.resolve(LOGIN).size()).isEqualTo(3);
+    }
+
+    @Test
+    @ExpectedToFail(value = "only a cut between a login and an email is counted", withExceptions = AssertionError.class)
+    void norSomebodyWhoseEmailCameThroughTheTablet() {
+        tenant.apply(link(1, EMAIL, TABLET), link(1, LOGIN, TABLET), link(2, "login:bob", TABLET));
+        send(Op.BLOCK, LOGIN);
+
+        tenant.repair();
+
+        assertThat(tenant.together("login:bob", EMAIL)).isFalse();
     }
 
     @Test
