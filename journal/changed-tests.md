@@ -28,11 +28,15 @@ bug since 0.3.0, and from tests that were new in this release. Most follow a cha
 | `MemoryBudgetTest` | A stalled upload without a key gives way after a second, not 250 ms, as the [API](../docs/http-api.md) says. It must still give way at that very time, and new cases cover what does so earlier |
 | `SegmentCallsTest`, `SegmentFormatTest`, `EverydayCommandsTest` | `stale` for `refused`, no `properties.email` beside the sender's own, and exit code 3. Each is in the changelog |
 | `unconfirmed.txt`, `RepairTest`, `RejoinTest`, `EmailRulesTest`, both models | The third edition of the [rules](../docs/rules.md). The models changed with the rules, so their agreement does not show that the new rules are wise |
-| `DirectoryTest`, `MembershipTest` | Tenant IDs no longer count from 1, so a new one need only be unused |
+| `DirectoryTest`, `MembershipTest` | Tenant IDs may now leap, so a new one need only be unused |
 | The `kiosk` and `placeholder` storms | They excuse an email that is held as `unconfirmed`, after asking the node for that reason. They now run under the default policy |
+| `FeedsTest`, `HistoryTest` | Each tenant now keeps a share of its shard's history, so the quiet one must exceed its share before anything expires |
+| `DiskRuleTest`, `TimeLimitTest` | The scene is held still, by dropping rival candidates' requests or waiting for a leader that stays. The assertions are the same |
+| `ReplayTest` | Only the checksums of the unreleased third edition changed |
 | Two planted bugs | They patch the same logic where it has moved to |
 
 ## Stricter than in 0.3.0
 
 `NodeTest` floods through a follower again, and `RulesAgainstModelTest` demands giants of every seed. The simulator calls the
 operator after a destroyed machine only if another has lost power since. The promise check allows a 410 only within a leap.
+`greed` judges the content of answers, and allows a 503 only once the call's time is up.
