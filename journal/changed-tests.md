@@ -19,7 +19,7 @@ bug since 0.3.0, and from tests that were new in this release. Most follow a cha
 | `DiskEvidenceTest`, the directory at a reused path | It accepts a loss before it demands agreement | The test itself puts back two disks of three, and the group then rightly waits. Nobody may serve without the third, and every value must survive |
 | `FailingDiskTest` (before 0.3.0) | A proposal that no follower can store waits, where it had to fail | It is in the leader's log and may yet commit, so a refusal would be untrue. The test demands that it completes once there is room, and that the group reports none until then |
 | `ArchitectureTest` | `cli` may use `graph` | A dry run of `import` spells identifiers with the node's own code. It makes no cycle |
-| The promise check's `rebalancing` | It went back to seven nodes, and then to 0.3.0's eight again | A rebuild waits for room, and its data needs seven live nodes. Its ballast is no longer slowed down |
+| The promise check's `rebalancing` | It went back to seven nodes, and then to 0.3.0's eight again | A rebuild waits for room, and its data needs seven live nodes. Its ballast is no longer slowed down, but the nodes are added a step earlier |
 
 ## As strict, for a changed behaviour
 
@@ -33,6 +33,10 @@ bug since 0.3.0, and from tests that were new in this release. Most follow a cha
 | `FeedsTest`, `HistoryTest` | Each tenant now keeps a share of its shard's history, so the quiet one must exceed its share before anything expires |
 | `DiskRuleTest`, `TimeLimitTest` | The scene is held still, by dropping rival candidates' requests or waiting for a leader that stays. The assertions are the same |
 | `ReplayTest` | Only the checksums of the unreleased third edition changed |
+| `FailingEntryTest` | A whole tenant whose log has expired can now be recovered, so the old refusal is demanded of a spread one |
+| `CopiedClusterTest` | A copy must keep its cluster's ID, so the test no longer asks for another. It asks that the source is kept out, and is still expected to fail |
+| `ShatteredStarTest` | It estimated a write set's size, and was expected to fail. It now demands that the writes leave the heap |
+| `UpgradedTenantTest` | An event up to a day after the upgrade may have come from a fast clock before it. Both sides of that line are tested |
 | Two planted bugs | They patch the same logic where it has moved to |
 
 ## Stricter than in 0.3.0
