@@ -103,13 +103,16 @@ export class Model {
 
   /** Whether one profile has a login or an email, and a block has cut such a one from the other. */
   private takesALostPlace(profile: Component, other: Component): boolean {
+    if (other.members.every((member) => ["cookie", "device"].includes(kindOf(member)))) {
+      return false;
+    }
     return this.graph
       .edgesAt(other.members, "held")
-      .filter(({ ends, wasLinked }) => wasLinked && kindOf(ends[0]) === "login" && kindOf(ends[1]) === "email")
+      .filter(({ ends, wasLinked }) => wasLinked && kindOf(ends[0]) === "login" && kindOf(ends[1]) !== "login")
       .some(
-        ({ ends: [login, email] }) =>
-          (other.members.includes(email) && profile.types.has("login")) ||
-          (other.members.includes(login) && profile.types.has("email")),
+        ({ ends: [login, partner] }) =>
+          (other.members.includes(partner) && profile.types.has("login")) ||
+          (kindOf(partner) === "email" && other.members.includes(login) && profile.types.has("email")),
       );
   }
 

@@ -23,7 +23,7 @@ public final class Holds {
      * A pair's passage from one state to another.
      *
      * @param moreDoubted 1 if it has come into doubt, and -1 if it has left it
-     * @param moreCut the same for a pair of a login and an email that a block has cut
+     * @param moreCut the same for a login's pair that a block has cut
      * @param earliestMark its mark, if that counts towards {@link UnlinkedPairs#earliestMark}; else {@link Marks#NONE}
      * @param arrivalMark its mark, if that counts towards {@link UnlinkedPairs#arrivals}; else {@link Marks#NONE}
      */
@@ -73,7 +73,7 @@ public final class Holds {
         return ends;
     }
 
-    /** Whether a block has cut a login from one of these members that are emails, or an email from one of the logins. */
+    /** Whether a block has cut a login from one of these members, or an email from one that is a login. */
     boolean hasCut(Kind partner, IntPredicate ofMember) {
         for (int member = 0; cutEnds > 0 && member < byMember.length; member++) {
             UnlinkedPairs pairs = byMember[member];
@@ -89,8 +89,9 @@ public final class Holds {
     /** Notes a change in the member's pair with the partner at {@code offset}, which counts as {@code kind}. */
     public void change(int member, byte[] array, int offset, Kind kind, Change change) {
         UnlinkedPairs pairs = take(member);
-        if (pairs == null && change.to == PairState.HELD && change.moreDoubted == 0 && change.moreCut == 0) {
-            if (!lastFirstHold.holdsOnly(array, offset, kind)) {
+        if (pairs == null && change.to == PairState.HELD && change.moreDoubted == 0) {
+            if (!lastFirstHold.holdsOnly(array, offset, kind)
+                    || lastFirstHold.cutEmails() + lastFirstHold.cutLogins() != change.moreCut) {
                 lastFirstHold = UnlinkedPairs.NONE.with(array, offset, kind, change.withoutMarks());
             }
             put(member, lastFirstHold);

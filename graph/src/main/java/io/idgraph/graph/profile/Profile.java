@@ -182,9 +182,12 @@ public final class Profile implements LargeRecord, Tally {
         return twins == null || holds.heldEnds() == 0 ? holds.heldEnds() : holds.heldEnds(this::has);
     }
 
-    /** Whether a block has cut a login from one of its emails, or an email from one of its logins. */
+    /**
+     * Whether a block has cut a login from it, or an email from one of its logins. Bare browsers and devices are
+     * nobody's yet, as those of a placeholder login's visitors are not.
+     */
     public boolean hasLost(Kind kind) {
-        return holds.hasCut(kind, this::has);
+        return size() > count(Kind.COOKIE) + count(Kind.DEVICE) && holds.hasCut(kind, this::has);
     }
 
     /** Links two members that are not linked yet. */

@@ -90,7 +90,7 @@ public final class UnlinkedPairs {
         return cutEmails;
     }
 
-    /** The same for an email and its logins. */
+    /** The same for any other member and its logins. */
     public long cutLogins() {
         return cutLogins;
     }

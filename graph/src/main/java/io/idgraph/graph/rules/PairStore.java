@@ -61,7 +61,7 @@ final class PairStore {
             return;
         }
         home.counters().heldPairs += (to.isHeld() ? 1 : 0) - (from.isHeld() ? 1 : 0);
-        boolean countsCuts = home.edition() == Edition.CURRENT && (isLoginAndEmail(a, b) || isLoginAndEmail(b, a));
+        boolean countsCuts = home.edition() == Edition.CURRENT && (a.kind == Kind.LOGIN) != (b.kind == Kind.LOGIN);
         var change = new Holds.Change(
                 from.state(),
                 to.state(),
@@ -76,10 +76,6 @@ final class PairStore {
     private void tell(End end, End partner, Holds.Change change) {
         profiles.willChange(end.draft());
         end.profile().holds().change(end.member, partner.array, partner.offset, partner.kind, change);
-    }
-
-    private static boolean isLoginAndEmail(End login, End email) {
-        return login.kind == Kind.LOGIN && email.kind == Kind.EMAIL;
     }
 
     private static boolean hasUnlinkedPairs(End end) {

@@ -14,7 +14,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a rejoin relies on: which block a pair is due to, and that a retry is enough. */
 class RejoinTest {
@@ -135,15 +134,29 @@ class RejoinTest {
         assertThat(tenant.resolve(LOGIN).size()).isEqualTo(3);
     }
 
-    @Test
-    @ExpectedToFail(value = "only a cut between a login and an email is counted", withExceptions = AssertionError.class)
-    void norSomebodyWhoseEmailCameThroughTheTablet() {
-        tenant.apply(link(1, EMAIL, TABLET), link(1, LOGIN, TABLET), link(2, "login:bob", TABLET));
+    @ParameterizedTest
+    @ValueSource(strings = {EMAIL, "phone:+14155550123", CARD})
+    void norSomebodyWhoIsKnownThroughTheTablet(String hers) {
+        tenant.apply(link(1, hers, TABLET), link(1, LOGIN, TABLET), link(2, "login:bob", TABLET));
         send(Op.BLOCK, LOGIN);
 
         tenant.repair();
+        tenant = tenant.restoredCopy();
+        tenant.apply(link(3, "login:bob", TABLET));
+        rejoin(LOGIN);
 
-        assertThat(tenant.together("login:bob", EMAIL)).isFalse();
+        assertThat(tenant.together("login:bob", hers)).isFalse();
+        assertThat(tenant.together(LOGIN, hers)).isTrue();
+    }
+
+    @Test
+    void aBareBrowserOfABlockedPlaceholderGoesToWhoeverSignsInThere() {
+        tenant.apply(link(1, "login:guest", TABLET), link(2, LOGIN, TABLET));
+        send(Op.BLOCK, "login:guest");
+
+        tenant.repair();
+
+        assertThat(tenant.together(LOGIN, TABLET)).isTrue();
     }
 
     @Test

@@ -409,11 +409,15 @@ public final class Model {
     private boolean takesALostPlace(String end, String other) {
         var obstacles = new Obstacles(policy);
         Set<String> members = Set.copyOf(profiles.of(other).members);
-        return cutByBlock.stream()
-                .filter(cut -> isLogin(cut.stronger()) && isEmail(cut.weaker()))
-                .anyMatch(cut -> (members.contains(shown(cut.weaker()))
-                                && obstacles.count(profiles.of(end), "login") > 0)
-                        || (members.contains(cut.stronger()) && obstacles.count(profiles.of(end), "email") > 0));
+        boolean isSomebody = members.stream().anyMatch(member -> !member.matches("(?s)(cookie|device):.*"));
+        return isSomebody
+                && cutByBlock.stream()
+                        .filter(cut -> isLogin(cut.stronger()) && !isLogin(cut.weaker()))
+                        .anyMatch(cut -> (members.contains(shown(cut.weaker()))
+                                        && obstacles.count(profiles.of(end), "login") > 0)
+                                || (isEmail(cut.weaker())
+                                        && members.contains(cut.stronger())
+                                        && obstacles.count(profiles.of(end), "email") > 0));
     }
 
     private void endHold(Pair pair) {
