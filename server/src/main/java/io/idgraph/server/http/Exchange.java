@@ -26,6 +26,7 @@ final class Exchange {
     private final MemoryBudget budget;
     private final Channel channel;
     private volatile boolean waitsForClient;
+    private volatile boolean isDisplaced;
     private @Nullable Admission admission;
     private MemoryBudget.@Nullable Lease lease;
     private MemoryBudget.@Nullable Lease unadmitted;
@@ -90,6 +91,10 @@ final class Exchange {
         waitsForClient = waits;
     }
 
+    boolean waitsForClient() {
+        return waitsForClient;
+    }
+
     void noteProgress(long worthNanos) {
         Objects.requireNonNull(lease).noteProgress(worthNanos);
     }
@@ -109,8 +114,9 @@ final class Exchange {
         return unadmitted == null || unadmitted.trySetBacklog(bytes);
     }
 
-    boolean isProbeBeyondShare() {
-        return lease != null && lease.isProbeBeyondShare();
+    /** Whether an answer that the client does not take at once would hold memory beyond the budget. */
+    boolean hasNoRoomToWait() {
+        return isDisplaced || (lease != null && lease.isProbeBeyondShare());
     }
 
     void release(Connections.Seat seat) {
@@ -134,6 +140,7 @@ final class Exchange {
     private boolean runIfWaiting(Runnable giveWay) {
         boolean waits = waitsForClient;
         if (waits) {
+            isDisplaced = true;
             channel.eventLoop().execute(giveWay);
         }
         return waits;

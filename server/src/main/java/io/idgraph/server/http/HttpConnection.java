@@ -143,7 +143,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Respo
         deadline.awaitReading(worker.millis(), bytes);
         current().hold(bytes + heldBytes);
         current().setWaitingForClient(true);
-        if (current().isProbeBeyondShare()) {
+        if (current().hasNoRoomToWait()) {
             channel.close();
         }
     }
@@ -314,14 +314,14 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Respo
         advance();
     }
 
-    /** An upload is refused. Past that, only hanging up frees the memory. */
+    /** An upload is refused. Only hanging up frees an answer that lies unread, but any other still goes out. */
     private void giveWay(Exchange displaced) {
         if (!channel.eventLoop().inEventLoop() || !displaced.equals(exchange) || !channel.isActive()) {
             return;
         }
         if (state == State.RECEIVING) {
             answer(noRoom().toResponse());
-        } else if (displaced.isOpen()) {
+        } else if (displaced.isOpen() && displaced.waitsForClient()) {
             channel.close();
         }
     }
@@ -397,6 +397,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Respo
 
     private void answer(Response response) {
         Exchange open = current();
+        open.setWaitingForClient(false);
         becomeBusy();
         open.request.letGoOfBody();
         application.answered(open.request, response.status().code(), System.nanoTime() - open.startNanos);

@@ -3,6 +3,7 @@ package io.idgraph.server.http;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.idgraph.platform.system.SystemLoop;
 import io.idgraph.platform.system.Transport;
@@ -15,12 +16,18 @@ import io.netty.channel.ChannelInitializer;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.net.Socket;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 
 /** Feeds a connection by hand, for orders of events that a client brings about only by chance. */
 class HttpConnectionTest implements Application {
     private static final HttpLimits LIMITS = HttpLimits.forMemory(1L << 30);
+
+    private final AtomicLong nanos = new AtomicLong();
+    private final MemoryBudget budget = new MemoryBudget(LIMITS.inFlightBytes(), LIMITS.requests(), nanos::get);
+    private boolean isKeyless;
 
     @Test
     void aHangUpWhileChangingThreadsFreesTheUnreadBody() throws IOException {
@@ -42,12 +49,37 @@ class HttpConnectionTest implements Application {
         assertThat(body.refCnt()).isZero();
     }
 
+    @Test
+    void anUploadThatLosesItsRoomJustAsItEndsIsAnswered() throws IOException {
+        isKeyless = true;
+        try (var peer = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+                var loop = new SystemLoop();
+                var threads = new HttpThreads(loop, LIMITS)) {
+            Channel channel = connect(peer, threads);
+
+            channel.eventLoop()
+                    .submit(() -> {
+                        channel.pipeline().fireChannelRead(request());
+                        nanos.addAndGet(MemoryBudget.PAUSE_NANOS_MAX);
+                        assertThatThrownBy(() -> budget.lease(KEYLESS, Rank.KEYLESS, LIMITS.inFlightBytes()))
+                                .isInstanceOf(HttpError.class);
+                        channel.pipeline().fireChannelRead(Unpooled.buffer().writeZero(10));
+                    })
+                    .syncUninterruptibly();
+
+            try (Socket client = peer.accept()) {
+                assertThat(client.getInputStream().readNBytes(12)).asString(US_ASCII).isEqualTo("HTTP/1.1 200");
+                assertThat(channel.isActive()).isTrue();
+            }
+        }
+    }
+
     @Override
     public CompletableFuture<Admission> admit(Request request) {
         return completedFuture(new Admission(
-                "",
-                Rank.OPERATOR,
-                Work.LOOKUP,
+                isKeyless ? KEYLESS : "",
+                isKeyless ? Rank.KEYLESS : Rank.OPERATOR,
+                isKeyless ? Work.OTHER : Work.LOOKUP,
                 100,
                 () -> completedFuture(Response.of("text/plain", new ByteWriter()))));
     }
@@ -61,7 +93,6 @@ class HttpConnectionTest implements Application {
     public void answered(Request request, int status, long nanos) {}
 
     private Channel connect(ServerSocket peer, HttpThreads threads) {
-        var budget = new MemoryBudget(LIMITS.inFlightBytes(), LIMITS.requests(), System::nanoTime);
         return new Bootstrap()
                 .group(threads.group())
                 .channel(Transport.BEST.clientChannel())
