@@ -6,11 +6,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.idgraph.control.api.TenantEntry;
 import io.idgraph.graph.event.EventBatch;
 import io.idgraph.rpc.Failure;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class ShortageEndsTest {
-    private final TestCluster cluster = new TestCluster(NodeSettings.defaults());
+    private static final long MEMORY_BYTES = 20 << 20;
+    private static final long ROOMY_BYTES = MEMORY_BYTES / 5 * 3;
+    private static final long MESSAGE_MILLIS = 10;
+
+    private final TestCluster cluster = new TestCluster(NodeSettings.defaults(), MEMORY_BYTES);
 
     @Test
     void linksAreTakenAsSoonAsTheNodesHaveRoomAgain() {
@@ -31,5 +38,54 @@ class ShortageEndsTest {
 
         assertThat(cluster.failureOf("n0", service -> service.write(tenant, "", batch)))
                 .isNull();
+    }
+
+    @Test
+    void aShardTakesLinksAsSoonAsItsFullNodesHaveLeftItOrShedOtherShards() {
+        List<TenantEntry> tenants =
+                Stream.of("a", "b", "c").map(name -> cluster.put(name, 1)).toList();
+        fill(tenants);
+        for (String node : List.of("n3", "n4", "n5")) {
+            cluster.world.addMachine(node);
+            cluster.start(node);
+        }
+
+        List<TenantEntry> waiting = new ArrayList<>(tenants);
+        while (!waiting.isEmpty()) {
+            assertThat(cluster.world.runUntil(() -> waiting.stream().anyMatch(this::hasRoomyNodes), 120_000))
+                    .isTrue();
+            TenantEntry relieved =
+                    waiting.stream().filter(this::hasRoomyNodes).findFirst().orElseThrow();
+            waiting.remove(relieved);
+            cluster.world.runFor(MESSAGE_MILLIS);
+
+            assertThat(writeLinks(relieved, -1)).as(relieved.name()).isNull();
+        }
+    }
+
+    private void fill(List<TenantEntry> tenants) {
+        for (int round = 0, refused = 0; refused < tenants.size(); round++) {
+            refused = 0;
+            for (TenantEntry tenant : tenants) {
+                refused += writeLinks(tenant, round) == Failure.OVERLOADED ? 1 : 0;
+            }
+            cluster.world.runFor(300);
+        }
+    }
+
+    private Failure writeLinks(TenantEntry tenant, int round) {
+        var batch = EventBatch.of(IntStream.range(0, 100)
+                .mapToObj(i -> "cookie:" + round + "-" + i + "~".repeat(470))
+                .map(cookie -> link(1, cookie + "a", cookie + "b"))
+                .toList());
+        return cluster.failureOf("n0", service -> service.write(tenant, "", batch));
+    }
+
+    private boolean hasRoomyNodes(TenantEntry tenant) {
+        return IntStream.range(0, 6)
+                .mapToObj(number -> cluster.node("n" + number).replicas().group(tenant.home()))
+                .filter(group -> group != null && group.isLeader())
+                .anyMatch(group -> group.members().stream()
+                        .allMatch(node -> cluster.node(node).graphBytes() < ROOMY_BYTES));
     }
 }

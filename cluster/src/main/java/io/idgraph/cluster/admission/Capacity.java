@@ -89,6 +89,12 @@ public final class Capacity {
             return CompletableFuture.completedFuture(room.writeTo(new ByteWriter()));
         });
         loop.every(CHECK_MILLIS, this::check);
+        shards.onReplicaClosed(() -> {
+            // Its memory comes free all at once, which may end the shortage.
+            if (wasShort) {
+                loop.execute(this::check);
+            }
+        });
     }
 
     /** For a shard that this node leads. There is none unless the result is positive. */
@@ -113,7 +119,7 @@ public final class Capacity {
     }
 
     public boolean isShortOfDisk(int shard) {
-        Map<String, Report> ofReplicas = reports.get(shard);
+        Map<String, Report> ofReplicas = reportsOfMembers(shard);
         return ofReplicas != null
                 && ofReplicas.values().stream().filter(Report::shortOfDisk).count() >= DISKS_TO_STOP;
     }
@@ -142,7 +148,7 @@ public final class Capacity {
         long room = ignoredNodes.contains(self)
                 ? Long.MAX_VALUE
                 : survey.roomOf(tenant).of(forLinks) - grown;
-        Map<String, Report> ofReplicas = reports.get(shard);
+        Map<String, Report> ofReplicas = reportsOfMembers(shard);
         if (ofReplicas != null) {
             for (var report : ofReplicas.entrySet()) {
                 if (!ignoredNodes.contains(report.getKey())) {
@@ -153,6 +159,16 @@ public final class Capacity {
         }
         boolean diskStops = !diskTakesWrites() || !majorityTakesWrites(shard) || (forLinks && isShortOfDisk(shard));
         return diskStops ? 0 : room;
+    }
+
+    /** A node that has left the shard will hold no more of it, and stops reporting without a last word. */
+    private @Nullable Map<String, Report> reportsOfMembers(int shard) {
+        Map<String, Report> ofReplicas = reports.get(shard);
+        Group group = ofReplicas == null ? null : replicas.group(shard);
+        if (ofReplicas != null && group != null) {
+            ofReplicas.keySet().retainAll(group.members());
+        }
+        return ofReplicas;
     }
 
     private boolean majorityTakesWrites(int shard) {

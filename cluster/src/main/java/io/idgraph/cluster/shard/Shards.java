@@ -24,6 +24,7 @@ public final class Shards {
     private final Map<Integer, Map<Integer, FailedCommand>> failedByShard = new HashMap<>();
     private IntPredicate mayAnswer = _ -> false;
     private BiConsumer<Shard, Boolean> onLeadership = (_, _) -> {};
+    private Runnable onClosed = () -> {};
 
     public Shards(ShardContext context) {
         this.context = context;
@@ -32,6 +33,11 @@ public final class Shards {
     public void start(Replicas replicas, BiConsumer<Shard, Boolean> leadershipListener) {
         mayAnswer = id -> replicas.group(id) != null;
         onLeadership = leadershipListener;
+    }
+
+    /** The listener runs just before the replica frees its memory. */
+    public void onReplicaClosed(Runnable listener) {
+        onClosed = listener;
     }
 
     public Shard create(int id) {
@@ -50,6 +56,7 @@ public final class Shards {
             public void closed(Shard shard) {
                 if (running.remove(id, shard)) {
                     onLeadership.accept(shard, false);
+                    onClosed.run();
                 }
             }
         });

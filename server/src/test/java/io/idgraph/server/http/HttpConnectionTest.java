@@ -68,7 +68,9 @@ class HttpConnectionTest implements Application {
                     .syncUninterruptibly();
 
             try (Socket client = peer.accept()) {
-                assertThat(client.getInputStream().readNBytes(12)).asString(US_ASCII).isEqualTo("HTTP/1.1 200");
+                assertThat(client.getInputStream().readNBytes(12))
+                        .asString(US_ASCII)
+                        .isEqualTo("HTTP/1.1 200");
                 assertThat(channel.isActive()).isTrue();
             }
         }
