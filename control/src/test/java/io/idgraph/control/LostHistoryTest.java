@@ -28,9 +28,28 @@ class LostHistoryTest {
     }
 
     @Test
-    void afterAMarkedRestoreItComesIn() {
-        assertThat(objectionOf("n0", growAndThen(cluster.backUp(FOUNDERS, false))))
-                .isNull();
+    void afterAMarkedRestoreItComesInAtAnyMoment() {
+        Runnable restore = cluster.backUp(FOUNDERS, false);
+        byte[] late = grow();
+        restore.run();
+        FOUNDERS.forEach(cluster::start);
+
+        assertIsNeverKeptOut(FOUNDERS, late);
+    }
+
+    @Test
+    void soItDoesAfterTheLossOfTheControlGroupIsAccepted() {
+        Runnable restore = cluster.backUp(FOUNDERS, false);
+        byte[] late = grow();
+        restore.run();
+        world.machine("n1").drive().wipe();
+        cluster.start("n0");
+        cluster.start("n1");
+        world.runFor(20_000);
+        assertThat(cluster.control("n0").directory().lossSeconds()).isZero();
+        var _ = cluster.control("n0").administration().acceptLoss(List.of("n2"));
+
+        assertIsNeverKeptOut(List.of("n0", "n1"), late);
     }
 
     @Test
@@ -42,17 +61,28 @@ class LostHistoryTest {
     }
 
     /** Returns what n3 would say of itself. */
-    private byte[] growAndThen(Runnable mishap) {
+    private byte[] grow() {
         cluster.up(4);
         world.runFor(1_000);
         byte[] description = descriptionOfNewcomer();
         world.machine("n3").kill();
         world.runFor(90_000);
+        return description;
+    }
+
+    private byte[] growAndThen(Runnable mishap) {
+        byte[] description = grow();
         mishap.run();
         FOUNDERS.forEach(cluster::start);
         world.runFor(20_000);
         assertThat(cluster.control("n0").directory().lossSeconds()).isPositive();
         return description;
+    }
+
+    private void assertIsNeverKeptOut(List<String> judges, byte[] late) {
+        assertThat(world.runUntil(() -> judges.stream().anyMatch(node -> objectionOf(node, late) != null), 20_000))
+                .isFalse();
+        assertThat(cluster.control("n0").directory().lossSeconds()).isPositive();
     }
 
     private byte[] descriptionOfNewcomer() {

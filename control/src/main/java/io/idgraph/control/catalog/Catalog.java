@@ -296,9 +296,17 @@ public final class Catalog {
         }
     }
 
-    /** Leaps past every version and ID that lost changes may have used, so that copies which have those are replaced. */
+    /**
+     * Leaps past every version and ID that lost changes may have used, so that copies which have those are replaced. The
+     * control group's new generation is recorded with the loss: a copy with only the loss would pass for the old history's.
+     */
     public void resumeAfterLoss(int seconds, RandomGenerator random) {
         apply(Leaps.atReopening(version, seconds, random));
+        ShardEntry control = group(ShardEntry.CONTROL_GROUP);
+        if (control != null) {
+            apply(new Change.ReplicasSeen(control.id(), control.replicas(), seconds, version));
+        }
+        apply(Leaps.endOfReopening(version, seconds));
     }
 
     /** The same, when changes only may have been lost. A catalog that was never reopened still ranks below one that was. */

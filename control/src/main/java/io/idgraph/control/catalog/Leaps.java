@@ -28,7 +28,12 @@ public final class Leaps {
     }
 
     static Change.Leapt atReopening(long version, int seconds, RandomGenerator random) {
-        return pastLoss(Math.max(version, (long) seconds << SECONDS_SHIFT), seconds, random);
+        return pastLoss(Math.max(version, (long) seconds << SECONDS_SHIFT), 0, random);
+    }
+
+    /** Dates the loss. It comes last, since any other change ends the wait for what the nodes recall. */
+    static Change.Leapt endOfReopening(long version, int seconds) {
+        return new Change.Leapt(version + 1, 0, 0, seconds);
     }
 
     /** Replicas work this out from an entry of their log, so it must never change. */

@@ -26,8 +26,12 @@ public record LostHistoryScreen(String self, CatalogCopy copy) implements PeerSc
     @Override
     public @Nullable String objectionTo(String peer, ByteReader description) {
         Catalog catalog = copy.catalog();
+        ShardEntry control = catalog.group(ShardEntry.CONTROL_GROUP);
+        if (control == null || !control.open()) {
+            return null; // The generation is not recorded yet.
+        }
         boolean isForgotten = description.bool()
-                && description.varint() == catalog.generationOf(ShardEntry.CONTROL_GROUP)
+                && description.varint() == control.generation()
                 && description.varint() < catalog.lossSeconds()
                 && catalog.node(peer) == null
                 && copy.lost().stream()
