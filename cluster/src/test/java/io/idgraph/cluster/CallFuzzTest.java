@@ -207,7 +207,8 @@ class CallFuzzTest {
                 Method.COPY_RECORDS,
                 new TenantRef(903, 7)
                         .writeTo(home.request().varint(tenant.home()))
-                        .varint(0));
+                        .varint(0)
+                        .varint(1));
         add(Method.CLOSE_EXPORT, new ByteWriter().i64(1));
         add(
                 Method.REPORT_SHORTAGE,

@@ -10,6 +10,7 @@ import io.idgraph.cluster.api.IdentityService;
 import io.idgraph.cluster.api.Query;
 import io.idgraph.cluster.history.LogEntry;
 import io.idgraph.cluster.shard.Command;
+import io.idgraph.cluster.shard.FaultyRelease;
 import io.idgraph.cluster.shard.ShardSettings;
 import io.idgraph.cluster.state.TenantRef;
 import io.idgraph.control.api.ControlSettings;
@@ -165,6 +166,41 @@ class FailingEntryTest {
         assertThat(cluster.write("n0", recovered, link(1, "cookie:kept", "cookie:c"))
                         .status(0))
                 .isEqualTo(Status.STALE);
+    }
+
+    @Test
+    void aCopyThatACorrectedReleaseFinishesShowsOnePosition() {
+        TenantEntry tenant = cluster.put("t", 1);
+        long last = outgrowTheLog(tenant);
+        List<String> late =
+                IntStream.range(0, 100).mapToObj(i -> "cookie:late" + i).toList();
+        var batch = EventBatch.of(late.stream().map(cookie -> link(5, cookie)).toList());
+        var body = new ByteWriter().add(batch::writeTo);
+        var failing = Command.of(Command.Kind.EVENTS, new TenantRef(tenant.id(), tenant.seed()), body);
+        cluster.nodeMachines().forEach(Machine::kill);
+        cluster.startStoppedWithoutWaiting();
+        cluster.nodeMachines()
+                .forEach(machine -> FaultyRelease.failOn(failing, tenant.home(), cluster.node(machine.name())));
+        cluster.startStopped();
+        cluster.world.runFor(10_000);
+        commit(tenant, tenant.home(), Command.Kind.EVENTS, body.toBytes());
+        cluster.awaitSetAside(true);
+        long half = cluster.graphBytes("n0") / 2;
+        var interrupted = cluster.service("n1").recover(tenant, false, null);
+        assertThat(cluster.world.runUntil(() -> cluster.graphBytes("n0") > 3 * half, CALL_MILLIS))
+                .isTrue();
+        assertThat(interrupted).isNotDone();
+        cluster.nodeMachines().forEach(Machine::kill);
+        cluster.startStopped();
+
+        assertThat(cluster.recover(tenant, false).logEnd()).isEqualTo(last + late.size());
+
+        TenantEntry recovered = cluster.call("n2", service -> service.tenant("t"));
+        assertThat(late)
+                .allSatisfy(cookie -> assertThat(cluster.resolve("n0", recovered, IdentityService.LATEST, cookie)
+                                .profiles())
+                        .hasSize(1)
+                        .doesNotContainNull());
     }
 
     @Test

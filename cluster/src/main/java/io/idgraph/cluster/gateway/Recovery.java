@@ -188,10 +188,12 @@ record Recovery(
                     return takeOverFinished(reached);
                 }
                 if (reached.position() == 0) {
-                    return copyAfter(reached.copiedEpoch());
+                    // The old tenant has changed if a corrected release has run the failing entry since.
+                    boolean isCurrent = reached.copiedEpoch() == 0 || reached.copiedPosition() == end.position();
+                    return isCurrent ? copyAfter(reached.copiedEpoch()) : startAfresh();
                 }
                 // With no copied epoch it is a replay, begun before a former home's part of the log expired.
-                return reached.copiedEpoch() > 0 ? finish() : startAfresh();
+                return reached.copiedEpoch() > 0 && reached.position() == end.position() ? finish() : startAfresh();
             });
         }
 
@@ -202,10 +204,12 @@ record Recovery(
                     .toLeader(
                             tenant,
                             Method.COPY_RECORDS,
-                            (out, _) -> ref.writeTo(out.varint(standIn.home())).varint(epoch),
+                            (out, _) -> ref.writeTo(out.varint(standIn.home()))
+                                    .varint(epoch)
+                                    .varint(end.position()),
                             deadline)
                     .exceptionallyCompose(Recovery::explain)
-                    .thenCompose(_ -> recovery.loop.millis() < pauseAt
+                    .thenCompose(sent -> sent.bool() && recovery.loop.millis() < pauseAt
                             ? copy()
                             : CompletableFuture.completedFuture(unfinished(share)));
         }

@@ -106,6 +106,7 @@ public record LogReplay(Shards shards, Capacity capacity) {
                         tenant.filter(LogReplay::isCopy)
                                 .map(here -> here.slice().epoch())
                                 .orElse(0L),
+                        tenant.map(here -> here.slice().position()).orElse(0L),
                         homeOf(tenant)
                                 .map(home -> home.counts().identifiers() == 0)
                                 .orElse(true)));

@@ -42,9 +42,14 @@ public record RecordCopy(LeaderContext context, Shards shards) {
             int target = in.smallVarint();
             TenantRef standIn = TenantRef.read(in);
             long epoch = in.varint();
+            long position = in.varint();
             return shard.latestEvenIfSetAside(address.tenant())
-                    .thenCompose(tenant -> sendNext(requireSound(shard, tenant), target, standIn, epoch))
-                    .thenApply(_ -> new ByteWriter());
+                    .thenApply(tenant -> requireSound(shard, tenant))
+                    // A reload, another leader or a later release may have stopped elsewhere than the caller was told.
+                    .thenCompose(copy -> copy.home().rules().position() == position
+                            ? sendNext(copy, target, standIn, epoch).thenApply(_ -> true)
+                            : CompletableFuture.completedFuture(false))
+                    .thenApply(sent -> new ByteWriter().bool(sent));
         });
     }
 

@@ -9,11 +9,12 @@ import io.idgraph.wire.ByteWriter;
  *
  * @param position 0 until it has a home
  * @param copiedEpoch 0 unless records have been copied to it
+ * @param copiedPosition the old tenant's position that those records show
  * @param isEmpty whether it has no identifier
  */
-public record StandInProgress(long position, long copiedEpoch, boolean isEmpty) {
+public record StandInProgress(long position, long copiedEpoch, long copiedPosition, boolean isEmpty) {
     public static StandInProgress read(ByteReader in) {
-        return new StandInProgress(in.varint(), in.varint(), in.bool());
+        return new StandInProgress(in.varint(), in.varint(), in.varint(), in.bool());
     }
 
     boolean isCopying() {
@@ -21,6 +22,6 @@ public record StandInProgress(long position, long copiedEpoch, boolean isEmpty) 
     }
 
     ByteWriter writeTo(ByteWriter out) {
-        return out.varint(position).varint(copiedEpoch).bool(isEmpty);
+        return out.varint(position).varint(copiedEpoch).varint(copiedPosition).bool(isEmpty);
     }
 }
