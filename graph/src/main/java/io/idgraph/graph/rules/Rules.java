@@ -172,7 +172,7 @@ public final class Rules {
             case LINK, RELEASE, RETRY -> linker(decision).apply(event);
             case UNLINK -> cutter(decision).unlink(event.ts());
             case BLOCK -> cutter(decision).block(event.ts());
-            case UNBLOCK -> unblock(decision.workspace(), event.ts());
+            case UNBLOCK -> unblock(decision.workspace(), event);
         }
     }
 
@@ -201,12 +201,12 @@ public final class Rules {
         return true;
     }
 
-    private void unblock(Workspace workspace, long ts) {
-        long upgradedAt = home.edition() == Edition.CURRENT ? home.policy().editionSince() : 0;
+    private void unblock(Workspace workspace, EventCursor event) {
+        long upgradedAt = Trial.upgradeTimeFor(event, home);
         boolean anyStale = false;
         for (int i = 0; i < workspace.endCount(); i++) {
             Identifier identifier = workspace.end(i).identifier();
-            if (home.blocklist().isBlockedAfter(identifier, ts, upgradedAt)) {
+            if (home.blocklist().isBlockedAfter(identifier, event.ts(), upgradedAt)) {
                 anyStale = true;
             } else {
                 home.blocklist().unblock(identifier);

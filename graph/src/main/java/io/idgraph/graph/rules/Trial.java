@@ -29,12 +29,21 @@ final class Trial {
         blockedBuyers = new BlockedBuyers(decision);
     }
 
+    /**
+     * The time that stands in for those that an earlier release did not keep. Two releases never run together, so an
+     * event that this one stamped is newer than all of them, even if it then had to wait for the upgrade.
+     */
+    static long upgradeTimeFor(EventCursor event, Home home) {
+        long since = home.edition() == Edition.CURRENT ? home.policy().editionSince() : 0;
+        return event.is(Flags.RECEIVED) ? Math.min(since, event.ts()) : since;
+    }
+
     /** Whether the event tries the pair. Nothing that is older than a retraction does, and no link does so twice. */
     boolean isDue(EventCursor event, PairRecord pair) {
         return switch (event.op()) {
             case RETRY -> pair.isHeld();
             case RELEASE ->
-                !isCurrent() || event.ts() >= pair.releasableFrom(home.policy().editionSince());
+                !isCurrent() || event.ts() >= pair.releasableFrom(upgradeTimeFor(event, home));
             default ->
                 event.ts() > pair.mark()
                         ? !event.is(Flags.UNSURE) || pair.isHeld() || !pair.isStored()

@@ -5,6 +5,7 @@ import static io.idgraph.graph.rules.LocalTenant.flagged;
 import static io.idgraph.graph.rules.LocalTenant.link;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.idgraph.graph.event.Event;
 import io.idgraph.graph.event.Flags;
 import io.idgraph.graph.event.Op;
 import io.idgraph.graph.policy.PolicyChange;
@@ -83,6 +84,27 @@ class OlderEventsTest {
     }
 
     @Test
+    void whatWaitedForTheUpgradeWithoutATimeIsNewerThanAllThatAnEarlierReleaseStored() {
+        tenant.home.changePolicy(PolicyChange.NONE.underSecondEdition());
+        tenant.apply(event(Op.BLOCK, "b", 30, KIOSK), link(60, LOGINS));
+        tenant.home.changePolicy(PolicyChange.upgrade(40));
+
+        assertThat(tenant.status(received(Op.UNBLOCK, 35, KIOSK))).isEqualTo(Status.APPLIED);
+        assertThat(tenant.status(received(Op.RELEASE, 35, LOGINS))).isEqualTo(Status.APPLIED);
+    }
+
+    @Test
+    void butNotThanABlockOrRetractionThatOvertookIt() {
+        tenant.home.changePolicy(PolicyChange.NONE.underSecondEdition());
+        tenant.apply(event(Op.BLOCK, "b", 30, KIOSK), link(60, LOGINS));
+        tenant.home.changePolicy(PolicyChange.upgrade(40));
+        tenant.apply(event(Op.BLOCK, "again", 36, KIOSK), event(Op.UNLINK, "u", 36, LOGINS));
+
+        assertThat(tenant.status(received(Op.UNBLOCK, 35, KIOSK))).isEqualTo(Status.STALE);
+        assertThat(tenant.status(received(Op.RELEASE, 35, LOGINS))).isIn(Status.STALE, Status.HELD);
+    }
+
+    @Test
     void repairRejoinsNothingHoweverSoonTheUnblockFollows() {
         tenant.apply(link(1, KIOSK, "cookie:a"), link(1, KIOSK, "cookie:b"), link(1, KIOSK, "cookie:c"));
 
@@ -110,5 +132,9 @@ class OlderEventsTest {
         assertThat(tenant.status(link(20, KIOSK, "cookie:c"))).isEqualTo(Status.STALE);
         assertThat(tenant.status(flagged(Flags.UNSURE, 20, KIOSK, "cookie:new")))
                 .isEqualTo(Status.APPLIED);
+    }
+
+    private static Event received(Op op, long ts, String... identifiers) {
+        return new Event(op, op.name(), ts, link(ts, identifiers).identifiers(), Flags.RECEIVED);
     }
 }
