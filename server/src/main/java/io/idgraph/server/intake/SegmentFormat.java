@@ -301,9 +301,10 @@ final class SegmentFormat implements EventFormat {
                 return;
             }
             int valuesBefore = events.valueCount();
+            boolean isRead = use == Use.LINK && !(type.isLaterAddition && mayDateFromFirstEdition);
             if (!isText) {
-                events.ignore(type.name, json, Flaw.NOT_A_STRING);
-            } else if (use == Use.REPORT || (type.isLaterAddition && mayDateFromFirstEdition)) {
+                events.ignore(type.name, json, isRead ? Flaw.NOT_A_STRING : Flaw.NOT_READ);
+            } else if (!isRead) {
                 events.ignoreUnlessAdded(type.name, json);
             } else {
                 boolean isAdded = events.addIdentifier(type.name, json);

@@ -198,7 +198,7 @@ final class SubmissionBuilder {
 
     void ignoreUnlessAdded(Value value) {
         if (value.identifier == null || !identifiers.contains(value.identifier.packed(), 0)) {
-            list(value.ifLeftOut);
+            list(new Remark.Ignored(value.ifLeftOut.text(), whyUnread(value.ifLeftOut.flaw())));
         }
     }
 
@@ -206,8 +206,13 @@ final class SubmissionBuilder {
     void ignoreUnlessAdded(byte[] type, JsonScanner json) {
         Flaw flaw = normaliser.normalise(type, 0, type.length, json.text(), json.textStart(), json.textEnd());
         if (flaw != null || !identifiers.contains(normaliser.packed(), 0)) {
-            ignore(type, json, flaw == null ? Flaw.NOT_READ : flaw);
+            ignore(type, json, whyUnread(flaw));
         }
+    }
+
+    /** A value that would be left out anyway is never an error. */
+    private static Flaw whyUnread(@Nullable Flaw flaw) {
+        return flaw == Flaw.PLACEHOLDER ? flaw : Flaw.NOT_READ;
     }
 
     /** Notes that the scanner's text is no identifier. */

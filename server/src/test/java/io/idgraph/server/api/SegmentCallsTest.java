@@ -266,6 +266,20 @@ class SegmentCallsTest {
         assertThat(answer.findValuesAsText("status")).containsExactly("applied", "stale", "applied");
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "batch:[{properties:{phone:'ask at the desk'}}]",
+                "batch:[{properties:{phone:{home:1}}}]",
+                "batch:[{type:'track', groupId:'g', traits:{email:'sales'}}]",
+                "batch:[{}], context:{externalIds:[{type:'crm', id:true}]}"
+            })
+    void whatIsNotReadMakesNoErrorOfAnEventThatNamesNobody(String fields) {
+        assertThat(cluster.client(key).post("/v1/batch", "{" + fields + "}").ok())
+                .isEqualTo(json("{success:true, saved:0, held:0, refused:1}"));
+        awaitRefusals("no_identifiers", "not_read");
+    }
+
     @Test
     void anSdkHearsOfABatchThatErrorsHaveCostEveryEvent() {
         JsonNode error = cluster.client(key)
