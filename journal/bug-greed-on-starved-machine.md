@@ -7,3 +7,4 @@
 - **Cause.** Not established. `HeapWatch` runs on the loop, so while that stands still the HTTP threads can grow the heap unchecked.
 - **Open.** It was seen in that one pair of runs, and no fix has been tried. Running the watch on a thread of its own is the first to try.
 - **Test.** `idgraph storms greed` shows it when it happens. `GreedTest`, its short form, does not.
+  `HeapWatchTest.garbageIsCollectedWhileTheLoopStandsStill`, which is expected to fail, shows that the watch stops with the loop. No test shows the neighbours' failures.

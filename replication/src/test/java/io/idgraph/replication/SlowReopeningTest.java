@@ -8,6 +8,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A restored group whose heir, a, takes long to reopen it. */
 class SlowReopeningTest {
@@ -40,13 +41,8 @@ class SlowReopeningTest {
     @ParameterizedTest
     @ValueSource(ints = {0, 700, 5000})
     void aRivalThatFinishesSecondUndoesNoWrite(int millisUntilElection) {
-        cluster.world.network().isolate(List.of("a"));
-        cluster.world.runFor(5000);
-        cluster.acceptLoss(List.of("a"));
-        assertThat(cluster.stalls()).hasSize(2).allMatch(Stall::isReopening);
-        cluster.world.network().heal();
-        List.of("a", "c").forEach(node -> cluster.ledger(node, 0).setBacklog(false));
-        cluster.write(3);
+        haveBReopenToo();
+        serveFromAAndC();
         cluster.world.runFor(3000);
 
         cluster.ledger("b", 0).setBacklog(false);
@@ -58,5 +54,59 @@ class SlowReopeningTest {
 
         cluster.awaitAgreement();
         cluster.write(1);
+    }
+
+    @Test
+    void norDoesOneThatWasPausedAndReturnsToALeader() {
+        serveWhileTheRivalIsPaused();
+
+        cluster.machine("b").resume();
+
+        assertKeepsEveryWrite();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "only a leader's word stops the later reopening, which outranks every log",
+            withExceptions = AssertionError.class)
+    void norOneThatReturnsWhileThereIsNone() {
+        serveWhileTheRivalIsPaused();
+        String leader = cluster.awaitLeader(0);
+        cluster.machine(leader).kill();
+
+        cluster.machine("b").resume();
+        cluster.world.runFor(5000);
+        cluster.start(leader);
+
+        assertKeepsEveryWrite();
+    }
+
+    /** The operator takes a for gone, but it is only cut off. */
+    private void haveBReopenToo() {
+        cluster.world.network().isolate(List.of("a"));
+        cluster.world.runFor(5000);
+        cluster.acceptLoss(List.of("a"));
+        assertThat(cluster.stalls()).hasSize(2).allMatch(Stall::isReopening);
+        cluster.world.network().heal();
+    }
+
+    private void serveFromAAndC() {
+        List.of("a", "c").forEach(node -> cluster.ledger(node, 0).setBacklog(false));
+        cluster.write(3);
+    }
+
+    private void serveWhileTheRivalIsPaused() {
+        haveBReopenToo();
+        cluster.machine("b").pause();
+        serveFromAAndC();
+        cluster.world.runFor(60_000);
+        cluster.write(3);
+        cluster.ledger("b", 0).setBacklog(false);
+    }
+
+    private void assertKeepsEveryWrite() {
+        cluster.world.runFor(15_000);
+        assertThat(cluster.ledger(cluster.awaitLeader(0), 0).values())
+                .hasSize(cluster.history(0).size());
     }
 }

@@ -1,5 +1,6 @@
 package io.idgraph.server;
 
+import io.idgraph.platform.Loop;
 import java.util.function.LongSupplier;
 
 /**
@@ -7,6 +8,8 @@ import java.util.function.LongSupplier;
  * grow to its maximum first, which a node with nearly full tables has no room for.
  */
 final class HeapWatch implements Runnable {
+    private static final long PERIOD_MILLIS = 50;
+
     /** Compiled code, threads, the buffers of sockets and files, and what the heap can grow by between two looks. */
     private static final long OTHER_BYTES = 288 << 20;
 
@@ -29,6 +32,10 @@ final class HeapWatch implements Runnable {
         this.heapBytes = heapBytes;
         this.collect = collect;
         heapAfterLast = heapBytes.getAsLong();
+    }
+
+    void startOn(Loop loop) {
+        loop.execute(() -> loop.every(PERIOD_MILLIS, this));
     }
 
     @Override

@@ -38,7 +38,6 @@ public final class NodeProcess implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(NodeProcess.class);
 
     private static final long JVM_BYTES = 512 << 20;
-    private static final long HEAP_WATCH_MILLIS = 50;
 
     private final NodeOptions options;
     private final SystemLoop loop = new SystemLoop();
@@ -190,9 +189,8 @@ public final class NodeProcess implements AutoCloseable {
             loop.execute(() -> node.reportProblems(() -> certificate.problems(Instant.now())));
             NodeGauges.register(metrics, certificate);
         }
-        var heapWatch =
-                new HeapWatch(options.memoryBytes(), node::tableBytes, Runtime.getRuntime()::totalMemory, System::gc);
-        loop.execute(() -> loop.every(HEAP_WATCH_MILLIS, heapWatch));
+        new HeapWatch(options.memoryBytes(), node::tableBytes, Runtime.getRuntime()::totalMemory, System::gc)
+                .startOn(loop);
         var backend = new Api.Backend(
                 node.service(), node.administration(), node.health(), credentials.adminKey(), options.openMetrics());
         Rehearsal.run(listener, backend);

@@ -19,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class CsvRowsTest {
     @ParameterizedTest
@@ -288,6 +289,13 @@ class CsvRowsTest {
         assertThat(read("received_at," + marks + ",user_id,anonymous_id,context_traits_email,email,phone_number,login\n"
                         + "1,x,x,ann,c,ann@x.org,bob@x.org,+14155550152,bob"))
                 .containsExactly("2 0 [login:ann, cookie:c, email:ann@x.org]");
+    }
+
+    @Test
+    @ExpectedToFail(value = "a table of identifies can have just these columns", withExceptions = AssertionError.class)
+    void norAreThoseInATableOfScreensWithoutContext() throws IOException {
+        assertThat(read("id,received_at,user_id,anonymous_id,name,email\nm,1,ann,c,Invite,bob@x.org"))
+                .containsExactly("2 0 [login:ann, cookie:c]");
     }
 
     @ParameterizedTest

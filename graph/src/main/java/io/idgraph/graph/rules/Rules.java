@@ -7,7 +7,6 @@ import io.idgraph.graph.event.EventCursor;
 import io.idgraph.graph.event.Op;
 import io.idgraph.graph.identifier.HashedEmails;
 import io.idgraph.graph.identifier.Identifier;
-import io.idgraph.graph.policy.Edition;
 import io.idgraph.graph.result.Decided;
 import io.idgraph.graph.result.Outcomes;
 import io.idgraph.graph.result.Status;

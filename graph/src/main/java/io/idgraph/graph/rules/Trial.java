@@ -42,8 +42,7 @@ final class Trial {
     boolean isDue(EventCursor event, PairRecord pair) {
         return switch (event.op()) {
             case RETRY -> pair.isHeld();
-            case RELEASE ->
-                !isCurrent() || event.ts() >= pair.releasableFrom(upgradeTimeFor(event, home));
+            case RELEASE -> !isCurrent() || event.ts() >= pair.releasableFrom(upgradeTimeFor(event, home));
             default ->
                 event.ts() > pair.mark()
                         ? !event.is(Flags.UNSURE) || pair.isHeld() || !pair.isStored()

@@ -23,6 +23,32 @@ class CopiedClusterTest {
     @Test
     @ExpectedToFail(value = "it looks like a node that was restored alone", withExceptions = AssertionError.class)
     void aRestoredBackupThatMeetsItsSourceFirstKeepsItOut() throws IOException {
+        foundAndCopy();
+
+        assertThat(open("copy", "a", OptionalLong.empty()).lineage().hasLeftBehind(helloOf("source", "b")))
+                .isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(value = "two moved nodes look like a restored cluster", withExceptions = AssertionError.class)
+    void aNodeMayGoBackToASnapshotFromBeforeItAndAPeerWereMoved() throws IOException {
+        foundAndCopy();
+        ClusterMembership movedSecond = open("copy", "a", OptionalLong.empty());
+        movedSecond.connected(helloOf("copy", "b"));
+        movedSecond.connected(helloOf("source", "c"));
+
+        assertThat(movedSecond.lineage().hasLeftBehind(helloOf("source", "b"))).isFalse();
+    }
+
+    @Test
+    @ExpectedToFail(value = "an old cluster's mark comes from its first tenant", withExceptions = AssertionError.class)
+    void anUpgradedClusterWithoutTenantsIsNotEveryOther() throws IOException {
+        ClusterId empty = start("empty", OptionalLong.of(ClusterId.NO_MARK));
+
+        assertThat(empty.agreesWith(start("other", OptionalLong.of(1)))).isFalse();
+    }
+
+    private void foundAndCopy() throws IOException {
         for (String node : NODES) {
             ClusterMembership.format(data("source", node));
         }
@@ -32,19 +58,11 @@ class CopiedClusterTest {
                     data("source", node).resolve(ClusterFile.NAME),
                     data("copy", node).resolve(ClusterFile.NAME));
         }
-        ClusterMembership source = open("source", "b", OptionalLong.empty());
-        var hello = new Hello("b", "b:1", source.cluster(), source.lineage().origin(), 1, 0, false, null);
-
-        assertThat(open("copy", "a", OptionalLong.empty()).lineage().hasLeftBehind(hello))
-                .isTrue();
     }
 
-    @Test
-    @ExpectedToFail(value = "an old cluster's mark comes from its first tenant", withExceptions = AssertionError.class)
-    void anUpgradedClusterWithoutTenantsIsNotEveryOther() throws IOException {
-        ClusterId empty = start("empty", OptionalLong.of(ClusterId.NO_MARK));
-
-        assertThat(empty.agreesWith(start("other", OptionalLong.of(1)))).isFalse();
+    private Hello helloOf(String cluster, String node) throws IOException {
+        ClusterMembership member = open(cluster, node, OptionalLong.empty());
+        return new Hello(node, node + ":1", member.cluster(), member.lineage().origin(), 1, 0, false, null);
     }
 
     /** Returns the ID that the nodes have once they have all met. */
