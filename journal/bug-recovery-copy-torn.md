@@ -11,7 +11,8 @@
 **Fix.** The stand-in reports the position that its records show, and the copy starts afresh if the old tenant is at another. Each request
 for a range names the position too, so a change of leader within one call cannot mix two. Refusing such a request with an error was tried first,
 and failed: a leader that has yet to reload after the exception reports a position inside the entry, so a mismatch is ordinary. The call now
-returns its progress, and the next one asks again.
+returns its progress, and the next one asks again. The same run then gave all 500 devices, and none disagreed: the recovered tenant has the
+whole entry, which had been answered with 503.
 
 **Cost.** The part already copied is copied again. Two messages between nodes gained a field.
 
