@@ -16,6 +16,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class HistoryTest {
     private static final int RECORD_BYTES = 100_000;
@@ -73,6 +74,18 @@ class HistoryTest {
         assertThat(positions(history, 2)).hasSizeBetween(6, 8).isSorted().endsWith(19L, 20L);
         assertThat(history.keeps(2, 11)).isFalse();
         assertThat(history.keeps(3, 450)).isFalse();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a request is one record, which is kept or dropped whole",
+            withExceptions = AssertionError.class)
+    void soDoesOneWhoseLastRequestWasLargerThanItsShare() {
+        History history = new History(scratch, 40, setAside::contains, damage::add);
+        history.append(new HistoryRecord(1, 11, 11, new ByteReader(new byte[RECORD_BYTES])));
+        append(history, 2, 1, 100);
+
+        assertThat(history.keeps(1, 10)).isTrue();
     }
 
     @Test
