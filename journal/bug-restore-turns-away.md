@@ -8,7 +8,7 @@ those, whose handshake fell just after the control group reopened, exited and sa
 aimed at that moment.
 
 **Cause.** The check takes a later loss in the same generation for unmarked snapshots. A reopening put the loss in the directory at once, but
-the control group's new generation only when its leader next reported. For some hundred milliseconds, copies had the one without the other.
+the control group's new generation only when its leader next reported. For a moment, perhaps tens of milliseconds, copies had the one without the other.
 So it was after `accept-loss`. Heartbeats from such a copy also gave the old generation, which is what stops a leftover leader from leaping past it.
 
 **Fix.** The reopening records both, so no copy has only the loss. A directory that has no generation for the control group yet turns nobody
