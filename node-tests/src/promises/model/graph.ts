@@ -12,6 +12,8 @@ export interface Edge {
   /** While it is held. */
   isConfirmed?: boolean;
   wasLinked?: boolean;
+  /** Whether that cut took a person's login or email from her. */
+  partedAPerson?: boolean;
   /** While it is held, and after a retraction. */
   isDoubted?: boolean;
 }

@@ -108,12 +108,16 @@ export class Model {
     }
     return this.graph
       .edgesAt(other.members, "held")
-      .filter(({ ends, wasLinked }) => wasLinked && kindOf(ends[0]) === "login" && kindOf(ends[1]) !== "login")
+      .filter(({ partedAPerson }) => partedAPerson)
       .some(
         ({ ends: [login, partner] }) =>
           (other.members.includes(partner) && profile.types.has("login")) ||
           (kindOf(partner) === "email" && other.members.includes(login) && profile.types.has("email")),
       );
+  }
+
+  private isLoginOfAPerson(identifier: string): boolean {
+    return kindOf(identifier) === "login" && (this.graph.find(identifier)?.members.length ?? 0) <= 64;
   }
 
   private isWeak(identifier: string): boolean {
@@ -196,6 +200,7 @@ export class Model {
 
   private run(entry: EventEntry, edges: Edge[]): void {
     const { op, ts, position, identifiers } = entry;
+    const personsLogins = op === "block" ? identifiers.filter((end) => this.isLoginOfAPerson(end)) : [];
     for (const identifier of identifiers) {
       if (op === "link" || op === "release") {
         this.graph.create(identifier, position);
@@ -206,6 +211,9 @@ export class Model {
         for (const edge of this.graph.edgesAt([identifier], "linked")) {
           this.set(edge, "held", "blocked");
           edge.wasLinked = true;
+          const [first, second] = edge.ends.map(kindOf);
+          edge.partedAPerson =
+            first === "login" && (second === "email" || (second !== "login" && personsLogins.includes(edge.ends[0])));
         }
       }
     }
@@ -262,6 +270,7 @@ export class Model {
       this.held.add(edge);
     } else {
       const isRetracted = state === "retracted";
+      edge.partedAPerson = false;
       Object.assign(edge, { isConfirmed: false, wasLinked: false, isDoubted: isRetracted && edge.isDoubted });
       edge.retractedAt = isRetracted ? edge.mark : -Infinity;
       this.held.delete(edge);

@@ -23,7 +23,7 @@ public final class Holds {
      * A pair's passage from one state to another.
      *
      * @param moreDoubted 1 if it has come into doubt, and -1 if it has left it
-     * @param moreCut the same for a login's pair that a block has cut
+     * @param moreCut the same for a pair whose cut by a block parted a person
      * @param earliestMark its mark, if that counts towards {@link UnlinkedPairs#earliestMark}; else {@link Marks#NONE}
      * @param arrivalMark its mark, if that counts towards {@link UnlinkedPairs#arrivals}; else {@link Marks#NONE}
      */

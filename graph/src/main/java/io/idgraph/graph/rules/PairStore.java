@@ -1,6 +1,5 @@
 package io.idgraph.graph.rules;
 
-import io.idgraph.graph.identifier.Kind;
 import io.idgraph.graph.policy.Edition;
 import io.idgraph.graph.profile.Holds;
 import io.idgraph.graph.profile.Holds.PairState;
@@ -61,12 +60,11 @@ final class PairStore {
             return;
         }
         home.counters().heldPairs += (to.isHeld() ? 1 : 0) - (from.isHeld() ? 1 : 0);
-        boolean countsCuts = home.edition() == Edition.CURRENT && (a.kind == Kind.LOGIN) != (b.kind == Kind.LOGIN);
         var change = new Holds.Change(
                 from.state(),
                 to.state(),
                 (to.isDoubted() ? 1 : 0) - (from.isDoubted() ? 1 : 0),
-                countsCuts ? (to.wasLinked() ? 1 : 0) - (from.wasLinked() ? 1 : 0) : 0,
+                (to.partedAPerson() ? 1 : 0) - (from.partedAPerson() ? 1 : 0),
                 home.edition() == Edition.SECOND ? to.mark() : Marks.NONE,
                 home.edition() == Edition.CURRENT ? Math.max(from.mark(), to.mark()) : Marks.NONE);
         tell(a, b, change);

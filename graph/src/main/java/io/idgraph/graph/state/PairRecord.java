@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param retractedAt the mark as of its last retraction, or {@link Marks#NONE}. Where that is not known, the mark
  * @param retractionIsAssumed whether an earlier edition held it, so that it may never have been retracted
  * @param block the position at which the block began that cut or holds it, or 0
+ * @param partedAPerson whether that cut took a person's login or email from her, so that its ends have counted it
  */
 public record PairRecord(
         PairState state,
@@ -32,7 +33,8 @@ public record PairRecord(
         Trust trust,
         long retractedAt,
         boolean retractionIsAssumed,
-        long block) {
+        long block,
+        boolean partedAPerson) {
     public static final PairRecord NEVER_SEEN = retracted(PairState.NONE, Marks.NONE, false);
 
     private static final PairState[] STATES = PairState.values();
@@ -44,26 +46,36 @@ public record PairRecord(
     private static final int HAS_RETRACTION = 2;
     private static final int HAS_BLOCK = 4;
     private static final int RETRACTION_IS_ASSUMED = 8;
+    private static final int PARTED_A_PERSON = 16;
     private static final int TRUST_SHIFT = 6;
 
     /** As the editions before the current one hold a pair. */
     public static PairRecord held(HoldReason reason, long mark, boolean wasLinked) {
-        return new PairRecord(PairState.HELD, reason, mark, wasLinked, Trust.UNKNOWN, mark, true, 0);
+        return new PairRecord(PairState.HELD, reason, mark, wasLinked, Trust.UNKNOWN, mark, true, 0, false);
     }
 
-    public static PairRecord cut(long mark, long block) {
-        return new PairRecord(PairState.HELD, HoldReason.BLOCKED, mark, true, Trust.PLAIN, Marks.NONE, false, block);
+    public static PairRecord cut(long mark, long block, boolean partedAPerson) {
+        return new PairRecord(
+                PairState.HELD, HoldReason.BLOCKED, mark, true, Trust.PLAIN, Marks.NONE, false, block, partedAPerson);
     }
 
     public static PairRecord retracted(PairState state, long mark, boolean doubted) {
-        return new PairRecord(state, null, mark, false, doubted ? Trust.DOUBTED : Trust.UNKNOWN, mark, false, 0);
+        return new PairRecord(state, null, mark, false, doubted ? Trust.DOUBTED : Trust.UNKNOWN, mark, false, 0, false);
     }
 
     /** This pair after a try that held it. */
     public PairRecord heldAgain(HoldReason newReason, long newMark, Trust newTrust, long newBlock) {
         long retraction = isHeld() ? retractedAt : mark;
         return new PairRecord(
-                PairState.HELD, newReason, newMark, wasLinked, newTrust, retraction, retractionIsAssumed, newBlock);
+                PairState.HELD,
+                newReason,
+                newMark,
+                wasLinked,
+                newTrust,
+                retraction,
+                retractionIsAssumed,
+                newBlock,
+                partedAPerson);
     }
 
     /** This pair, retracted, with a mark of at least this time. */
@@ -73,7 +85,7 @@ public record PairRecord(
 
     /** This retracted pair with a higher mark. The retraction keeps its time, so that a release need not wait. */
     public PairRecord afterUnsureLink(long ts) {
-        return new PairRecord(state, null, ts, false, trust, retractedAt, false, 0);
+        return new PairRecord(state, null, ts, false, trust, retractedAt, false, 0, false);
     }
 
     /** The lowest time of a release that is no older than a retraction. One that is assumed came before the upgrade. */
@@ -129,7 +141,16 @@ public record PairRecord(
         long retractedAt = (flags & HAS_RETRACTION) != 0 ? in.zigzag() : unstored;
         long block = (flags & HAS_BLOCK) != 0 ? in.varint() : 0;
         boolean isAssumed = state == PairState.HELD && (trust == Trust.UNKNOWN || (flags & RETRACTION_IS_ASSUMED) != 0);
-        return new PairRecord(state, reason, mark, (flags & WAS_LINKED) != 0, trust, retractedAt, isAssumed, block);
+        return new PairRecord(
+                state,
+                reason,
+                mark,
+                (flags & WAS_LINKED) != 0,
+                trust,
+                retractedAt,
+                isAssumed,
+                block,
+                (flags & PARTED_A_PERSON) != 0);
     }
 
     public boolean isStored() {
@@ -145,6 +166,7 @@ public record PairRecord(
         boolean hasRetraction = retractedAt != (keepsRetraction(state, trust) ? Marks.NONE : mark);
         int flags = trust.ordinal() << TRUST_SHIFT
                 | (wasLinked ? WAS_LINKED : 0)
+                | (partedAPerson ? PARTED_A_PERSON : 0)
                 | (hasRetraction ? HAS_RETRACTION : 0)
                 | (hasRetraction && retractionIsAssumed ? RETRACTION_IS_ASSUMED : 0)
                 | (block != 0 ? HAS_BLOCK : 0);

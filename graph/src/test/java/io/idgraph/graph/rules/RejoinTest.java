@@ -10,16 +10,19 @@ import io.idgraph.graph.event.Flags;
 import io.idgraph.graph.event.Op;
 import io.idgraph.graph.identifier.Identifier;
 import io.idgraph.graph.policy.PolicyChange;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a rejoin relies on: which block a pair is due to, and that a retry is enough. */
 class RejoinTest {
     private static final String LOGIN = "login:ida";
     private static final String EMAIL = "email:ida@example.com";
     private static final String FRIEND = "email:friend@example.com";
+    private static final String PHONE = "phone:+14155550123";
     private static final String CARD = "loyalty:48211";
     private static final String TABLET = "device:tablet";
 
@@ -135,7 +138,7 @@ class RejoinTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {EMAIL, "phone:+14155550123", CARD})
+    @ValueSource(strings = {EMAIL, PHONE, CARD})
     void norSomebodyWhoIsKnownThroughTheTablet(String hers) {
         tenant.apply(link(1, hers, TABLET), link(1, LOGIN, TABLET), link(2, "login:bob", TABLET));
         send(Op.BLOCK, LOGIN);
@@ -157,6 +160,50 @@ class RejoinTest {
         tenant.repair();
 
         assertThat(tenant.together(LOGIN, TABLET)).isTrue();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"anonymous_id:, anonymous_id:7", "cookie:, " + EMAIL, "cookie:, " + PHONE})
+    void theManyVisitorsOfABlockedPlaceholderJoinTheirOwnLogins(String type, String hers) {
+        IntStream.range(0, 64).forEach(visitor -> tenant.apply(link(1, "login:guest", type + visitor)));
+        send(Op.BLOCK, "login:guest");
+
+        tenant.apply(link(2, hers, type + 7), link(3, LOGIN, type + 7));
+
+        assertThat(tenant.together(LOGIN, hers)).isTrue();
+    }
+
+    @Test
+    void aKioskThatWasBlockedKeepsNobodyFromTheirLogin() {
+        tenant.apply(link(1, "login:bob", TABLET));
+        send(Op.BLOCK, TABLET);
+        send(Op.UNBLOCK, TABLET);
+
+        tenant.apply(link(2, PHONE, TABLET), link(3, LOGIN, PHONE));
+
+        assertThat(tenant.together(LOGIN, PHONE)).isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(value = "a placeholder's guest looks the same", withExceptions = AssertionError.class)
+    void aBlockHandsNoPhoneToAGuestOnTheTablet() {
+        tenant.apply(link(1, LOGIN, EMAIL), link(1, LOGIN, TABLET, PHONE), link(2, FRIEND, TABLET));
+        send(Op.BLOCK, LOGIN);
+
+        tenant.repair();
+
+        assertThat(tenant.together(FRIEND, PHONE)).isFalse();
+    }
+
+    @Test
+    @ExpectedToFail(value = "a customer's browser looks the same", withExceptions = AssertionError.class)
+    void theFewVisitorsOfABlockedPlaceholderJoinTheirOwnLoginsToo() {
+        tenant.apply(link(1, "login:guest", TABLET), link(1, "login:guest", "cookie:other"));
+        send(Op.BLOCK, "login:guest");
+
+        tenant.apply(link(2, PHONE, TABLET), link(3, LOGIN, TABLET));
+
+        assertThat(tenant.together(LOGIN, PHONE)).isTrue();
     }
 
     @Test

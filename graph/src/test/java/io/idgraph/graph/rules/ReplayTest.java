@@ -71,8 +71,8 @@ class ReplayTest {
     @CsvSource({
         "SECOND, true, 1491345170",
         "SECOND, false, 3712126851",
-        "CURRENT, true, 4191477018",
-        "CURRENT, false, 1312661255"
+        "CURRENT, true, 526812218",
+        "CURRENT, false, 1677496132"
     })
     void confirmationsBlocksAndHubsGiveWhatTheirEditionFirstGave(Edition edition, boolean hashed, long expected) {
         Random random = new Random(1);

@@ -38,6 +38,7 @@ public final class Model {
     private final Set<Pair> doubted = new HashSet<>();
     private final Set<Pair> confirmed = new HashSet<>();
     private final Set<Pair> cutByBlock = new HashSet<>();
+    private final Set<Pair> cutFromAPerson = new HashSet<>();
     private final Set<Pair> heldBeforeUpgrade = new HashSet<>();
     /** Each with the highest time of its blocks, or 0. */
     private final Map<String, Long> blocked = new HashMap<>();
@@ -326,6 +327,13 @@ public final class Model {
                 held.put(pair, HoldReason.BLOCKED);
                 if (!policy.firstRules()) {
                     cutByBlock.add(pair);
+                    boolean isPersonsLogin = isLogin(identifier)
+                            && profiles.of(identifier).members.size() <= 64;
+                    if (isLogin(pair.stronger())
+                            && !isLogin(pair.weaker())
+                            && (isPersonsLogin || isEmail(pair.weaker()))) {
+                        cutFromAPerson.add(pair);
+                    }
                 }
                 if (linked.remove(pair)) {
                     cut.add(spellings.shown(pair));
@@ -411,8 +419,7 @@ public final class Model {
         Set<String> members = Set.copyOf(profiles.of(other).members);
         boolean isSomebody = members.stream().anyMatch(member -> !member.matches("(?s)(cookie|device):.*"));
         return isSomebody
-                && cutByBlock.stream()
-                        .filter(cut -> isLogin(cut.stronger()) && !isLogin(cut.weaker()))
+                && cutFromAPerson.stream()
                         .anyMatch(cut -> (members.contains(shown(cut.weaker()))
                                         && obstacles.count(profiles.of(end), "login") > 0)
                                 || (isEmail(cut.weaker())
@@ -425,6 +432,7 @@ public final class Model {
         doubted.remove(pair);
         confirmed.remove(pair);
         cutByBlock.remove(pair);
+        cutFromAPerson.remove(pair);
         heldBeforeUpgrade.remove(pair);
     }
 
