@@ -196,6 +196,36 @@ class RejoinTest {
     }
 
     @Test
+    @ExpectedToFail(value = "so large a profile is taken for a placeholder's", withExceptions = AssertionError.class)
+    void aCustomerWithManyBrowsersKeepsHerEmail() {
+        tenant.apply(link(1, EMAIL, TABLET), link(1, LOGIN, TABLET));
+        IntStream.range(0, 64).forEach(browser -> tenant.apply(link(1, LOGIN, "cookie:" + browser)));
+        send(Op.BLOCK, LOGIN);
+
+        assertBobDoesNotGet(EMAIL);
+    }
+
+    @Test
+    @ExpectedToFail(value = "earlier editions counted no cuts", withExceptions = AssertionError.class)
+    void aBlockFromBeforeTheUpgradeKeepsHerPlace() {
+        tenant.home.changePolicy(PolicyChange.NONE.underSecondEdition());
+        tenant.apply(link(1, LOGIN, EMAIL, TABLET));
+        send(Op.BLOCK, LOGIN);
+        tenant.home.changePolicy(PolicyChange.upgrade(40));
+
+        assertBobDoesNotGet(EMAIL);
+    }
+
+    @Test
+    @ExpectedToFail(value = "only an email's cut from a login is counted", withExceptions = AssertionError.class)
+    void aBlockOfHerEmailHandsNobodyHerPhone() {
+        tenant.apply(link(1, LOGIN, EMAIL), link(1, EMAIL, PHONE, TABLET));
+        send(Op.BLOCK, EMAIL);
+
+        assertBobDoesNotGet(PHONE);
+    }
+
+    @Test
     @ExpectedToFail(value = "a customer's browser looks the same", withExceptions = AssertionError.class)
     void theFewVisitorsOfABlockedPlaceholderJoinTheirOwnLoginsToo() {
         tenant.apply(link(1, "login:guest", TABLET), link(1, "login:guest", "cookie:other"));
@@ -270,5 +300,10 @@ class RejoinTest {
 
     private void send(Op op, String... identifiers) {
         tenant.apply(event(op, "e" + ++events, events, identifiers));
+    }
+
+    private void assertBobDoesNotGet(String hers) {
+        tenant.apply(link(50, "login:bob", TABLET));
+        assertThat(tenant.together("login:bob", hers)).isFalse();
     }
 }

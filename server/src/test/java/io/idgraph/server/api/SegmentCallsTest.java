@@ -12,6 +12,8 @@ import java.io.IOException;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.time.Duration;
 import java.util.Base64;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -278,6 +280,18 @@ class SegmentCallsTest {
         assertThat(cluster.client(key).post("/v1/batch", "{" + fields + "}").ok())
                 .isEqualTo(json("{success:true, saved:0, held:0, refused:1}"));
         awaitRefusals("no_identifiers", "not_read");
+    }
+
+    @Test
+    @ExpectedToFail(value = "they count towards the limit of identifiers", withExceptions = AssertionError.class)
+    void externalIdsThatAreNotReadCostNoEvent() {
+        String orders = IntStream.range(0, 17)
+                .mapToObj(order -> "{collection:'orders', type:'order', id:'o" + order + "'}")
+                .collect(Collectors.joining(","));
+
+        cluster.client(key)
+                .post("/v1/track", "{userId:'ann', anonymousId:'a1', context:{externalIds:[" + orders + "]}}")
+                .ok();
     }
 
     @Test
