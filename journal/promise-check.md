@@ -276,3 +276,8 @@ Every changed or deleted test was read against its earlier form. Most follow a c
 A second reader went through the six changes that were made to the check after it had failed, and accepted five. The sixth let every key for all
 tenants get 404 where only the `admin` scope should, and now demands 403 of the others again. Two remarks were met in 0.4.0: the check now allows 410 only
 within the leap that follows a reboot or a loss, and `MovesUnderFaultsTest` has a drain that waits for room.
+
+## Release 0.4.0
+
+At `22fb6a44` all 184 steps and verdicts passed, in one run of 10 minutes beside other load. Its model of the third edition was changed together with the
+rules, so it is no independent evidence of those.
