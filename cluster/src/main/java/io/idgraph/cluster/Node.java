@@ -21,6 +21,7 @@ import io.idgraph.cluster.recovery.AgreementChecks;
 import io.idgraph.cluster.recovery.LogReplay;
 import io.idgraph.cluster.recovery.RecordCopy;
 import io.idgraph.cluster.recovery.SetAsideTenants;
+import io.idgraph.cluster.recovery.SliceCopy;
 import io.idgraph.cluster.request.RecentResults;
 import io.idgraph.cluster.shard.ShardContext;
 import io.idgraph.cluster.shard.Shards;
@@ -100,6 +101,7 @@ public final class Node {
         new AgreementChecks(homes, shards).start(calls);
         new LogReplay(shards, capacity).serve(calls);
         new RecordCopy(homes, shards).serve(calls);
+        new SliceCopy(homes, shards).serve(calls);
         var setAside = new SetAsideTenants(homes, shards);
         setAside.start();
         control.reportMemory(capacity::memory);

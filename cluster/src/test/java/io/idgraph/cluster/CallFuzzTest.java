@@ -203,12 +203,9 @@ class CallFuzzTest {
                         .varint(1)
                         .add(policy::writeTo));
         add(Method.ASK_COPYABLE, home.request());
-        add(
-                Method.COPY_RECORDS,
-                new TenantRef(903, 7)
-                        .writeTo(home.request().varint(tenant.home()))
-                        .varint(0)
-                        .varint(1));
+        add(Method.COPY_RECORDS, new TenantRef(903, 7).writeTo(home.request().varint(tenant.home())));
+        add(Method.SURVEY_SLICE, home.request());
+        add(Method.COPY_SLICE, new TenantRef(904, 7).writeTo(home.request()).bool(true));
         add(Method.CLOSE_EXPORT, new ByteWriter().i64(1));
         add(
                 Method.REPORT_SHORTAGE,

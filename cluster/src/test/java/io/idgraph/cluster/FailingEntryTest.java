@@ -210,8 +210,6 @@ class FailingEntryTest {
         commitBrokenBatch(tenant);
         cluster.awaitSetAside(true);
 
-        assertThat(cluster.failureOf("n0", service -> service.recover(tenant, false, null)))
-                .isEqualTo(Failure.CONFLICT);
         assertThat(cluster.recover(tenant, true).position()).isGreaterThan(last);
 
         TenantEntry emptied = cluster.call("n2", service -> service.tenant("t"));

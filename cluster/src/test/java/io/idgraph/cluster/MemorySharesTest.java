@@ -106,15 +106,44 @@ class MemorySharesTest {
         assertThat(cluster.recover(fullAndSetAside(cluster), false).done()).isTrue();
     }
 
+    @Test
+    void aSpreadTenantThatNoShardCouldHoldIsRecoveredOnItsShards() {
+        var cluster = new TestCluster(NodeSettings.defaults(), 20 << 20, 9);
+        TenantEntry tenant = cluster.put("t", 9);
+        cluster.world.runFor(20_000);
+        for (int batch = 0; batch < 80; batch++) {
+            cluster.write(
+                    "n0",
+                    tenant,
+                    IntStream.range(batch * 200, (batch + 1) * 200)
+                            .mapToObj(number -> link(1, "cookie:" + number + "~".repeat(500)))
+                            .toArray(Event[]::new));
+            cluster.world.runFor(300);
+        }
+        setAside(cluster, cluster.call("n0", service -> service.tenant("t")));
+
+        cluster.recover(tenant, false);
+
+        TenantEntry recovered = cluster.call("n0", service -> service.tenant("t"));
+        assertThat(cluster.call("n0", service -> service.describe(recovered))
+                        .counts()
+                        .identifiers())
+                .isEqualTo(16_000);
+    }
+
     private static TenantEntry fullAndSetAside(TestCluster cluster) {
         TenantEntry tenant = cluster.put("t", 1);
         sendUntilRefused(cluster, tenant, 20, number -> link(1, wide("cookie", number, 500)));
+        setAside(cluster, tenant);
+        return tenant;
+    }
+
+    private static void setAside(TestCluster cluster, TenantEntry tenant) {
         new FaultyPeer(cluster.world)
                 .send(
                         Method.STOP_HOME,
                         new Address(tenant.home(), tenant.id()).request().i64(tenant.seed()));
         cluster.awaitSetAside(true);
-        return tenant;
     }
 
     private static void fill(int partitions, int eventsPerBatch, IntFunction<Event> events) {

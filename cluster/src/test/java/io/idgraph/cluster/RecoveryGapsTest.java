@@ -13,7 +13,6 @@ import io.idgraph.graph.policy.PolicyChange;
 import io.idgraph.rpc.Method;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a tenant's log does not keep, and who misses it. */
 class RecoveryGapsTest {
@@ -36,7 +35,6 @@ class RecoveryGapsTest {
     }
 
     @Test
-    @ExpectedToFail(value = "its slices may show different positions", withExceptions = AssertionError.class)
     void soCanOneThatIsSpread() {
         cluster.put("t", 4);
         cluster.world.runFor(10_000);

@@ -33,6 +33,7 @@ import io.idgraph.simulated.World;
 import io.idgraph.wire.ByteWriter;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -40,6 +41,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Three whole nodes in a simulated world, with calls that wait for their answer. */
@@ -52,6 +54,7 @@ public final class TestCluster {
     private final NodeSettings settings;
     private final long memoryBytes;
     private final Map<String, Node> nodes = new TreeMap<>();
+    private final List<Machine> joiners = new ArrayList<>();
     private final Map<String, String> seeds = new TreeMap<>();
 
     TestCluster(NodeSettings settings) {
@@ -59,6 +62,10 @@ public final class TestCluster {
     }
 
     TestCluster(NodeSettings settings, long memoryBytes) {
+        this(settings, memoryBytes, 3);
+    }
+
+    TestCluster(NodeSettings settings, long memoryBytes, int nodeCount) {
         this.settings = settings;
         this.memoryBytes = memoryBytes;
         for (int i = 0; i < 3; i++) {
@@ -67,6 +74,7 @@ public final class TestCluster {
             machine.kill();
             seeds.put(machine.name(), machine.address());
         }
+        IntStream.range(3, nodeCount).forEach(i -> joiners.add(world.addMachine("n" + i)));
         startStopped();
     }
 
@@ -83,7 +91,8 @@ public final class TestCluster {
     }
 
     List<Machine> nodeMachines() {
-        return seeds.keySet().stream().map(world::machine).toList();
+        return Stream.concat(seeds.keySet().stream().map(world::machine), joiners.stream())
+                .toList();
     }
 
     Administration administration(String node) {
@@ -199,14 +208,15 @@ public final class TestCluster {
         return progress;
     }
 
-    /** Waits until every node reports a tenant that is set aside, or until none does. */
+    /** Waits until three nodes report a tenant that is set aside, or until none does. */
     void awaitSetAside(boolean reported) {
         assertThat(world.runUntil(
                         () -> nodes.values().stream()
-                                .allMatch(node -> reported
-                                        == node.problems().stream()
+                                        .filter(node -> node.problems().stream()
                                                 .anyMatch(problem ->
-                                                        problem.kind().equals("tenant_set_aside"))),
+                                                        problem.kind().equals("tenant_set_aside")))
+                                        .count()
+                                == (reported ? 3 : 0),
                         30_000))
                 .isTrue();
     }

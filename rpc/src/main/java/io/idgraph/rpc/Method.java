@@ -41,7 +41,9 @@ public enum Method {
     KEEP_EXPORT,
     CHECK_FORMER_HOME,
     ASK_COPYABLE,
-    COPY_RECORDS;
+    COPY_RECORDS,
+    SURVEY_SLICE,
+    COPY_SLICE;
 
     /** Whether a lookup may be waiting for it. */
     boolean isExpress() {

@@ -4,10 +4,12 @@ import io.idgraph.cluster.api.RecoveryProgress;
 import io.idgraph.cluster.history.HistoryRecord;
 import io.idgraph.cluster.history.HistoryRequest;
 import io.idgraph.cluster.history.LogEntry;
+import io.idgraph.cluster.recovery.Copyability;
 import io.idgraph.cluster.recovery.LogEnd;
+import io.idgraph.cluster.recovery.RecordCopy;
 import io.idgraph.cluster.recovery.StandInProgress;
 import io.idgraph.cluster.state.Address;
-import io.idgraph.cluster.state.CopiedTenant;
+import io.idgraph.cluster.state.CopiedSlice;
 import io.idgraph.cluster.state.Leap;
 import io.idgraph.cluster.state.TenantRef;
 import io.idgraph.control.api.Directory;
@@ -30,7 +32,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Brings back a tenant that is set aside. Its log is replayed into a <em>stand-in</em> with the same seed, which gives
- * the same positions and profile IDs, and the stand-in then takes its name. If the log has expired, a whole tenant's
+ * the same positions and profile IDs, and the stand-in then takes its name. If the log has expired, or one shard cannot hold the tenant, its
  * records are copied instead. All progress is in the stand-in, so any node can
  * carry on where another call stopped.
  */
@@ -63,6 +65,8 @@ record Recovery(
                                         case NONE -> run.finish();
                                         case LOG -> run.replay(List.of());
                                         case RECORDS -> run.copy();
+                                        case LOG_UNLESS_BEGUN, RECORDS_UNLESS_BEGUN ->
+                                            run.carryOn(source == Source.RECORDS_UNLESS_BEGUN);
                                     };
                                 })));
     }
@@ -70,17 +74,18 @@ record Recovery(
     /** The log is better, since the stand-in then has it too, and none of a failed command's causes in its records. */
     private CompletableFuture<Source> chooseSource(TenantEntry tenant, long deadline) {
         return router.toLeader(tenant, Method.ASK_COPYABLE, (_, _) -> {}, deadline)
-                .thenApply(reply -> reply.list(ByteReader::varint))
-                .thenCompose(starts -> {
-                    if (starts.isEmpty()) {
+                .thenApply(Copyability::read)
+                .thenCompose(records -> {
+                    if (!records.isCopyable()) {
                         return directory.standInFor(tenant) != null
                                 ? CompletableFuture.completedFuture(Source.LOG)
                                 : page(tenant, 0, deadline).thenApply(_ -> Source.LOG);
                     }
-                    return Futures.all(starts.stream()
+                    return Futures.all(records.startsOfLog().stream()
                                     .map(after -> read(tenant, after, 1, deadline))
                                     .toList())
-                            .thenApply(_ -> Source.LOG)
+                            .thenApply(_ ->
+                                    records.needsItsShards() ? Source.RECORDS_UNLESS_BEGUN : Source.LOG_UNLESS_BEGUN)
                             .exceptionallyCompose(thrown -> isLogMissing(thrown)
                                     ? CompletableFuture.completedFuture(Source.RECORDS)
                                     : CompletableFuture.failedFuture(thrown));
@@ -163,7 +168,10 @@ record Recovery(
     private enum Source {
         NONE,
         LOG,
-        RECORDS
+        RECORDS,
+        // Either would do. Room changes as a stand-in grows, so it decides only how one begins.
+        LOG_UNLESS_BEGUN,
+        RECORDS_UNLESS_BEGUN
     }
 
     private record Run(
@@ -182,41 +190,46 @@ record Recovery(
             });
         }
 
+        CompletableFuture<RecoveryProgress> carryOn(boolean prefersCopy) {
+            return send(0, List.of())
+                    .thenCompose(reached ->
+                            reached.isCopy() || (prefersCopy && reached.position() == 0) ? copy() : replay(List.of()));
+        }
+
         CompletableFuture<RecoveryProgress> copy() {
             return send(0, List.of()).thenCompose(reached -> {
                 if (reached.position() > end.position()) {
                     return takeOverFinished(reached);
                 }
                 if (reached.position() == 0) {
-                    // The old tenant has changed if a corrected release has run the failing entry since.
-                    boolean isCurrent = reached.copiedEpoch() == 0 || reached.copiedPosition() == end.position();
-                    return isCurrent ? copyAfter(reached.copiedEpoch()) : startAfresh();
+                    return copyMore();
                 }
-                // With no copied epoch it is a replay, begun before a former home's part of the log expired.
-                return reached.copiedEpoch() > 0 && reached.position() == end.position() ? finish() : startAfresh();
+                // It may be a replay, begun before a former home's part of the log expired.
+                return reached.isCopy() && reached.position() == end.position() ? finish() : startAfresh();
             });
         }
 
-        private CompletableFuture<RecoveryProgress> copyAfter(long epoch) {
+        private CompletableFuture<RecoveryProgress> copyMore() {
             var ref = new TenantRef(standIn.id(), standIn.seed());
-            long share = (long) ((double) epoch / CopiedTenant.LAST_EPOCH * end.position());
             return recovery.router
                     .toLeader(
-                            tenant,
-                            Method.COPY_RECORDS,
-                            (out, _) -> ref.writeTo(out.varint(standIn.home()))
-                                    .varint(epoch)
-                                    .varint(end.position()),
-                            deadline)
+                            tenant, Method.COPY_RECORDS, (out, _) -> ref.writeTo(out.varint(standIn.home())), deadline)
                     .exceptionallyCompose(Recovery::explain)
-                    .thenCompose(sent -> sent.bool() && recovery.loop.millis() < pauseAt
-                            ? copy()
-                            : CompletableFuture.completedFuture(unfinished(share)));
+                    .thenApply(ByteReader::zigzag)
+                    .thenCompose(point -> {
+                        if (point == RecordCopy.SPOILT) {
+                            return startAfresh();
+                        }
+                        long share = (long) ((double) point / CopiedSlice.COMPLETE * end.position());
+                        return recovery.loop.millis() < pauseAt
+                                ? copy()
+                                : CompletableFuture.completedFuture(unfinished(share));
+                    });
         }
 
         /** An empty one may be what an interrupted discard has left. */
         private CompletableFuture<RecoveryProgress> takeOverFinished(StandInProgress found) {
-            return found.isEmpty() ? startAfresh() : takeOver(found.position());
+            return found.isEmpty() ? startAfresh() : takeOver(found);
         }
 
         private CompletableFuture<RecoveryProgress> startAfresh() {
@@ -233,13 +246,15 @@ record Recovery(
             long position = Leap.firstPositionAfter(end.position(), recovery.directory.roughMillis());
             var last = new HistoryRecord(
                     tenant.id(), position, 1, LogEntry.encode(policy, false).reader());
-            return send(end.repairedBefore(), List.of(last)).thenCompose(reached -> takeOver(reached.position()));
+            return send(end.repairedBefore(), List.of(last)).thenCompose(this::takeOver);
         }
 
-        private CompletableFuture<RecoveryProgress> takeOver(long position) {
+        private CompletableFuture<RecoveryProgress> takeOver(StandInProgress reached) {
+            // A copy lies where the tenant did, and would else be gathered on its home.
+            List<Integer> shards = reached.isCopy() ? tenant.wantedShards() : List.of(standIn.home());
             return recovery.directory
-                    .replace(tenant, standIn, deadline)
-                    .thenApply(_ -> new RecoveryProgress(true, position, end.position()));
+                    .replace(tenant, standIn, shards, deadline)
+                    .thenApply(_ -> new RecoveryProgress(true, reached.position(), end.position()));
         }
 
         private CompletableFuture<StandInProgress> send(long repairedBefore, List<HistoryRecord> records) {

@@ -47,8 +47,8 @@ public record LogReplay(Shards shards, Capacity capacity) {
                 })
                 .thenCompose(_ -> shard.latestEvenIfSetAside(ref.id()))
                 .thenApply(tenant -> new LogEnd(
-                                homeOf(tenant).map(Home::position).orElse(0L),
-                                homeOf(tenant)
+                                rulesOf(tenant).map(Home::position).orElse(0L),
+                                rulesOf(tenant)
                                         .map(home -> home.repairs().earliestSplit())
                                         .orElse(0L),
                                 tenant.map(here -> here.ownership().policy()).orElse(null))
@@ -67,8 +67,8 @@ public record LogReplay(Shards shards, Capacity capacity) {
             Shard shard, TenantRef standIn, long repairedBefore, List<HistoryRecord> records) {
         return progressOf(shard, standIn)
                 .thenCompose(reached -> {
-                    if (reached.isCopying() || records.stream().anyMatch(record -> LogEntry.eventsOf(record) != null)) {
-                        requireRoom(shard, standIn);
+                    if (records.stream().anyMatch(record -> LogEntry.eventsOf(record) != null)) {
+                        requireRoom(capacity, shard, standIn);
                     }
                     List<CompletableFuture<?>> replayed = new ArrayList<>();
                     if (repairedBefore > 0 && reached.position() > 0) {
@@ -89,8 +89,7 @@ public record LogReplay(Shards shards, Capacity capacity) {
                 .thenApply(progress -> progress.writeTo(new ByteWriter()));
     }
 
-    /** The stand-in is whole, however many shards the tenant was spread over. */
-    private void requireRoom(Shard shard, TenantRef standIn) {
+    static void requireRoom(Capacity capacity, Shard shard, TenantRef standIn) {
         if (capacity.room(shard.id(), standIn.id(), true) <= 0) {
             throw new ServiceException(
                     Failure.CONFLICT,
@@ -102,22 +101,25 @@ public record LogReplay(Shards shards, Capacity capacity) {
     private static CompletableFuture<StandInProgress> progressOf(Shard shard, TenantRef standIn) {
         return shard.latestIfAny(standIn.id())
                 .thenApply(tenant -> new StandInProgress(
-                        homeOf(tenant).map(Home::position).orElse(0L),
-                        tenant.filter(LogReplay::isCopy)
-                                .map(here -> here.slice().epoch())
-                                .orElse(0L),
-                        tenant.map(here -> here.slice().position()).orElse(0L),
-                        homeOf(tenant)
+                        rulesOf(tenant).map(Home::position).orElse(0L),
+                        tenant.filter(LogReplay::isCopy).isPresent(),
+                        rulesOf(tenant)
                                 .map(home -> home.counts().identifiers() == 0)
                                 .orElse(true)));
     }
 
     /** A copy's home comes last, by a move. A replay makes its own, whose slice has epochs only after a loss. */
     private static boolean isCopy(TenantReplica standIn) {
-        return standIn.ownership().active() == null || standIn.ownership().lastMove() > 0;
+        return standIn.ownership().active() == null
+                ? standIn.slice().epoch() > 0
+                : standIn.ownership().lastMove() > 0;
     }
 
-    private static Optional<Home> homeOf(Optional<TenantReplica> tenant) {
-        return tenant.map(here -> here.ownership().active()).map(HomeReplica::rules);
+    static Optional<HomeReplica> homeOf(Optional<TenantReplica> tenant) {
+        return tenant.map(here -> here.ownership().active());
+    }
+
+    private static Optional<Home> rulesOf(Optional<TenantReplica> tenant) {
+        return homeOf(tenant).map(HomeReplica::rules);
     }
 }

@@ -6,86 +6,158 @@ import io.idgraph.cluster.shard.Shard;
 import io.idgraph.cluster.shard.Shards;
 import io.idgraph.cluster.shard.TenantReplica;
 import io.idgraph.cluster.state.Address;
+import io.idgraph.cluster.state.CopiedSlice;
 import io.idgraph.cluster.state.CopiedTenant;
 import io.idgraph.cluster.state.FormerHome;
 import io.idgraph.cluster.state.HomeReplica;
 import io.idgraph.cluster.state.TenantRef;
 import io.idgraph.replication.StateMachine.Snapshot;
 import io.idgraph.rpc.Calls;
-import io.idgraph.rpc.Failure;
+import io.idgraph.rpc.Futures;
 import io.idgraph.rpc.Method;
-import io.idgraph.rpc.ServiceException;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
-import java.util.ArrayDeque;
+import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
 import java.util.stream.Stream;
 
 /**
- * The old home's side of a recovery without the log. A whole tenant's records show one position, so they are copied to
- * the stand-in. A spread tenant's may show several.
+ * The old home's side of a recovery without the log. If every slice is at an epoch from which the home's write sets lead
+ * to its own position, each is copied on its shard, and then the home follows.
  */
 public record RecordCopy(LeaderContext context, Shards shards) {
+    /** In place of how far a copy has got, if it must begin again. */
+    public static final long SPOILT = SliceCopy.SPOILT;
+
     public void serve(Calls calls) {
         calls.serve(Method.ASK_COPYABLE, (_, in) -> {
             var address = Address.read(in);
             Shard shard = shards.leader(address.shard());
             return shard.latestEvenIfSetAside(address.tenant())
-                    .thenApply(tenant ->
-                            new ByteWriter().list(startsOfLog(shard, tenant), (position, out) -> out.varint(position)));
+                    .thenCompose(tenant -> {
+                        tenant.ifPresent(LogReplay::leadOnToSuccessor);
+                        return LogReplay.homeOf(tenant)
+                                .map(home -> survey(address, home))
+                                .orElse(CompletableFuture.completedFuture(Copyability.NONE));
+                    })
+                    .thenApply(answer -> answer.writeTo(new ByteWriter()));
         });
         calls.serve(Method.COPY_RECORDS, (_, in) -> {
             var address = Address.read(in);
             Shard shard = shards.leader(address.shard());
-            int target = in.smallVarint();
-            TenantRef standIn = TenantRef.read(in);
-            long epoch = in.varint();
-            long position = in.varint();
-            return shard.latestEvenIfSetAside(address.tenant())
-                    .thenApply(tenant -> requireSound(shard, tenant))
-                    // A reload, another leader or a later release may have stopped elsewhere than the caller was told.
-                    .thenCompose(copy -> copy.home().rules().position() == position
-                            ? sendNext(copy, target, standIn, epoch).thenApply(_ -> true)
-                            : CompletableFuture.completedFuture(false))
-                    .thenApply(sent -> new ByteWriter().bool(sent));
+            return new Step(context, shard, address.tenant(), in.smallVarint(), TenantRef.read(in))
+                    .take()
+                    .thenApply(reached -> new ByteWriter().zigzag(reached));
         });
     }
 
-    /** The positions after which each home's part of the log begins, or none if the tenant cannot be copied. */
-    private static List<Long> startsOfLog(Shard shard, Optional<TenantReplica> tenant) {
-        tenant.ifPresent(LogReplay::leadOnToSuccessor);
-        return copyOf(shard, tenant).stream()
-                .flatMap(copy -> Stream.concat(
-                        Stream.of(0L), copy.home().formerHomes().stream().map(FormerHome::throughPosition)))
-                .toList();
-    }
-
-    private static Optional<CopiedTenant> copyOf(Shard shard, Optional<TenantReplica> tenant) {
-        return tenant.flatMap(here -> Optional.ofNullable(here.ownership().active())
-                .filter(HomeReplica::isWhole)
-                .filter(home -> here.slice().has(home.view().epochOf(shard.id())))
-                .map(home -> new CopiedTenant(home, here.slice())));
-    }
-
-    private static CopiedTenant requireSound(Shard shard, Optional<TenantReplica> tenant) {
-        if (shard.reloadIfDamaged()) {
-            throw ServiceException.tryOtherNode();
+    private CompletableFuture<Copyability> survey(Address address, HomeReplica home) {
+        var needed = new CopiedTenant(home).shards();
+        if (needed.stream().anyMatch(shard -> context.directory().nodesOf(shard).isEmpty())) {
+            return CompletableFuture.completedFuture(Copyability.NONE);
         }
-        return copyOf(shard, tenant.filter(here -> here.isSetAsideForGood() && here.isBetweenChanges()))
-                .orElseThrow(() -> new ServiceException(Failure.CONFLICT, "the tenant's records cannot be copied"));
+        SortedMap<Integer, List<Long>> possible = home.epochsPossible();
+        return onEach(
+                        needed,
+                        shard -> context.groups()
+                                .toLeader(
+                                        shard,
+                                        Method.SURVEY_SLICE,
+                                        new Address(shard, address.tenant()).request(),
+                                        context.deadline())
+                                .thenApply(SliceSurvey::read))
+                .thenApply(slices -> {
+                    for (var slice : slices.entrySet()) {
+                        long epoch = slice.getValue().epoch();
+                        List<Long> before = possible.getOrDefault(slice.getKey(), List.of());
+                        // A home that has not stopped yet may have written to it since the question.
+                        boolean isLater = before.isEmpty() || epoch > before.getLast();
+                        if (!(isLater ? epoch <= home.view().epochOf(slice.getKey()) : before.contains(epoch))) {
+                            return Copyability.NONE;
+                        }
+                    }
+                    long bytes = slices.values().stream()
+                            .mapToLong(SliceSurvey::bytes)
+                            .sum();
+                    return new Copyability(
+                            Stream.concat(
+                                            Stream.of(0L),
+                                            home.formerHomes().stream().map(FormerHome::throughPosition))
+                                    .toList(),
+                            slices.size() > 1
+                                    && bytes > context.capacity().room(address.shard(), address.tenant(), true));
+                });
     }
 
-    private CompletableFuture<ByteReader> sendNext(CopiedTenant copy, int target, TenantRef standIn, long epoch) {
-        if (epoch < CopiedTenant.LAST_EPOCH) {
-            CopiedTenant.Range range = copy.rangeAfter(epoch, context.settings().chunkBytes() / 2);
-            return new ChunkSender(context, standIn, target, Method.DELIVER_WRITE_SET, range.epoch())
-                    .send(new ArrayDeque<>(List.of(range.writeSet()))::poll);
+    private static <T> CompletableFuture<Map<Integer, T>> onEach(
+            Collection<Integer> shards, IntFunction<CompletableFuture<T>> call) {
+        Map<Integer, T> answers = new TreeMap<>();
+        return Futures.all(shards.stream()
+                        .map(shard -> call.apply(shard).thenAccept(answer -> answers.put(shard, answer)))
+                        .toList())
+                .thenApply(_ -> answers);
+    }
+
+    /** Gives the point that every slice's copy has reached, or {@link #SPOILT}. */
+    private record Step(LeaderContext context, Shard shard, int tenant, int target, TenantRef standIn) {
+        CompletableFuture<Long> take() {
+            return stoppedHome().thenCompose(old -> {
+                var others = old.shards();
+                // The stand-in's home goes first, since that is where a later call learns that a copy has begun.
+                return copyRange(target, others.remove(target))
+                        .thenCompose(atTarget -> onEach(others, other -> copyRange(other, true))
+                                .thenCompose(epochs -> {
+                                    epochs.put(target, atTarget);
+                                    long least = epochs.values().stream().reduce(CopiedSlice.COMPLETE, Math::min);
+                                    return least < CopiedSlice.COMPLETE
+                                            ? CompletableFuture.completedFuture(least)
+                                            : stoppedHome().thenCompose(now -> complete(now, epochs));
+                                }));
+            });
         }
-        Snapshot home = copy.homeOn(target);
-        return new ChunkSender(context, standIn, target, Method.ADOPT_HOME, CopiedTenant.MOVE)
-                .send(home::next)
-                .whenComplete((_, _) -> home.close());
+
+        private CompletableFuture<CopiedTenant> stoppedHome() {
+            return shard.latestEvenIfSetAside(tenant).thenApply(found -> {
+                Optional<TenantReplica> stopped = found.filter(TenantReplica::isSetAsideForGood);
+                stopped.ifPresent(here -> SliceCopy.requireSound(shard, here));
+                return new CopiedTenant(LogReplay.homeOf(stopped).orElseThrow(SliceCopy::cannotBeCopied));
+            });
+        }
+
+        private CompletableFuture<Long> copyRange(int source, boolean isNeeded) {
+            ByteWriter request =
+                    standIn.writeTo(new Address(source, tenant).request()).bool(isNeeded);
+            return context.groups()
+                    .toLeader(source, Method.COPY_SLICE, request, context.deadline())
+                    .thenApply(ByteReader::zigzag);
+        }
+
+        /** Sends one write set that a copy is owed, or else the home. */
+        private CompletableFuture<Long> complete(CopiedTenant old, Map<Integer, Long> epochs) {
+            if (!epochs.keySet().containsAll(old.shards())) {
+                return CompletableFuture.completedFuture(SPOILT);
+            }
+            for (var copy : epochs.entrySet()) {
+                if (copy.getValue() != old.finalEpochOf(copy.getKey())) {
+                    CopiedTenant.Owed owed = old.nextOwedTo(copy.getKey(), copy.getValue());
+                    return owed == null
+                            ? CompletableFuture.completedFuture(SPOILT)
+                            : new ChunkSender(context, standIn, copy.getKey(), Method.DELIVER_WRITE_SET, owed.epoch())
+                                    .send(owed.parts())
+                                    .thenApply(_ -> CopiedSlice.COMPLETE);
+                }
+            }
+            Snapshot home = old.homeOn(target);
+            return new ChunkSender(context, standIn, target, Method.ADOPT_HOME, CopiedTenant.MOVE)
+                    .send(home::next)
+                    .whenComplete((_, _) -> home.close())
+                    .thenApply(_ -> CopiedSlice.COMPLETE);
+        }
     }
 }

@@ -43,7 +43,7 @@ public interface Directory {
     CompletableFuture<TenantEntry> ensureStandIn(TenantEntry tenant, boolean afresh, long deadline);
 
     /** The stand-in takes the tenant's name, and so its keys. Completes once every reachable node knows. */
-    CompletableFuture<Void> replace(TenantEntry tenant, TenantEntry standIn, long deadline);
+    CompletableFuture<Void> replace(TenantEntry tenant, TenantEntry standIn, List<Integer> wantedShards, long deadline);
 
     /** Whether a later tenant has taken this one's place, so that its records may be freed. */
     boolean isReplaced(int id, long seed);

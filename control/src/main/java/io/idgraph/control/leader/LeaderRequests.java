@@ -77,7 +77,7 @@ public final class LeaderRequests {
         return switch (ask) {
             case ENSURE_TENANTS -> ensureTenants(in.list(ByteReader::string), in.smallVarint());
             case CREATE_KEY -> createKey(KeyEntry.read(in));
-            case RECOVER_TENANT -> commit(Change.read(in));
+            case RECOVER_TENANT -> coordinator.commit(in.list(Change::read));
             case REVOKE_KEY -> commit(new Change.KeyRevoked(KeyHash.read(in)));
             case DECOMMISSION -> commit(new Change.NodeDraining(in.string()));
             default -> CompletableFuture.completedFuture(null);

@@ -168,15 +168,19 @@ public final class LocalDirectory implements Directory {
                     TenantEntry known = standInFor(tenant);
                     return known != null && !afresh
                             ? CompletableFuture.completedFuture(null)
-                            : commit(new Change.StandInAsked(tenant.id(), known == null ? 0 : known.id()), deadline);
+                            : commit(deadline, new Change.StandInAsked(tenant.id(), known == null ? 0 : known.id()));
                 })
                 .thenApply(
                         _ -> Optional.ofNullable(standInFor(tenant)).orElseThrow(LocalDirectory::recoveredElsewhere));
     }
 
     @Override
-    public CompletableFuture<Void> replace(TenantEntry tenant, TenantEntry standIn, long deadline) {
-        return commit(new Change.TenantReplaced(tenant.id(), standIn.id()), deadline)
+    public CompletableFuture<Void> replace(
+            TenantEntry tenant, TenantEntry standIn, List<Integer> wantedShards, long deadline) {
+        return commit(
+                        deadline,
+                        new Change.TenantReplaced(tenant.id(), standIn.id()),
+                        new Change.PlacementWanted(standIn.id(), standIn.home(), wantedShards))
                 .thenCompose(_ -> {
                     if (require(tenant.name()).id() != standIn.id()) {
                         throw recoveredElsewhere();
@@ -191,8 +195,9 @@ public final class LocalDirectory implements Directory {
         return copy.catalog().isReplaced(id, seed);
     }
 
-    private CompletableFuture<Void> commit(Change change, long deadline) {
-        return link.askLeader(Ask.RECOVER_TENANT, change::writeTo, deadline).thenAccept(_ -> {});
+    private CompletableFuture<Void> commit(long deadline, Change... changes) {
+        return link.askLeader(Ask.RECOVER_TENANT, out -> out.list(List.of(changes), Change::writeTo), deadline)
+                .thenAccept(_ -> {});
     }
 
     private static ServiceException recoveredElsewhere() {
