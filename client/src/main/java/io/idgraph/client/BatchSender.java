@@ -1,5 +1,6 @@
 package io.idgraph.client;
 
+import java.util.stream.IntStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -67,8 +68,7 @@ final class BatchSender {
             if (events.size() == 1) {
                 results.add(Result.refused(e.code(), e.getMessage()));
             } else {
-                post(events.subList(0, events.size() / 2), results);
-                post(events.subList(events.size() / 2, events.size()), results);
+                postInHalves(events, results);
             }
             return;
         }
@@ -76,7 +76,30 @@ final class BatchSender {
             throw IdgraphException.unreadable(
                     new IOException(answered.size() + " results for " + events.size() + " events"));
         }
-        results.addAll(answered);
+        results.addAll(withExcessSentAgain(events, answered));
+    }
+
+    /** In a request of many tenants, all the events of one are refused if they are too much together. */
+    private List<Result> withExcessSentAgain(List<byte[]> events, List<Result> answered) {
+        List<Integer> excess = IntStream.range(0, events.size())
+                .filter(i -> "request_too_large".equals(answered.get(i).reason()))
+                .boxed()
+                .toList();
+        if (excess.size() < 2) {
+            return answered;
+        }
+        List<Result> again = new ArrayList<>(excess.size());
+        postInHalves(excess.stream().map(events::get).toList(), again);
+        List<Result> merged = new ArrayList<>(answered);
+        for (int i = 0; i < excess.size(); i++) {
+            merged.set(excess.get(i), again.get(i));
+        }
+        return merged;
+    }
+
+    private void postInHalves(List<byte[]> events, List<Result> results) {
+        post(events.subList(0, events.size() / 2), results);
+        post(events.subList(events.size() / 2, events.size()), results);
     }
 
     private static byte[] lines(List<byte[]> events) {

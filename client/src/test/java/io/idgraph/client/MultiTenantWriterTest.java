@@ -59,6 +59,30 @@ class MultiTenantWriterTest {
     }
 
     @Test
+    void eventsThatAreTooMuchTogetherGoAgainInSmallerRequests() {
+        Random random = new Random(1);
+        node.behaviour = call -> {
+            boolean isTooMuch = call.body().contains("giant")
+                    || call.body().lines().filter(line -> line.contains("heavy")).count() > 20;
+            return save(call, tenant -> random.nextInt(500) == 0, tenant -> isTooMuch && tenant.equals("heavy"));
+        };
+        CompletableFuture<Result> giant;
+
+        try (MultiTenantWriter writer = node.client().build().writer()) {
+            for (int ts = 1; ts <= 500; ts++) {
+                writer.add("heavy", Event.link(ts, "cookie:c"));
+                writer.add("light", Event.link(ts, "cookie:c"));
+            }
+            giant = writer.add("heavy", Event.link(0, "cookie:giant"));
+            writer.add("heavy", Event.link(501, "cookie:c"));
+        }
+
+        assertThat(giant.join().reason()).isEqualTo("request_too_large");
+        assertThat(logs.get("heavy")).isEqualTo(LongStream.rangeClosed(1, 501).boxed().toList());
+        assertThat(logs.get("light")).isEqualTo(LongStream.rangeClosed(1, 500).boxed().toList());
+    }
+
+    @Test
     void aTenantInTroubleHoldsUpNoOtherAndCatchesUp() {
         AtomicBoolean inTrouble = new AtomicBoolean(true);
         node.behaviour = call -> save(call, tenant -> tenant.equals("sick") && inTrouble.get());
@@ -148,14 +172,20 @@ class MultiTenantWriterTest {
                 .containsExactly("{\"tenant\":\"shop\"}\n", "{\"tenant\":\"shop\",\"tenant\":\"other\"}\n");
     }
 
+    private Reply save(Call call, Predicate<String> stumbles) {
+        return save(call, stumbles, tenant -> false);
+    }
+
     /** Saves each tenant's events up to the first for which it stumbles. */
-    private synchronized Reply save(Call call, Predicate<String> stumbles) {
+    private synchronized Reply save(Call call, Predicate<String> stumbles, Predicate<String> hasTooMuch) {
         Set<String> stopped = new HashSet<>();
         List<String> results = new ArrayList<>();
         for (String line : call.body().lines().toList()) {
             JsonNode event = Json.read(line.getBytes(UTF_8), JsonNode.class);
             String tenant = event.get("tenant").asText();
-            if (stopped.contains(tenant) || stumbles.test(tenant)) {
+            if (hasTooMuch.test(tenant)) {
+                results.add("{'status':'refused','reason':'request_too_large'}");
+            } else if (stopped.contains(tenant) || stumbles.test(tenant)) {
                 stopped.add(tenant);
                 results.add("{'status':'retry','reason':'overloaded'}");
             } else {

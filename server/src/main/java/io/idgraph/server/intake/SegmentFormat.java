@@ -302,8 +302,10 @@ final class SegmentFormat implements EventFormat {
             }
             int valuesBefore = events.valueCount();
             boolean isRead = use == Use.LINK && !(type.isLaterAddition && mayDateFromFirstEdition);
-            if (!isText) {
-                events.ignore(type.name, json, isRead ? Flaw.NOT_A_STRING : Flaw.NOT_READ);
+            if (!isText && isRead) {
+                events.ignore(type.name, json, Flaw.NOT_A_STRING);
+            } else if (!isText) {
+                events.ignoreUnread(type.name, json, Flaw.NOT_A_STRING);
             } else if (!isRead) {
                 events.ignoreUnlessAdded(type.name, json);
             } else {
@@ -330,7 +332,7 @@ final class SegmentFormat implements EventFormat {
             if (receivedAt == Timestamps.ABSENT) {
                 sentAt = Math.max(sentAt, batchSentAt);
             }
-            return new SegmentTime(
+            return SegmentTime.of(
                     senders(SegmentField.TIMESTAMP), senders(SegmentField.ORIGINAL_TIMESTAMP), sentAt, receivedAt);
         }
 

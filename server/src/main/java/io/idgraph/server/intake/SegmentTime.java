@@ -13,8 +13,10 @@ import java.time.Duration;
  *
  * <p>A fast clock looks less so at each later delivery, and a retry can cross any line between refusing and believing it.
  * So a wide band lies before that line, in which the time is kept but {@linkplain #isUnsure cannot outrank a retraction}.
+ *
+ * @param receiptError how far the true time of receipt may be from receivedAt
  */
-record SegmentTime(long timestamp, long original, long sentAt, long receivedAt) {
+record SegmentTime(long timestamp, long original, long sentAt, long receivedAt, long receiptError) {
     /** Each of the four times may have been cut to the millisecond. */
     private static final long ROUNDING_MILLIS = 2;
 
@@ -22,6 +24,13 @@ record SegmentTime(long timestamp, long original, long sentAt, long receivedAt) 
 
     /** The time of a clock this fast is not even kept. */
     private static final long WRONG_CLOCK_MILLIS = Duration.ofDays(30).toMillis();
+
+    /** A receipt in seconds would put the event's own time decades in the future, unless that is in seconds too. */
+    static SegmentTime of(long timestamp, long original, long sentAt, long receivedAt) {
+        return Timestamps.looksLikeSeconds(receivedAt) && !Timestamps.looksLikeSeconds(Math.max(timestamp, original))
+                ? new SegmentTime(timestamp, original, sentAt, receivedAt * 1000, 999)
+                : new SegmentTime(timestamp, original, sentAt, receivedAt, 0);
+    }
 
     long own() {
         if (!isTime(receivedAt)) {
@@ -33,8 +42,8 @@ record SegmentTime(long timestamp, long original, long sentAt, long receivedAt) 
             return ABSENT;
         }
         // RudderStack fills a missing originalTimestamp, and Segment a missing timestamp, with the time of receipt.
-        long device = original == receivedAt ? ABSENT : original;
-        long caller = timestamp == receivedAt || isCorrected() ? ABSENT : timestamp;
+        long device = isReceipt(original) ? ABSENT : original;
+        long caller = isReceipt(timestamp) || isCorrected() ? ABSENT : timestamp;
         if (isTime(device) && Math.max(device, sentAt) > receivedAt + WRONG_CLOCK_MILLIS) {
             return caller;
         }
@@ -63,9 +72,13 @@ record SegmentTime(long timestamp, long original, long sentAt, long receivedAt) 
             return false;
         }
         if (!isTime(sentAt)) {
-            return original != receivedAt;
+            return !isReceipt(original);
         }
-        return Math.abs(timestamp - (receivedAt - (sentAt - original))) <= ROUNDING_MILLIS;
+        return Math.abs(timestamp - (receivedAt - (sentAt - original))) <= ROUNDING_MILLIS + receiptError;
+    }
+
+    private boolean isReceipt(long time) {
+        return isTime(time) && Math.abs(time - receivedAt) <= receiptError;
     }
 
     private static boolean isTime(long time) {

@@ -32,6 +32,7 @@ final class SubmissionBuilder {
     private static final int BYTES_MAX = 8 << 20;
 
     private static final int ECHO_BYTES_MAX = 600;
+    private static final int UNREAD_LISTED_MAX = 16;
 
     /** Most tenants have an event or two in a mixed body. */
     private static final int SIBLING_BYTES = 160;
@@ -52,6 +53,9 @@ final class SubmissionBuilder {
     private final List<Remark.Ignored> ignored;
     private final ByteWriter id;
     private final Set<Identifier> unfitForLinks = new HashSet<>();
+    /** Values that were left out on purpose. Only the first are listed, so that any number of them costs no event. */
+    private int unreadCount;
+
     private boolean hasInvalid;
     private boolean idInvalid;
     private boolean confirmed;
@@ -147,15 +151,16 @@ final class SubmissionBuilder {
         }
     }
 
-    /** How many different values the event has so far, with those left out. */
+    /** How many values the event has so far, with those left out. Repeats count only where they are not listed. */
     int valueCount() {
-        return identifiers.size() + ignored.size();
+        return identifiers.size() + invalidCount() + unreadCount;
     }
 
     void clearIdentifiers() {
         identifiers.clear();
         ignored.clear();
         unfitForLinks.clear();
+        unreadCount = 0;
         hasInvalid = false;
     }
 
@@ -198,7 +203,7 @@ final class SubmissionBuilder {
 
     void ignoreUnlessAdded(Value value) {
         if (value.identifier == null || !identifiers.contains(value.identifier.packed(), 0)) {
-            list(new Remark.Ignored(value.ifLeftOut.text(), whyUnread(value.ifLeftOut.flaw())));
+            listUnread(new Remark.Ignored(value.ifLeftOut.text(), whyUnread(value.ifLeftOut.flaw())));
         }
     }
 
@@ -206,8 +211,13 @@ final class SubmissionBuilder {
     void ignoreUnlessAdded(byte[] type, JsonScanner json) {
         Flaw flaw = normaliser.normalise(type, 0, type.length, json.text(), json.textStart(), json.textEnd());
         if (flaw != null || !identifiers.contains(normaliser.packed(), 0)) {
-            ignore(type, json, whyUnread(flaw));
+            ignoreUnread(type, json, flaw);
         }
+    }
+
+    /** Notes that the scanner's text was not read, whatever flaw it has. */
+    void ignoreUnread(byte[] type, JsonScanner json, @Nullable Flaw flaw) {
+        listUnread(leftOut(prefixOf(type), json, whyUnread(flaw)));
     }
 
     /** A value that would be left out anyway is never an error. */
@@ -308,6 +318,16 @@ final class SubmissionBuilder {
         }
     }
 
+    private void listUnread(Remark.Ignored entry) {
+        if (!ignored.contains(entry) && unreadCount++ < UNREAD_LISTED_MAX) {
+            ignored.add(entry);
+        }
+    }
+
+    private int invalidCount() {
+        return ignored.size() - Math.min(unreadCount, UNREAD_LISTED_MAX);
+    }
+
     private static Remark.Ignored leftOut(String prefix, JsonScanner json, Flaw flaw) {
         return new Remark.Ignored(prefix + echo(json.text(), json.textStart(), json.textLength()), flaw);
     }
@@ -318,7 +338,7 @@ final class SubmissionBuilder {
 
     /** Invalid identifiers are limited too, or an answer could be many times the size of its request. */
     private boolean isOverfull() {
-        return identifiers.overflowed() || ignored.size() > Event.IDENTIFIERS_MAX;
+        return identifiers.overflowed() || invalidCount() > Event.IDENTIFIERS_MAX;
     }
 
     private @Nullable RefusalReason judge(Op op, long ts) {

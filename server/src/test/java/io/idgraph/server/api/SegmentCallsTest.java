@@ -283,7 +283,6 @@ class SegmentCallsTest {
     }
 
     @Test
-    @ExpectedToFail(value = "they count towards the limit of identifiers", withExceptions = AssertionError.class)
     void externalIdsThatAreNotReadCostNoEvent() {
         String orders = IntStream.range(0, 17)
                 .mapToObj(order -> "{collection:'orders', type:'order', id:'o" + order + "'}")

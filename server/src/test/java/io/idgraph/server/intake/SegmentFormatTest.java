@@ -1,5 +1,7 @@
 package io.idgraph.server.intake;
 
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -50,6 +52,27 @@ class SegmentFormatTest {
                 .containsExactly(
                         new Remark.Ignored("crm:no-collection", Flaw.NOT_READ),
                         new Remark.Ignored("no good:x", Flaw.INVALID_TYPE));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"\"o%d\"", "%d.5", "\"{{order%d}}\""})
+    void listsOnlyTheFirstOfManyValuesThatAreNotReadAndKeepsTheEvent(String id) {
+        String context = contextOfOrders(id);
+        String event = "\"type\":\"identify\",\"userId\":\"u\",\"traits\":{\"email\":\"a@b.c\"}";
+
+        for (String body : new String[] {"{\"batch\":[{%2$s,%1$s}]}", "{%2$s,\"batch\":[{%1$s}]}"}) {
+            Submission parsed = batch(body.formatted(event, context));
+            assertThat(only(parsed).identifiers()).hasToString("[login:u, email:a@b.c]");
+            assertThat(only(parsed).is(Flags.CONFIRMED)).isTrue();
+            assertThat(parsed.remarks().getFirst().ignored()).hasSize(Event.IDENTIFIERS_MAX);
+        }
+    }
+
+    @Test
+    void anEmailPastTheEndOfThatListStillKeepsAnIdentifyUnconfirmed() {
+        Submission parsed = batch("""
+                {"batch":[{"type":"identify","traits":{"email":"a@b.c"},"properties":{"email":"z@b.c"},%s}]}""".formatted(contextOfOrders("%d")));
+        assertThat(only(parsed).is(Flags.CONFIRMED)).isFalse();
     }
 
     @Test
@@ -229,6 +252,24 @@ class SegmentFormatTest {
         assertThat(only(parsed).ts()).isZero();
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            "timestamp":1800000000000                                                          | 1800000000000
+            "originalTimestamp":1800000000000,"sentAt":1800000001000,"timestamp":1800000059700 | 1800000000000
+            "originalTimestamp":1800000090000,"sentAt":1800000091000,"timestamp":1800000059700 | 1800000090000
+            "timestamp":1800000060700                                                          | 0
+            "originalTimestamp":1800000060700                                                  | 0
+            "originalTimestamp":1800000000,"sentAt":1800000001,"timestamp":1800000059          | 1800000000
+            """)
+    void understandsATimeOfReceiptInSeconds(String times, long ts) {
+        String body = "{\"batch\":[{\"userId\":\"u\",\"receivedAt\":1800000060," + times + "}]}";
+
+        Event event = only(batch(body, 1_800_000_100_000L));
+
+        assertThat(event.ts()).isEqualTo(ts);
+        assertThat(event.is(Flags.UNSURE)).isFalse();
+    }
+
     @Test
     void theFutureIsJudgedByTheVendorsTimeOfReceipt() {
         Submission parsed = batch("""
@@ -276,14 +317,24 @@ class SegmentFormatTest {
         assertThat(only(parsed).identifiers()).hasToString("[login:u]");
     }
 
+    private static String contextOfOrders(String id) {
+        return IntStream.range(0, 100)
+                .mapToObj(("{\"collection\":\"orders\",\"type\":\"order\",\"id\":" + id + "}")::formatted)
+                .collect(Collectors.joining(",", "\"context\":{\"externalIds\":[", "]}"));
+    }
+
     private static Event only(Submission parsed) {
         assertThat(parsed.batch().count()).isOne();
         return parsed.batch().events().getFirst();
     }
 
     private static Submission batch(String body) {
+        return batch(body, 100_000_000);
+    }
+
+    private static Submission batch(String body, long nowMillis) {
         byte[] bytes = body.getBytes(UTF_8);
-        return new EventParser(bytes, bytes.length, new Spelling("US", false), 100_000_000)
+        return new EventParser(bytes, bytes.length, new Spelling("US", false), nowMillis)
                 .segmentBatch(new SegmentEnvelope(bytes, bytes.length));
     }
 }

@@ -13,7 +13,7 @@ class SegmentTimeTest {
         long device = RECEIVED + Duration.ofHours(24).toMillis() + 1_000;
 
         for (long receivedAt : new long[] {RECEIVED, RECEIVED + 60_000}) {
-            assertThat(new SegmentTime(receivedAt, device, device, receivedAt).own())
+            assertThat(SegmentTime.of(receivedAt, device, device, receivedAt).own())
                     .isEqualTo(device);
         }
     }
