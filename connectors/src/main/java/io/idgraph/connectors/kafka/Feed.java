@@ -43,7 +43,7 @@ final class Feed implements ConsumerRebalanceListener {
     private final Backlog backlog = new Backlog();
     private final Tally tally = new Tally();
     private final Set<String> reasonsLogged = new HashSet<>();
-    /** Those of which the last poll had no room for even one record. They sit the next one out. */
+    /** Those of which the last poll could not pass on even one record. They sit the next one out. */
     private final Set<TopicPartition> turnedAway = new HashSet<>();
 
     Feed(Consumer<byte[], byte[]> consumer, Positions positions, Destination destination, DeadLetters deadLetters) {
@@ -118,8 +118,12 @@ final class Feed implements ConsumerRebalanceListener {
         // Offsets can advance without records, and an interceptor can pass on records without offsets.
         Map<TopicPartition, OffsetAndMetadata> nextOffsets = records.nextOffsets();
         Set<TopicPartition> cutShort = new HashSet<>();
+        Set<TopicPartition> confirmed = positions.confirm(records);
         for (TopicPartition partition : records.partitions()) {
-            if (!send(partition, records.records(partition), partitions, results)) {
+            if (!confirmed.contains(partition)) {
+                turnedAway.add(partition);
+                cutShort.add(partition);
+            } else if (!send(partition, records.records(partition), partitions, results)) {
                 cutShort.add(partition);
             }
         }

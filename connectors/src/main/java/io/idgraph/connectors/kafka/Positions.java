@@ -1,5 +1,6 @@
 package io.idgraph.connectors.kafka;
 
+import org.apache.kafka.clients.consumer.ConsumerRecords;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
@@ -84,13 +85,28 @@ final class Positions {
         }
         Instant now = clock.instant();
         if (!labels.isEmpty() && Duration.between(checkedAt, now).abs().compareTo(TOPIC_CHECK_INTERVAL) >= 0) {
-            labelsOf(labels.keySet()).forEach((partition, label) -> {
-                if (!label.equals(labels.put(partition, label))) {
-                    startAnew(partition);
-                }
-            });
+            labelsOf(labels.keySet()).forEach(this::relabel);
             checkedAt = clock.instant();
         }
+    }
+
+    /**
+     * The partitions whose records are known to follow those before them. The others are fetched again: a topic that was
+     * made anew answers from the old one's position, and its events would be saved ahead of its first.
+     */
+    Set<TopicPartition> confirm(ConsumerRecords<?, ?> records) {
+        Set<TopicPartition> confirmed = new HashSet<>();
+        Map<TopicPartition, String> present = records.isEmpty() ? Map.of() : labelsOf(records.partitions());
+        for (TopicPartition partition : records.partitions()) {
+            String label = present.get(partition);
+            if (label == null || !labels.containsKey(partition)) {
+                long first = records.records(partition).getFirst().offset();
+                Membership.ifAssigned(() -> consumer.seek(partition, first));
+            } else if (!relabel(partition, label)) {
+                confirmed.add(partition);
+            }
+        }
+        return confirmed;
     }
 
     /** Kafka's own reset to the earliest offset would pass over deleted records in silence. */
@@ -150,6 +166,15 @@ final class Positions {
         return partitions.stream()
                 .filter(partition -> ids.containsKey(partition.topic()))
                 .collect(Collectors.toMap(partition -> partition, partition -> ID_PREFIX + ids.get(partition.topic())));
+    }
+
+    /** Says whether the topic is another than before. */
+    private boolean relabel(TopicPartition partition, String label) {
+        boolean isAnother = !label.equals(labels.put(partition, label));
+        if (isAnother) {
+            startAnew(partition);
+        }
+        return isAnother;
     }
 
     private void startAnew(TopicPartition partition) {

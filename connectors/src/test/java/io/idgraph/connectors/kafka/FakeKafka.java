@@ -29,6 +29,7 @@ final class FakeKafka extends MockConsumer<byte[], byte[]> implements TopicIds {
     Runnable meanwhile = () -> {};
 
     boolean isFenced;
+    boolean describesTopics = true;
 
     private final Map<TopicPartition, List<byte[]>> logs = new HashMap<>();
     private final Map<String, String> ids = new HashMap<>();
@@ -83,7 +84,7 @@ final class FakeKafka extends MockConsumer<byte[], byte[]> implements TopicIds {
 
     @Override
     public Map<String, String> of(Set<String> topics) {
-        return topics.stream().filter(ids::containsKey).collect(Collectors.toMap(topic -> topic, ids::get));
+        return topics.stream().filter(topic -> describesTopics && ids.containsKey(topic)).collect(Collectors.toMap(topic -> topic, ids::get));
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.idgraph.connectors.kafka;
 
+import java.util.stream.IntStream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -112,16 +113,44 @@ class FeedTest {
         now = now.plus(Positions.TOPIC_CHECK_INTERVAL);
         steps(2);
 
+        assertThat(saved.subList(10, saved.size()))
+                .isEqualTo(IntStream.range(0, 25).mapToObj(i -> "new" + i).toList());
+    }
+
+    @Test
+    void soIsOneThatHasNoRecordPastTheOldOffset() {
+        kafka.produce(well, 25, "old");
+        steps(2);
+
+        remakeWell();
+        now = now.plus(Positions.TOPIC_CHECK_INTERVAL);
+        steps(2);
+
         assertThat(saved).contains("new0", "new24");
+    }
+
+    @Test
+    void recordsWaitUntilTheBrokersSayWhichTopicTheyAreOf() {
+        steps(2);
+        kafka.describesTopics = false;
+        kafka.produce(well, 2, "late");
+        steps(3);
+        assertThat(saved).isEmpty();
+        assertThat(kafka.committed(well)).isZero();
+
+        kafka.describesTopics = true;
+        steps(3);
+
+        assertThat(saved).containsExactly("late0", "late1");
     }
 
     @Test
     void anOffsetCommittedOnALaterTopicOfThatNameIsNotBelieved() {
         kafka.produce(well, 10, "old");
         steps(2);
+        OffsetAndMetadata late = kafka.offsets.get(well);
         remakeWell();
-        steps(2);
-        assertThat(kafka.committed(well)).isEqualTo(25);
+        kafka.offsets.put(well, late);
 
         kafka.rebalanceEagerly();
         steps(2);
