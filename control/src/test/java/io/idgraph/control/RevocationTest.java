@@ -38,6 +38,20 @@ class RevocationTest {
     }
 
     @Test
+    void aRevocationWhoseAnswerWasLostCanBeRepeatedAnywhere() {
+        start(1, 5);
+        world.network().isolate(List.of("n4"));
+        revoke();
+
+        assertThat(cluster.<List<String>>ask("n3", admin -> admin.revokeKey("shop", KEY.id())))
+                .containsExactly("n4");
+        world.network().heal();
+        assertThat(revoke()).isEmpty();
+        assertThat(cluster.failureOf("n3", admin -> admin.revokeKey("shop", KeyHash.of("never made").id())))
+                .isEqualTo(Failure.NOT_FOUND);
+    }
+
+    @Test
     void aNodeThatIsCutOffFromTheControlGroupLearnsFromItsNeighbour() {
         start(1, 5);
         world.network().isolate(List.of("n4"));

@@ -6,10 +6,10 @@ import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.SequencedSet;
+import java.util.SequencedMap;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
@@ -24,7 +24,7 @@ public final class ApiKeys {
     private final Map<String, List<KeyEntry>> byTenant = new TreeMap<>();
 
     /** Keeps a key from coming back, by a late repeat of the request that created it, or with a restored catalog. */
-    private final SequencedSet<KeyHash> revoked = new LinkedHashSet<>();
+    private final SequencedMap<String, KeyHash> revokedById = new LinkedHashMap<>();
 
     public @Nullable KeyEntry find(KeyHash hash) {
         return byHash.get(hash);
@@ -35,14 +35,22 @@ public final class ApiKeys {
         return List.copyOf(byTenant.getOrDefault(tenant, List.of()));
     }
 
+    public @Nullable KeyHash findRevoked(String id) {
+        return revokedById.get(id);
+    }
+
+    boolean isRevoked(KeyHash hash) {
+        return revokedById.containsKey(hash.id());
+    }
+
     Collection<KeyHash> revoked() {
-        return revoked;
+        return revokedById.values();
     }
 
     void add(KeyEntry key) {
         boolean hasRoom = byHash.size() < TOTAL_MAX
                 && byTenant.getOrDefault(key.tenant(), List.of()).size() < PER_TENANT_MAX;
-        if (hasRoom && !revoked.contains(key.hash()) && byHash.putIfAbsent(key.hash(), key) == null) {
+        if (hasRoom && !isRevoked(key.hash()) && byHash.putIfAbsent(key.hash(), key) == null) {
             byTenant.computeIfAbsent(key.tenant(), _ -> new ArrayList<>()).add(key);
         }
     }
@@ -53,19 +61,19 @@ public final class ApiKeys {
         if (key != null) {
             byTenant.getOrDefault(key.tenant(), new ArrayList<>()).remove(key);
         }
-        revoked.add(hash);
-        if (revoked.size() > REVOKED_KEPT) {
-            revoked.removeFirst();
+        revokedById.put(hash.id(), hash);
+        if (revokedById.size() > REVOKED_KEPT) {
+            revokedById.pollFirstEntry();
         }
     }
 
     void restore(ByteReader in, int format) {
         in.list(format > 1 ? KeyEntry::read : KeyEntry::readUnnamed).forEach(this::add);
-        revoked.addAll(in.list(KeyHash::read));
+        in.list(KeyHash::read).forEach(hash -> revokedById.put(hash.id(), hash));
     }
 
     void writeTo(ByteWriter out) {
         out.list(byTenant.values().stream().flatMap(List::stream).toList(), KeyEntry::writeTo);
-        out.list(revoked, KeyHash::writeTo);
+        out.list(revoked(), KeyHash::writeTo);
     }
 }

@@ -35,7 +35,7 @@ public final class LostChanges {
                 ShardEntry known = catalog.group(seen.shard());
                 yield known != null && known.isOlderThan(seen);
             }
-            case Change.KeyRevoked(var hash) -> !catalog.keys().revoked().contains(hash);
+            case Change.KeyRevoked(var hash) -> !catalog.keys().isRevoked(hash);
             case Change.TenantRecalled recalled -> {
                 TenantRecord known = catalog.tenant(recalled.tenant().entry().id());
                 yield catalog.hasPlaceFor(recalled)

@@ -1,5 +1,6 @@
 package io.idgraph.control.node;
 
+import java.util.Optional;
 import io.idgraph.control.api.Administration;
 import io.idgraph.control.api.ClusterView;
 import io.idgraph.control.api.ClusterView.NodeProblem;
@@ -138,12 +139,15 @@ public final class LocalAdministration implements Administration {
         long deadline = deadline();
         return keys(tenant)
                 .thenApply(keys -> keys.stream()
-                        .filter(key -> key.id().equals(keyId))
+                        .map(KeyEntry::hash)
+                        .filter(hash -> hash.id().equals(keyId))
                         .findFirst()
+                        // The answer to an earlier attempt may have been lost.
+                        .or(() -> Optional.ofNullable(copy.catalog().keys().findRevoked(keyId)))
                         .orElseThrow(LocalAdministration::noSuchKey))
-                .thenCompose(key -> link.askLeaderUntilAnswered(
-                                Ask.REVOKE_KEY, out -> key.hash().writeTo(out.string(tenant)), deadline)
-                        .thenCompose(_ -> spreadRevocation(key.hash())));
+                .thenCompose(hash -> link.askLeaderUntilAnswered(
+                                Ask.REVOKE_KEY, out -> hash.writeTo(out.string(tenant)), deadline)
+                        .thenCompose(_ -> spreadRevocation(hash)));
     }
 
     /** A node that has just been retired may not know it yet, and so still trusts its copy. */
