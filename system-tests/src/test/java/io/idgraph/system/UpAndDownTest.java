@@ -1,5 +1,9 @@
 package io.idgraph.system;
 
+import jdk.jfr.consumer.RecordedEvent;
+import java.util.Comparator;
+import jdk.jfr.consumer.RecordingFile;
+import jdk.jfr.Recording;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.idgraph.cli.local.LocalCluster;
@@ -56,6 +60,24 @@ class UpAndDownTest {
         assertThat(cluster.process(0)).isEmpty();
         up().succeeded();
         assertThat(tenant.resolve("cookie:a").orElseThrow().size()).isEqualTo(2);
+    }
+
+    @Test
+    void aNewClustersDirectoryAndLayoutAreSynced() throws IOException {
+        Path top = directory.toRealPath().resolve("new");
+        Path syncs = directory.resolve("syncs.jfr");
+        try (var recording = new Recording();
+                LocalCluster cluster = LocalCluster.onFreePorts(top, 3)) {
+            recording.enable("jdk.FileForce").withoutThreshold();
+            recording.start();
+            cluster.up(3);
+            recording.dump(syncs);
+        }
+
+        assertThat(RecordingFile.readAllEvents(syncs).stream().sorted(Comparator.comparing(RecordedEvent::getStartTime)))
+                .map(sync -> sync.getString("path"))
+                .contains(top.getParent().toString())
+                .endsWith(top.toString());
     }
 
     @Test

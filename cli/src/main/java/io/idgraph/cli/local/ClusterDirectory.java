@@ -1,7 +1,6 @@
 package io.idgraph.cli.local;
 
-import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
-
+import io.idgraph.platform.system.OwnerOnly;
 import io.idgraph.platform.system.ClusterCredentials;
 import java.io.IOException;
 import java.io.StringReader;
@@ -109,6 +108,6 @@ public final class ClusterDirectory {
 
     void save(Layout layout) throws IOException {
         String text = "format=" + FORMAT + "\nport=" + layout.port() + "\nnodes=" + layout.nodes() + "\n";
-        Files.move(Files.writeString(path.resolve(LAYOUT_FILE + ".new"), text), path.resolve(LAYOUT_FILE), ATOMIC_MOVE);
+        OwnerOnly.write(path, LAYOUT_FILE, text);
     }
 }

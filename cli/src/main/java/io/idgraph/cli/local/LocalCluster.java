@@ -1,5 +1,6 @@
 package io.idgraph.cli.local;
 
+import io.idgraph.platform.system.OwnerOnly;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
@@ -87,7 +88,7 @@ public final class LocalCluster implements AutoCloseable {
         if (nodes < FOUNDERS || nodes > Ports.NODES_MAX) {
             throw new IllegalArgumentException("a local cluster has " + FOUNDERS + " to " + Ports.NODES_MAX + " nodes");
         }
-        Files.createDirectories(directory.path());
+        OwnerOnly.createDirectories(directory.path());
         List<Integer> stopped;
         try (FileChannel lock = FileChannel.open(directory.path().resolve("up.lock"), CREATE, WRITE)) {
             lock.lock();

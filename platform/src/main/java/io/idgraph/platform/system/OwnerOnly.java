@@ -14,11 +14,11 @@ import java.nio.file.StandardOpenOption;
 import java.util.Set;
 
 /** Creates files and directories that no other user can read, from their first moment. */
-final class OwnerOnly {
+public final class OwnerOnly {
     private OwnerOnly() {}
 
     /** A new directory is durable only once its parent is synced, however well its own files are. */
-    static void createDirectories(Path directory) throws IOException {
+    public static void createDirectories(Path directory) throws IOException {
         Path parent = directory.toAbsolutePath().getParent();
         if (parent != null && !Files.isDirectory(directory)) {
             createDirectories(parent);
@@ -32,7 +32,7 @@ final class OwnerOnly {
     }
 
     /** A crash leaves the old file or the whole new one. */
-    static void write(Path directory, String name, String text) throws IOException {
+    public static void write(Path directory, String name, String text) throws IOException {
         write(directory, name, text.getBytes(UTF_8));
     }
 
