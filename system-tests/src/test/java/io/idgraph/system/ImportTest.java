@@ -1,5 +1,7 @@
 package io.idgraph.system;
 
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -196,7 +198,7 @@ class ImportTest {
     }
 
     @Test
-    @ExpectedToFail("nothing in a file says whose numbers its logins are")
+    @ExpectedToFail("a few such rows could as well be changes of address")
     void twoSystemsThatNumberTheirCustomersAlikeStayApart() throws IOException {
         Tenant tenant = SharedCluster.newTenant("two-numberings", Map.of());
 
@@ -207,19 +209,85 @@ class ImportTest {
     }
 
     @Test
-    @ExpectedToFail("a switchboard looks like one person's number on two rows")
     void colleaguesWhoShareAPhoneStayApart() throws IOException {
         Tenant tenant = SharedCluster.newTenant("switchboard", Map.of());
 
-        importing("switchboard", "Email,Phone,Mobile\nines@example.com,+14155550141,\n,+14155550141,+14155550152\n")
+        Run run = importing("switchboard", "Email,Phone,Mobile\nines@example.com,+14155550141,\n,+14155550141,+14155550152\n")
+                .succeeded();
+
+        assertThat(tenant.info().profiles()).isEqualTo(2);
+        assertThat(run.err()).contains("line 3: ignored phone:+14155550141: not_read");
+    }
+
+    @Test
+    @ExpectedToFail("these rows could as well be a customer and her own call")
+    void soDoTheyIfItIsTheOnlyPhone() throws IOException {
+        Tenant tenant = SharedCluster.newTenant("only-switchboard", Map.of());
+
+        importing("only-switchboard", "user_id,email,phone\n,ines@example.com,+14155550141\nomar,,+14155550141\n")
                 .succeeded();
 
         assertThat(tenant.info().profiles()).isEqualTo(2);
     }
 
     @Test
+    void sendsNothingOfAFileWhoseLoginsAreOtherPeoplesInTheTenant() throws IOException {
+        Tenant tenant = SharedCluster.newTenant("other-numbering", Map.of());
+        importing("other-numbering", customers(9_900, 10_000, "shop")).succeeded();
+
+        Run refused = importing("other-numbering", customers(0, 10_000, "crm"));
+
+        assertThat(refused.exitCode()).isEqualTo(Exit.FAILED);
+        assertThat(refused.err()).contains("--column 'user_id=", "--new-emails");
+        assertThat(tenant.info().identifiers()).isEqualTo(200);
+
+        importing("other-numbering", customers(9_900, 10_000, "crm"), "--column", "user_id=crm_id")
+                .succeeded();
+        assertThat(tenant.info().profiles()).isEqualTo(200);
+    }
+
+    @Test
+    void takesChangesOfAddressAmongKnownOnesOrOnTheUsersWord() throws IOException {
+        Tenant tenant = SharedCluster.newTenant("moved", Map.of());
+        importing("moved", customers(0, 30, "old")).succeeded();
+
+        importing("moved", customers(0, 10, "new") + customers(10, 30, "old")).succeeded();
+        importing("moved", customers(10, 14, "new")).succeeded();
+        importing("moved", customers(14, 30, "new"), "--new-emails").succeeded();
+
+        assertThat(List.of(tenant.info().profiles(), tenant.info().identifiers())).containsExactly(30L, 90L);
+    }
+
+    @Test
+    void aKeyThatCannotReadStillImports() throws IOException {
+        Tenant tenant = SharedCluster.newTenant("write-only", Map.of());
+        Path file = Files.writeString(directory.resolve("file"), customers(0, 10, "shop"));
+        String url = SharedCluster.cluster().url(0).toString();
+        String key = tenant.keys().create("write", "").key();
+
+        Run run = Run.of("import", file.toString(), "-t", "write-only", "--url", url, "--key", key);
+
+        assertThat(run.succeeded().err()).contains("not compared");
+        assertThat(tenant.info().profiles()).isEqualTo(10);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"--time-zone=Asia/Tokyo", "--time-format=yyyy-dd-MM"})
+    void doesNotPassOverWhatItIsToldOfTheTimesInJson(String option) throws IOException {
+        String event = "{\"userId\": \"a\", \"timestamp\": \"2026-01-02 10:00:00\"}";
+
+        assertThat(importing("nobody", event, "--format=segment", option).err()).contains("only for CSV");
+    }
+
+    @Test
     void saysHowToMakeAMissingTenant() throws IOException {
         assertThat(importing("nobody", "login\na\n").err()).contains("idgraph tenant create nobody");
+    }
+
+    private static String customers(int from, int to, String system) {
+        return IntStream.range(from, to)
+                .mapToObj(number -> "u%1$d,%2$s%1$d@x.org\n".formatted(number, system))
+                .collect(Collectors.joining("", "user_id,email\n", ""));
     }
 
     /** One member, a character for each byte. It is not compressed, so that a test can edit its content. */

@@ -25,7 +25,7 @@ record DryRun(Spelling spelling, EventFormat format) {
 
     private Result judge(Row row) {
         return switch (row) {
-            case Row.Link link -> judge(EventJson.of(link.event()));
+            case Row.Link link -> link.result(judge(EventJson.of(link.event())));
             case Row.Json json -> EventJson.isOneObject(json.event()) ? judge(json.event()) : EventJson.MALFORMED;
             case Row.Unusable unusable -> unusable.result();
         };

@@ -1,5 +1,7 @@
 package io.idgraph.cli.data;
 
+import io.idgraph.client.Tenant;
+import io.idgraph.connectors.file.LoginSample;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -72,6 +74,11 @@ public final class ImportCommand extends TenantScoped {
             description = "Read these columns, and neither repair nor question their values.")
     private Set<String> accepted = new LinkedHashSet<>();
 
+    @Option(
+            names = "--new-emails",
+            description = "The file's logins are the tenant's, even if most of them have other emails there.")
+    private boolean newEmails;
+
     @Option(names = "--dry-run", description = "Say what would be read, left out and refused, and send nothing.")
     private boolean dryRun;
 
@@ -105,6 +112,7 @@ public final class ImportCommand extends TenantScoped {
                 return take(json(text), format);
             }
             CsvOptions options = new CsvOptions(delimiter, columns, new Times(timeFormat, timeZone));
+            TextFile beginning = text.beginning();
             CsvRows rows = new CsvRows(text, options);
             rows.header().describe().forEach(terminal::remark);
             SharedValues sharedValues = new SharedValues(rows.header());
@@ -112,7 +120,31 @@ public final class ImportCommand extends TenantScoped {
                 refuseIfAny(sharedValues.findIn(rows));
                 rows = new CsvRows(new TextFile(source.open(), encoding), options);
             }
+            LoginSample logins = new LoginSample(rows.header());
+            if (!newEmails && logins.hasColumnsToCheck()) {
+                if (source.canBeReadAgain()) {
+                    compare(logins, rows);
+                    rows = new CsvRows(new TextFile(source.open(), encoding), options);
+                } else {
+                    compare(logins, new CsvRows(beginning, options));
+                }
+            }
             return take(rows, EventFormat.NATIVE);
+        }
+    }
+
+    private void compare(LoginSample logins, Rows rows) throws IOException {
+        Tenant tenant = patientTenant(dryRun ? Duration.ZERO : RETRY_FOR);
+        try {
+            if (tenant.info().identifiers() > 0) {
+                logins.takeFrom(rows);
+                refuseIfAny(logins.objectionOf(tenant).stream().toList());
+            }
+        } catch (IdgraphException e) {
+            if (!dryRun && e.status() != 403 && e.status() != 404) {
+                throw e;
+            }
+            terminal.remark("The file's logins are not compared with the tenant's: " + e.getMessage());
         }
     }
 
@@ -176,6 +208,9 @@ public final class ImportCommand extends TenantScoped {
     private Rows json(TextFile text) throws IOException {
         if (!renames.isEmpty() || !only.isEmpty() || !ignored.isEmpty() || !accepted.isEmpty()) {
             throw new IOException("the file is JSON, which has no columns to choose");
+        }
+        if (timeFormat != null || !timeZone.normalized().equals(ZoneOffset.UTC)) {
+            throw new IOException("--time-zone and --time-format are only for CSV. Give each time in the JSON its offset");
         }
         return new JsonLines(text, format, this::isValid);
     }

@@ -39,7 +39,8 @@ public record ColumnChoice(Map<String, String> types, Set<String> only, Set<Stri
                 .map(name -> {
                     String type = typeInFile.apply(name);
                     boolean isOtherLogin = "login".equals(type) && rankAsLogin(name) > bestLogin && !isNamed(name);
-                    return new Column(name, isOtherLogin ? null : type, has(verbatim, name));
+                    boolean mayBeSwitchboard = !isNamed(name) && KnownColumns.isBesideMobile(name, names);
+                    return new Column(name, isOtherLogin ? null : type, has(verbatim, name), mayBeSwitchboard);
                 })
                 .toList();
     }
@@ -56,6 +57,15 @@ public record ColumnChoice(Map<String, String> types, Set<String> only, Set<Stri
                 .map(Column::name)
                 .toList();
         return logins.size() > 1 ? logins : List.of();
+    }
+
+    /** Those that are the person's own in one of the tables that have this header, and not in the other. */
+    List<Column> undecided(List<Column> columns) {
+        List<String> names = columns.stream().map(Column::name).toList();
+        return columns.stream()
+                .filter(column -> column.type() != null && !isNamed(column.name()))
+                .filter(column -> KnownColumns.mayBeScreensProperty(column.name(), names))
+                .toList();
     }
 
     List<String> missingFrom(List<String> names) {

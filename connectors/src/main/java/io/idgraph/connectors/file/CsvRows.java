@@ -21,11 +21,13 @@ public final class CsvRows implements Rows {
     private final Iterator<CSVRecord> records;
     private final int linesAbove;
     private final RowShape shape;
+    private final Switchboards switchboards;
 
     public CsvRows(TextFile file, CsvOptions options) throws IOException {
         this.file = file;
         this.header = new CsvHeader(HeadRow.findHeader(file.head(), options), options.columns());
         this.shape = new RowShape(header, file.head());
+        this.switchboards = new Switchboards(header.columns());
         this.times = options.times();
         this.linesAbove = header.row().line() - 1;
         for (int i = 0; i < linesAbove; i++) {
@@ -74,6 +76,7 @@ public final class CsvRows implements Rows {
 
     private Row toRow(long line, List<String> cells) {
         List<String> identifiers = new ArrayList<>();
+        List<String> officeNumbers = new ArrayList<>();
         long ts = 0;
         for (int i = 0; i < shape.namedWidth(); i++) {
             Column column = header.columns().get(i);
@@ -98,15 +101,24 @@ public final class CsvRows implements Rows {
                 ts = millis.getAsLong();
             } else {
                 List<String> values = column.isVerbatim() ? List.of(cell) : Repairs.apply(type, cell);
-                values.forEach(value -> identifiers.add(type + ":" + value));
+                for (String value : values) {
+                    identifiers.add(type + ":" + value);
+                    if (column.mayBeSwitchboard()) {
+                        officeNumbers.add(identifiers.getLast());
+                    }
+                }
             }
         }
         if (header.columns().size() > 1 && Cells.isTotal(cells.getFirst()) && areTotals(identifiers)) {
             return new Row.Unusable(line, "this is a row of totals");
         }
+        List<String> unread =
+                officeNumbers.isEmpty() || switchboards.areSafeAmong(identifiers) ? List.of() : officeNumbers;
+        // One at a time, since the mobile may be the same number.
+        unread.forEach(identifiers::remove);
         return identifiers.isEmpty()
                 ? new Row.Unusable(line, "the row has no identifier")
-                : new Row.Link(line, new Event("link", null, ts, identifiers).asConfirmed());
+                : new Row.Link(line, new Event("link", null, ts, identifiers).asConfirmed(), unread);
     }
 
     /** A person named Total has something besides counts. */

@@ -35,6 +35,10 @@ public final class ImportSource implements Closeable {
         }
     }
 
+    public boolean canBeReadAgain() {
+        return whole != null;
+    }
+
     /** From the start. */
     public InputStream open() throws IOException {
         if (!isPacked()) {

@@ -46,7 +46,7 @@ public final class Importer {
 
     private CompletableFuture<Result> send(Row row) {
         return switch (row) {
-            case Row.Link link -> writer.add(link.event());
+            case Row.Link link -> writer.add(link.event()).thenApply(link::result);
             case Row.Json json -> writer.addJson(json.event());
             case Row.Unusable unusable -> CompletableFuture.completedFuture(unusable.result());
         };

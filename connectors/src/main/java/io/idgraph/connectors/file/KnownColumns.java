@@ -59,9 +59,9 @@ final class KnownColumns {
 
     /** Whether a well-known name means, in an export with these columns, something that may be a stranger's. */
     static boolean isShared(String name, List<String> names) {
-        List<String> all = names.stream().map(KnownColumns::fold).toList();
+        List<String> all = fold(names);
         if (isTableOfAnEvent(all)) {
-            return !fold(name).matches("userid|anonymousid|context.*|ts");
+            return isProperty(name);
         }
         return switch (fold(name)) {
             // In Shopify's orders it is the shop's till.
@@ -74,6 +74,28 @@ final class KnownColumns {
         };
     }
 
+    /** In Segment's table of screens {@code name} is the screen's, and in that of identifies it is the person's. */
+    static boolean mayBeScreensProperty(String name, List<String> names) {
+        List<String> all = fold(names);
+        return isProperty(name)
+                && all.containsAll(List.of("receivedat", "name"))
+                && (all.contains("userid") || all.contains("anonymousid"));
+    }
+
+    static boolean isBesideMobile(String name, List<String> names) {
+        return "phone".equals(typeOf(name))
+                && !isMobile(name)
+                && names.stream().anyMatch(KnownColumns::isMobile);
+    }
+
+    private static boolean isMobile(String name) {
+        return "phone".equals(typeOf(name)) && fold(name).matches(".*(mobile|cell).*");
+    }
+
+    private static boolean isProperty(String name) {
+        return !fold(name).matches("userid|anonymousid|context.*|ts");
+    }
+
     /** In Segment's, each property is a plain column, and an invitation's {@code email} is the friend's. */
     private static boolean isTableOfAnEvent(List<String> folded) {
         return folded.contains("receivedat") && MARKS_OF_EVENT_TABLES.stream().anyMatch(folded::containsAll);
@@ -82,6 +104,10 @@ final class KnownColumns {
     /** Lower is better. */
     static int rankAsLogin(String name) {
         return LOGINS.indexOf(fold(name));
+    }
+
+    private static List<String> fold(List<String> names) {
+        return names.stream().map(KnownColumns::fold).toList();
     }
 
     /** A question mark or a # stays: "Email?" asks for consent, and holds no address. */

@@ -1,5 +1,8 @@
 package io.idgraph.connectors.file;
 
+import io.idgraph.graph.identifier.Flaw;
+import java.util.stream.Stream;
+import java.util.List;
 import io.idgraph.client.Event;
 import io.idgraph.client.Result;
 
@@ -7,7 +10,24 @@ import io.idgraph.client.Result;
 public sealed interface Row {
     long line();
 
-    record Link(long line, Event event) implements Row {}
+    /** The identifiers that are {@code unread} may be a stranger's, and are not in the event. */
+    record Link(long line, Event event, List<String> unread) implements Row {
+        /** What to report, given what became of the event. */
+        public Result result(Result ofEvent) {
+            if (unread.isEmpty()) {
+                return ofEvent;
+            }
+            Stream<Result.Ignored> own = unread.stream().map(value -> new Result.Ignored(value, Flaw.NOT_READ.code()));
+            return new Result(
+                    ofEvent.status(),
+                    ofEvent.position(),
+                    ofEvent.reason(),
+                    ofEvent.message(),
+                    ofEvent.held(),
+                    Stream.concat(ofEvent.ignored().stream(), own).toList(),
+                    ofEvent.stillConnected());
+        }
+    }
 
     record Json(long line, byte[] event) implements Row {}
 

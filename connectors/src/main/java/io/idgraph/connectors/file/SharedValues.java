@@ -59,20 +59,8 @@ public final class SharedValues {
 
     /** One sentence for each such column. */
     public List<String> findIn(Rows rows) throws IOException {
-        for (Row row = next(rows); row != null && !unjudged.isEmpty(); row = next(rows)) {
-            if (row instanceof Row.Link link) {
-                look(link);
-            }
-        }
+        rows.forEachLinkBeforeAnyBreak(this::look);
         return objections;
-    }
-
-    private static @Nullable Row next(Rows rows) throws IOException {
-        try {
-            return rows.next();
-        } catch (BadFileException theImportStopsHereToo) {
-            return null;
-        }
     }
 
     private void look(Row.Link row) {

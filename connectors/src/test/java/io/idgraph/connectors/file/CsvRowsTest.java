@@ -19,7 +19,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class CsvRowsTest {
     @ParameterizedTest
@@ -292,10 +291,38 @@ class CsvRowsTest {
     }
 
     @Test
-    @ExpectedToFail(value = "a table of identifies can have just these columns", withExceptions = AssertionError.class)
-    void norAreThoseInATableOfScreensWithoutContext() throws IOException {
-        assertThat(read("id,received_at,user_id,anonymous_id,name,email\nm,1,ann,c,Invite,bob@x.org"))
+    void aTableThatMayBeOfScreensOrOfIdentifiesIsReadOnlyAsTheUserSays() throws IOException {
+        String file = "id,received_at,user_id,anonymous_id,name,email\nm,1,ann,c,Invite,bob@x.org";
+
+        assertThatThrownBy(() -> read(file)).hasMessageContainingAll("--ignore 'email'", "--column 'email=email'");
+        assertThat(read(file, new ColumnChoice(Map.of(), Set.of(), Set.of("email"), Set.of())))
                 .containsExactly("2 0 [login:ann, cookie:c]");
+        assertThat(read(file, new ColumnChoice(Map.of("email", "email"), Set.of(), Set.of(), Set.of())))
+                .containsExactly("2 0 [login:ann, cookie:c, email:bob@x.org]");
+        assertThat(read("received_at,user_id,email\n1,ann,a@x.org")).containsExactly("2 0 [login:ann, email:a@x.org]");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            Email,Phone,Mobile           | a@x.org,1,2 | [email:a@x.org, phone:1, phone:2]
+            Email,Phone,Mobile           | ,1,2        | [phone:2]
+            Email,Phone,Mobile           | NULL,1,2    | [email:NULL, phone:2]
+            Email,Phone,Mobile           | ,1,         | [phone:1]
+            Email,Phone,Mobile,Cookie    | ,1,,c       | [cookie:c]
+            user_id,Email,Phone,Mobile   | 7,,1,       | [login:7, phone:1]
+            user_id,Email,Phone,Mobile   | ,a@x.org,1, | [email:a@x.org]
+            Telephone,Cell Phone         | 1,2         | [phone:2]
+            Email,Phone,Cookie           | ,1,c        | [phone:1, cookie:c]
+            """)
+    void aPhoneBesideAMobileJoinsOnlyRowsThatTheRulesCanTellApart(String header, String row, String link)
+            throws IOException {
+        assertThat(read(header + "\n" + row)).containsExactly("2 0 " + link);
+    }
+
+    @Test
+    void unlessTheUserNamesItsColumn() throws IOException {
+        assertThat(read("Phone,Mobile\n1,2", new ColumnChoice(Map.of("Phone", "phone"), Set.of(), Set.of(), Set.of())))
+                .containsExactly("2 0 [phone:1, phone:2]");
     }
 
     @ParameterizedTest
@@ -320,6 +347,10 @@ class CsvRowsTest {
         String file = "login\n\"open\n" + "row\n".repeat(TextFile.ROW_CHARS_MAX);
 
         assertThatThrownBy(() -> read(file)).hasMessageStartingWith("line 2: the row is over a million");
+    }
+
+    private static List<String> read(String file, ColumnChoice columns) throws IOException {
+        return read(file.getBytes(UTF_8), UTF_8, new CsvOptions(null, columns, CsvOptions.DEFAULT.times()));
     }
 
     private static List<String> read(String file) throws IOException {

@@ -1,0 +1,136 @@
+package io.idgraph.connectors.file;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.idgraph.client.Profile;
+import io.idgraph.client.Tenant;
+import io.idgraph.graph.identifier.InvalidIdentifierException;
+import io.idgraph.graph.identifier.Normaliser;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
+import java.util.zip.CRC32;
+
+/**
+ * Some of a file's logins with their emails, to tell whether it numbers people as the tenant does. If another system
+ * numbered them, nearly every login that the tenant knows has another email there.
+ */
+public final class LoginSample {
+    private static final int LOGINS_MAX = 5_000;
+    private static final int EMAILS_PER_LOGIN_MAX = 20;
+    private static final int LOOKUPS_PER_CALL = 1_000;
+    private static final int COMPARED_MAX = 200;
+    private static final int MEMBERS_MAX = 1_000;
+
+    /** Fewer may well be all that a day's changes of address come to. */
+    private static final int STRANGERS_MIN = 5;
+
+    private record Person(String login, long line, Set<String> emails) {}
+
+    private final List<Column> columns;
+    private final Normaliser normaliser = new Normaliser(null);
+
+    /** The lowest checksums are kept, so the sample is even, and has all the rows of each login in it. */
+    private final TreeMap<Long, Person> people = new TreeMap<>();
+
+    public LoginSample(CsvHeader header) {
+        columns = header.columns();
+    }
+
+    public boolean hasColumnsToCheck() {
+        return namesOf("login").findAny().isPresent() && namesOf("email").findAny().isPresent();
+    }
+
+    public void takeFrom(Rows rows) throws IOException {
+        rows.forEachLinkBeforeAnyBreak(this::take);
+    }
+
+    /** Says so if most of the logins that have an email in the tenant have none of those that the file gives them. */
+    public Optional<String> objectionOf(Tenant tenant) {
+        List<Person> strangers = new ArrayList<>();
+        int same = 0;
+        for (Person person : knownTo(tenant)) {
+            List<String> emails = tenant.resolveAll(List.of(person.login()), true).getFirst().stream()
+                    .flatMap(profile -> profile.identifiers().stream())
+                    .filter(member -> member.startsWith("email:"))
+                    .toList();
+            if (!Collections.disjoint(emails, person.emails())) {
+                same++;
+            } else if (!emails.isEmpty()) {
+                strangers.add(person);
+            }
+        }
+        return strangers.size() < STRANGERS_MIN || strangers.size() <= same
+                ? Optional.empty()
+                : Optional.of(objection(strangers, same));
+    }
+
+    private void take(Row.Link row) {
+        valuesOf("login:", row).forEach(login -> valuesOf("email:", row).forEach(email -> note(login, email, row.line())));
+    }
+
+    private void note(String login, String email, long line) {
+        CRC32 checksum = new CRC32();
+        checksum.update(login.getBytes(UTF_8));
+        Person person = people.computeIfAbsent(checksum.getValue(), _ -> new Person(login, line, new HashSet<>()));
+        if (person.login().equals(login) && person.emails().size() < EMAILS_PER_LOGIN_MAX) {
+            person.emails().add(email);
+        }
+        if (people.size() > LOGINS_MAX) {
+            people.pollLastEntry();
+        }
+    }
+
+    private Stream<String> valuesOf(String prefix, Row.Link row) {
+        return row.event().identifiers().stream()
+                .filter(text -> text.startsWith(prefix))
+                .flatMap(this::normalised);
+    }
+
+    private Stream<String> normalised(String text) {
+        try {
+            return Stream.of(normaliser.parse(text).toString());
+        } catch (InvalidIdentifierException theClusterLeavesItOut) {
+            return Stream.empty();
+        }
+    }
+
+    private List<Person> knownTo(Tenant tenant) {
+        List<Person> known = new ArrayList<>();
+        for (List<Person> some : people.values().stream().gather(Gatherers.windowFixed(LOOKUPS_PER_CALL)).toList()) {
+            List<Optional<Profile>> profiles = tenant.resolveAll(some.stream().map(Person::login).toList(), false);
+            for (int i = 0; i < some.size() && known.size() < COMPARED_MAX; i++) {
+                int size = profiles.get(i).map(Profile::size).orElse(0);
+                if (size > 1 && size <= MEMBERS_MAX) {
+                    known.add(some.get(i));
+                }
+            }
+        }
+        return known;
+    }
+
+    private String objection(List<Person> strangers, int same) {
+        Person example = strangers.getFirst();
+        return ("The column \"%1$s\" seems to number people otherwise than the tenant does: of %2$d logins that both have,"
+                        + " %3$d have only other emails there, such as %4$s on line %5$d."
+                        + " Give it a type of its own, as in --column '%1$s=crm_id', or add --new-emails if these are"
+                        + " the same people.")
+                .formatted(
+                        namesOf("login").findFirst().orElseThrow(),
+                        strangers.size() + same,
+                        strangers.size(),
+                        example.login(),
+                        example.line());
+    }
+
+    private Stream<String> namesOf(String type) {
+        return columns.stream().filter(column -> type.equals(column.type())).map(Column::name);
+    }
+}
