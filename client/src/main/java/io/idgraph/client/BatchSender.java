@@ -1,6 +1,5 @@
 package io.idgraph.client;
 
-import java.util.stream.IntStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -8,6 +7,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 
 /** Sends JSON events in as few requests as the API allows, one request after another so that order is kept. */
 final class BatchSender {

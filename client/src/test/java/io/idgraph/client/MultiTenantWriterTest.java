@@ -63,7 +63,11 @@ class MultiTenantWriterTest {
         Random random = new Random(1);
         node.behaviour = call -> {
             boolean isTooMuch = call.body().contains("giant")
-                    || call.body().lines().filter(line -> line.contains("heavy")).count() > 20;
+                    || call.body()
+                                    .lines()
+                                    .filter(line -> line.contains("heavy"))
+                                    .count()
+                            > 20;
             return save(call, tenant -> random.nextInt(500) == 0, tenant -> isTooMuch && tenant.equals("heavy"));
         };
         CompletableFuture<Result> giant;
@@ -78,8 +82,10 @@ class MultiTenantWriterTest {
         }
 
         assertThat(giant.join().reason()).isEqualTo("request_too_large");
-        assertThat(logs.get("heavy")).isEqualTo(LongStream.rangeClosed(1, 501).boxed().toList());
-        assertThat(logs.get("light")).isEqualTo(LongStream.rangeClosed(1, 500).boxed().toList());
+        assertThat(logs.get("heavy"))
+                .isEqualTo(LongStream.rangeClosed(1, 501).boxed().toList());
+        assertThat(logs.get("light"))
+                .isEqualTo(LongStream.rangeClosed(1, 500).boxed().toList());
     }
 
     @Test

@@ -47,7 +47,10 @@ class RevocationTest {
                 .containsExactly("n4");
         world.network().heal();
         assertThat(revoke()).isEmpty();
-        assertThat(cluster.failureOf("n3", admin -> admin.revokeKey("shop", KeyHash.of("never made").id())))
+        assertThat(cluster.failureOf(
+                        "n3",
+                        admin ->
+                                admin.revokeKey("shop", KeyHash.of("never made").id())))
                 .isEqualTo(Failure.NOT_FOUND);
     }
 

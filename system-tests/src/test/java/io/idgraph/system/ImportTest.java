@@ -1,7 +1,5 @@
 package io.idgraph.system;
 
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -15,6 +13,8 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.FutureTask;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import java.util.zip.Deflater;
 import org.apache.commons.compress.compressors.gzip.GzipCompressorOutputStream;
@@ -212,7 +212,9 @@ class ImportTest {
     void colleaguesWhoShareAPhoneStayApart() throws IOException {
         Tenant tenant = SharedCluster.newTenant("switchboard", Map.of());
 
-        Run run = importing("switchboard", "Email,Phone,Mobile\nines@example.com,+14155550141,\n,+14155550141,+14155550152\n")
+        Run run = importing(
+                        "switchboard",
+                        "Email,Phone,Mobile\nines@example.com,+14155550141,\n,+14155550141,+14155550152\n")
                 .succeeded();
 
         assertThat(tenant.info().profiles()).isEqualTo(2);
@@ -255,7 +257,8 @@ class ImportTest {
         importing("moved", customers(10, 14, "new")).succeeded();
         importing("moved", customers(14, 30, "new"), "--new-emails").succeeded();
 
-        assertThat(List.of(tenant.info().profiles(), tenant.info().identifiers())).containsExactly(30L, 90L);
+        assertThat(List.of(tenant.info().profiles(), tenant.info().identifiers()))
+                .containsExactly(30L, 90L);
     }
 
     @Test

@@ -1,9 +1,5 @@
 package io.idgraph.system;
 
-import jdk.jfr.consumer.RecordedEvent;
-import java.util.Comparator;
-import jdk.jfr.consumer.RecordingFile;
-import jdk.jfr.Recording;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.idgraph.cli.local.LocalCluster;
@@ -16,9 +12,13 @@ import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import jdk.jfr.Recording;
+import jdk.jfr.consumer.RecordedEvent;
+import jdk.jfr.consumer.RecordingFile;
 import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
@@ -74,7 +74,8 @@ class UpAndDownTest {
             recording.dump(syncs);
         }
 
-        assertThat(RecordingFile.readAllEvents(syncs).stream().sorted(Comparator.comparing(RecordedEvent::getStartTime)))
+        assertThat(RecordingFile.readAllEvents(syncs).stream()
+                        .sorted(Comparator.comparing(RecordedEvent::getStartTime)))
                 .map(sync -> sync.getString("path"))
                 .contains(top.getParent().toString())
                 .endsWith(top.toString());

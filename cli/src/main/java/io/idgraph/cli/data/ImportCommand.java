@@ -1,7 +1,5 @@
 package io.idgraph.cli.data;
 
-import io.idgraph.client.Tenant;
-import io.idgraph.connectors.file.LoginSample;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -11,12 +9,14 @@ import io.idgraph.client.EventFormat;
 import io.idgraph.client.EventWriter;
 import io.idgraph.client.IdgraphException;
 import io.idgraph.client.Request;
+import io.idgraph.client.Tenant;
 import io.idgraph.connectors.file.ColumnChoice;
 import io.idgraph.connectors.file.CsvOptions;
 import io.idgraph.connectors.file.CsvRows;
 import io.idgraph.connectors.file.ImportSource;
 import io.idgraph.connectors.file.Importer;
 import io.idgraph.connectors.file.JsonLines;
+import io.idgraph.connectors.file.LoginSample;
 import io.idgraph.connectors.file.Rows;
 import io.idgraph.connectors.file.SharedValues;
 import io.idgraph.connectors.file.TextFile;
@@ -210,7 +210,8 @@ public final class ImportCommand extends TenantScoped {
             throw new IOException("the file is JSON, which has no columns to choose");
         }
         if (timeFormat != null || !timeZone.normalized().equals(ZoneOffset.UTC)) {
-            throw new IOException("--time-zone and --time-format are only for CSV. Give each time in the JSON its offset");
+            throw new IOException(
+                    "--time-zone and --time-format are only for CSV. Give each time in the JSON its offset");
         }
         return new JsonLines(text, format, this::isValid);
     }

@@ -123,7 +123,8 @@ public final class EventCommands {
             if (ts == null) {
                 JsonNode now = client().call(Request.get("v1", "key")).get("now");
                 if (now == null) {
-                    throw new IOException("the cluster gives no time, since its clocks disagree or it is older than 0.4.0. Mend that, or give --ts");
+                    throw new IOException(
+                            "the cluster gives no time, since its clocks disagree or it is older than 0.4.0. Mend that, or give --ts");
                 }
                 return now.asLong();
             }

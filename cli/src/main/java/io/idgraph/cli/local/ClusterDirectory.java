@@ -1,7 +1,7 @@
 package io.idgraph.cli.local;
 
-import io.idgraph.platform.system.OwnerOnly;
 import io.idgraph.platform.system.ClusterCredentials;
+import io.idgraph.platform.system.OwnerOnly;
 import java.io.IOException;
 import java.io.StringReader;
 import java.io.UncheckedIOException;

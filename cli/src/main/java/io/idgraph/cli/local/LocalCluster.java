@@ -1,6 +1,5 @@
 package io.idgraph.cli.local;
 
-import io.idgraph.platform.system.OwnerOnly;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
@@ -8,6 +7,7 @@ import io.idgraph.client.IdgraphClient;
 import io.idgraph.platform.Disk;
 import io.idgraph.platform.system.ClusterCredentials;
 import io.idgraph.platform.system.FileDisk;
+import io.idgraph.platform.system.OwnerOnly;
 import io.idgraph.platform.system.SystemLoop;
 import io.idgraph.server.NodeProcess;
 import java.io.IOException;

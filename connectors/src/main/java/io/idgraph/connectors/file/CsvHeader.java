@@ -74,9 +74,10 @@ public final class CsvHeader {
                     + " could be the login; rename the one that is not, or give it a type with --column");
         }
         for (Column column : choice.undecided(columns)) {
-            problems.add(("\"%1$s\" is the person's own in Segment's table of identifies, but may be a friend's in one of"
-                            + " screens or pages, and this could be either. Add --column '%1$s=%2$s' or --ignore '%1$s'")
-                    .formatted(column.name(), column.type()));
+            problems.add(
+                    ("\"%1$s\" is the person's own in Segment's table of identifies, but may be a friend's in one of"
+                                    + " screens or pages, and this could be either. Add --column '%1$s=%2$s' or --ignore '%1$s'")
+                            .formatted(column.name(), column.type()));
         }
         if (columns.stream().filter(Column::isTime).count() > 1) {
             problems.add("there may be at most one ts column");

@@ -83,9 +83,7 @@ final class KnownColumns {
     }
 
     static boolean isBesideMobile(String name, List<String> names) {
-        return "phone".equals(typeOf(name))
-                && !isMobile(name)
-                && names.stream().anyMatch(KnownColumns::isMobile);
+        return "phone".equals(typeOf(name)) && !isMobile(name) && names.stream().anyMatch(KnownColumns::isMobile);
     }
 
     private static boolean isMobile(String name) {

@@ -45,7 +45,8 @@ public final class LoginSample {
     }
 
     public boolean hasColumnsToCheck() {
-        return namesOf("login").findAny().isPresent() && namesOf("email").findAny().isPresent();
+        return namesOf("login").findAny().isPresent()
+                && namesOf("email").findAny().isPresent();
     }
 
     public void takeFrom(Rows rows) throws IOException {
@@ -73,7 +74,8 @@ public final class LoginSample {
     }
 
     private void take(Row.Link row) {
-        valuesOf("login:", row).forEach(login -> valuesOf("email:", row).forEach(email -> note(login, email, row.line())));
+        valuesOf("login:", row)
+                .forEach(login -> valuesOf("email:", row).forEach(email -> note(login, email, row.line())));
     }
 
     private void note(String login, String email, long line) {
@@ -104,8 +106,11 @@ public final class LoginSample {
 
     private List<Person> knownTo(Tenant tenant) {
         List<Person> known = new ArrayList<>();
-        for (List<Person> some : people.values().stream().gather(Gatherers.windowFixed(LOOKUPS_PER_CALL)).toList()) {
-            List<Optional<Profile>> profiles = tenant.resolveAll(some.stream().map(Person::login).toList(), false);
+        for (List<Person> some : people.values().stream()
+                .gather(Gatherers.windowFixed(LOOKUPS_PER_CALL))
+                .toList()) {
+            List<Optional<Profile>> profiles =
+                    tenant.resolveAll(some.stream().map(Person::login).toList(), false);
             for (int i = 0; i < some.size() && known.size() < COMPARED_MAX; i++) {
                 int size = profiles.get(i).map(Profile::size).orElse(0);
                 if (size > 1 && size <= MEMBERS_MAX) {

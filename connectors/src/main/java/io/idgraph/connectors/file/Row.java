@@ -1,10 +1,10 @@
 package io.idgraph.connectors.file;
 
-import io.idgraph.graph.identifier.Flaw;
-import java.util.stream.Stream;
-import java.util.List;
 import io.idgraph.client.Event;
 import io.idgraph.client.Result;
+import io.idgraph.graph.identifier.Flaw;
+import java.util.List;
+import java.util.stream.Stream;
 
 /** What one row of a file holds, and the line on which it starts. */
 public sealed interface Row {

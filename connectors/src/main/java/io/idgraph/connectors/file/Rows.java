@@ -1,7 +1,7 @@
 package io.idgraph.connectors.file;
 
-import java.util.function.Consumer;
 import java.io.IOException;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The rows of a file, without the empty ones. */

@@ -1,8 +1,9 @@
 package io.idgraph.connectors.file;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import java.io.ByteArrayInputStream;
+
 import java.io.BufferedReader;
+import java.io.ByteArrayInputStream;
 import java.io.FilterReader;
 import java.io.IOException;
 import java.io.InputStream;
@@ -54,7 +55,9 @@ public final class TextFile {
     /** The whole lines among the first 64K characters, as a file of their own. Consumes nothing. */
     public TextFile beginning() throws IOException {
         String head = head();
-        int end = head.length() < HEAD_CHARS ? head.length() : Math.max(head.lastIndexOf('\n'), head.lastIndexOf('\r')) + 1;
+        int end = head.length() < HEAD_CHARS
+                ? head.length()
+                : Math.max(head.lastIndexOf('\n'), head.lastIndexOf('\r')) + 1;
         return new TextFile(new ByteArrayInputStream(head.substring(0, end).getBytes(UTF_8)), UTF_8);
     }
 

@@ -84,7 +84,9 @@ final class FakeKafka extends MockConsumer<byte[], byte[]> implements TopicIds {
 
     @Override
     public Map<String, String> of(Set<String> topics) {
-        return topics.stream().filter(topic -> describesTopics && ids.containsKey(topic)).collect(Collectors.toMap(topic -> topic, ids::get));
+        return topics.stream()
+                .filter(topic -> describesTopics && ids.containsKey(topic))
+                .collect(Collectors.toMap(topic -> topic, ids::get));
     }
 
     @Override
