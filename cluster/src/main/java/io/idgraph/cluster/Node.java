@@ -66,7 +66,7 @@ public final class Node {
         platform.beat().start(settings.beat());
         var calls = new Calls(platform);
         var scratch = new ScratchFile(platform.disk());
-        var scheduler = new WorkScheduler(loop, settings.shards().workPerTurn());
+        var scheduler = new WorkScheduler(loop, scratch, settings.shards().workPerTurn());
 
         var context = new ShardContext(
                 loop, platform.beat(), settings.shards(), memory, scratch, scheduler, new RecentResults());

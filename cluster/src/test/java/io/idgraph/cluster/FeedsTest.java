@@ -30,11 +30,7 @@ class FeedsTest {
     void aMirrorThatHasEveryChangeOutlastsTheirExpiry() {
         var cluster = new TestCluster(NodeSettings.defaults().withEventsKept(100));
         TenantEntry quiet = cluster.put("quiet", 1);
-        TenantEntry neighbour = IntStream.range(0, 20)
-                .mapToObj(i -> cluster.put("t" + i, 1))
-                .filter(tenant -> tenant.home() == quiet.home())
-                .findFirst()
-                .orElseThrow();
+        TenantEntry neighbour = neighbourOf(cluster, quiet);
         String[] overItsShare = IntStream.range(0, 8)
                 .mapToObj(i -> "cookie:" + "long-".repeat(90) + i)
                 .toArray(String[]::new);
@@ -49,6 +45,35 @@ class FeedsTest {
                 .isEqualTo(Failure.GONE);
         var later = cluster.call("n0", service -> service.changes(quiet, lastChange, 10));
         assertThat(later).isEmpty();
+    }
+
+    @Test
+    void aRequestThatIsLargerThanItsTenantsShareKeepsItsNewestEventsAndChanges() {
+        var cluster = new TestCluster(NodeSettings.defaults().withEventsKept(400));
+        TenantEntry quiet = cluster.put("quiet", 1);
+        TenantEntry neighbour = neighbourOf(cluster, quiet);
+        long last = cluster.write("n0", quiet, people(0, 300)).position(299);
+        var events = List.copyOf(cluster.log("n0", quiet, last - 10, 100));
+        var changes = List.copyOf(cluster.call("n0", service -> service.changes(quiet, last - 3, 100)));
+
+        for (int i = 0; i < 4; i++) {
+            cluster.write("n0", neighbour, people(i * 1000, 1000));
+        }
+
+        assertThat(cluster.log("n0", quiet, last - 10, 100)).hasSize(10).isEqualTo(events);
+        var changesKept = cluster.call("n0", service -> service.changes(quiet, last - 3, 100));
+        assertThat(changesKept).hasSize(3).isEqualTo(changes);
+        for (long position = last - 300; position < last; position++) {
+            long after = position;
+            if (cluster.failureOf("n0", service -> service.log(quiet, after, 1)) != Failure.GONE) {
+                assertThat(after).isGreaterThanOrEqualTo(last - 100);
+                assertThat(cluster.log("n0", quiet, after, 1).getFirst().position()).isEqualTo(after + 1);
+            }
+            if (cluster.failureOf("n0", service -> service.changes(quiet, after, 1)) != Failure.GONE) {
+                var page = cluster.call("n0", service -> service.changes(quiet, after, 1));
+                assertThat(page.getFirst().position()).isEqualTo(after + 1);
+            }
+        }
     }
 
     @Test
@@ -174,6 +199,14 @@ class FeedsTest {
 
         var listed = cluster.call("n2", service -> service.refusals(tenant));
         assertThat(listed).hasSize(3);
+    }
+
+    private static TenantEntry neighbourOf(TestCluster cluster, TenantEntry other) {
+        return IntStream.range(0, 20)
+                .mapToObj(i -> cluster.put("t" + i, 1))
+                .filter(tenant -> tenant.home() == other.home())
+                .findFirst()
+                .orElseThrow();
     }
 
     private static int profilesIn(TestCluster cluster, IdentityService.Export export) {

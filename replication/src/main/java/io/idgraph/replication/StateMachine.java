@@ -64,6 +64,9 @@ public interface StateMachine {
 
     /** A state at one instant, read a little at a time. */
     interface Snapshot {
+        /** This very array is no chunk: the next one is on its way from a disk, so ask again later. */
+        byte[] NOT_YET = {};
+
         /** The next chunk, of about a megabyte at most unless one record is larger, or null at the end. */
         byte @Nullable [] next();
 

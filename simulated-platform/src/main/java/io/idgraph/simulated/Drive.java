@@ -33,6 +33,7 @@ public final class Drive {
     byte[] note = new byte[Disk.NOTE_BYTES];
 
     long changesOnLoop;
+    long bytesReadOnLoop;
 
     Drive(World world) {
         this.world = world;
@@ -128,6 +129,11 @@ public final class Drive {
     /** The calls for which a frozen volume would have held up the loop. */
     public long changesOnLoop() {
         return changesOnLoop;
+    }
+
+    /** What a stalled device would have held up the loop for, besides those. */
+    public long bytesReadOnLoop() {
+        return bytesReadOnLoop;
     }
 
     /** What the machine's memory holds for this drive. */

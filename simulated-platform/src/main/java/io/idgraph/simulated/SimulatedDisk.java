@@ -227,6 +227,7 @@ final class SimulatedDisk implements Disk {
             if (!inode.isReadable(position, length)) {
                 throw new IOException("Input/output error");
             }
+            drive.bytesReadOnLoop += isOffLoop ? 0 : length;
             inode.read((int) position, target, offset, length);
         }
 

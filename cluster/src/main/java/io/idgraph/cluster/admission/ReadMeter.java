@@ -1,5 +1,10 @@
 package io.idgraph.cluster.admission;
 
+import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Collections;
+import java.util.concurrent.Executor;
+import java.util.function.Function;
 import io.idgraph.platform.Loop;
 import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.Futures;
@@ -44,11 +49,18 @@ public final class ReadMeter {
 
     private static final long WAIT_MILLIS_MAX = 3_000;
 
+    /** Reads that wait for the disk are not charged yet, so only their number bounds their memory. */
+    private static final int IN_STEPS_MAX = 32;
+
+    private static final int IN_STEPS_PER_TENANT_MAX = 4;
+
     private record Waiter(long until, CompletableFuture<Void> turn) {}
 
     private final Loop loop;
     private final Int2ObjectMap<Deque<Waiter>> waiting = new Int2ObjectOpenHashMap<>();
     private final Int2LongOpenHashMap restsUntil = new Int2LongOpenHashMap();
+
+    private final IntList tenantsInSteps = new IntArrayList();
 
     private long nodeRestsUntil;
 
@@ -64,6 +76,21 @@ public final class ReadMeter {
         return runAdmitted(tenant, read);
     }
 
+    /** The same for a read that waits for the disk. It is charged for what it hands to the executor. */
+    public CompletableFuture<ByteWriter> runInSteps(int tenant, Function<Executor, CompletableFuture<ByteWriter>> read) {
+        if (restLeftNanos(tenant) > 0
+                || tenantsInSteps.size() >= IN_STEPS_MAX
+                || Collections.frequency(tenantsInSteps, tenant) >= IN_STEPS_PER_TENANT_MAX) {
+            throw overShare();
+        }
+        tenantsInSteps.add(tenant);
+        var steps = new TimedSteps();
+        return Futures.attempt(() -> read.apply(steps)).whenComplete((reply, _) -> {
+            tenantsInSteps.rem(tenant);
+            charge(tenant, steps.nanos, reply == null ? 0 : reply.size());
+        });
+    }
+
     /** For a read that has had its {@link #rest}. */
     public ByteWriter runAdmitted(int tenant, Supplier<ByteWriter> read) {
         long began = loop.nanoTime();
@@ -73,7 +100,7 @@ public final class ReadMeter {
             bytes = reply.size();
             return reply;
         } finally {
-            charge(tenant, loop.nanoTime() - began + (long) NANOS_PER_BYTE * bytes - FREE_NANOS);
+            charge(tenant, loop.nanoTime() - began, bytes);
         }
     }
 
@@ -128,13 +155,25 @@ public final class ReadMeter {
         return Math.max(restsUntil.get(tenant) - CREDIT_NANOS, nodeRestsUntil - NODE_CREDIT_NANOS) - loop.nanoTime();
     }
 
-    private void charge(int tenant, long nanos) {
+    private void charge(int tenant, long workNanos, int replyBytes) {
+        long nanos = workNanos + (long) NANOS_PER_BYTE * replyBytes - FREE_NANOS;
         if (nanos > 0) {
             long now = loop.nanoTime();
             nodeRestsUntil = Math.max(nodeRestsUntil, now) + Math.min(REST_NANOS_MAX, nanos * NODE_REST_PER_WORK);
             restsUntil.values().removeIf((long until) -> until <= now);
             long from = restsUntil.containsKey(tenant) ? restsUntil.remove(tenant) : now;
             restsUntil.put(tenant, from + Math.min(REST_NANOS_MAX, nanos * REST_PER_WORK * (1 + restsUntil.size())));
+        }
+    }
+
+    private final class TimedSteps implements Executor {
+        private long nanos;
+
+        @Override
+        public void execute(Runnable step) {
+            long began = loop.nanoTime();
+            step.run();
+            nanos += loop.nanoTime() - began;
         }
     }
 }

@@ -4,7 +4,7 @@ import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
-import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -18,7 +18,8 @@ final class Block {
     private @Nullable ByteWriter inMemory;
     private ScratchFile.@Nullable Extent onDisk;
     private long weight;
-    private boolean isFreed;
+    /** Its history, and each read under way. */
+    private int users = 1;
 
     Block(ScratchFile scratch, boolean isFirst) {
         // A history that has filled one block will fill the next.
@@ -56,14 +57,20 @@ final class Block {
         return weight;
     }
 
-    /** The records, valid until the history next changes. */
-    ByteReader read() throws IOException {
-        return inMemory != null ? inMemory.reader() : new ByteReader(scratch.read(Objects.requireNonNull(onDisk)));
+    /** The records that it has now, even if it is released meanwhile. It is complete at once if they are in memory. */
+    CompletableFuture<ByteReader> read() {
+        if (inMemory != null) {
+            return CompletableFuture.completedFuture(inMemory.reader());
+        }
+        users++;
+        return scratch.read(Objects.requireNonNull(onDisk))
+                .whenComplete((_, _) -> release())
+                .thenApply(ByteReader::new);
     }
 
-    void free() {
-        isFreed = true;
-        if (onDisk != null) {
+    /** Each user calls it once. The last frees the slots. */
+    void release() {
+        if (--users == 0 && onDisk != null) {
             scratch.free(onDisk);
         }
     }
@@ -74,7 +81,7 @@ final class Block {
         scratch.write(buffer.array(), buffer.size(), extent -> {
             onDisk = extent;
             inMemory = null;
-            if (isFreed) {
+            if (users == 0) {
                 scratch.free(extent);
             }
         });

@@ -54,6 +54,10 @@ final class BlockRow {
         weight += record.weight();
     }
 
+    Block first() {
+        return blocks.getFirst();
+    }
+
     Block removeFirst() {
         Block first = blocks.removeFirst();
         first.weights().int2LongEntrySet().forEach(own -> weights.addTo(own.getIntKey(), -own.getLongValue()));
@@ -63,7 +67,7 @@ final class BlockRow {
 
     void clear() {
         while (!isEmpty()) {
-            removeFirst().free();
+            removeFirst().release();
         }
     }
 }

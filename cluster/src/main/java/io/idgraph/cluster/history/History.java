@@ -1,5 +1,10 @@
 package io.idgraph.cluster.history;
 
+import io.idgraph.rpc.Futures;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
 import io.idgraph.replication.StateMachine.Snapshot;
 import io.idgraph.rpc.ServiceException;
 import io.idgraph.wire.ByteReader;
@@ -7,28 +12,26 @@ import io.idgraph.wire.ByteWriter;
 import it.unimi.dsi.fastutil.ints.Int2LongAVLTreeMap;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
-import java.io.IOException;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
-import java.util.function.IntToLongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The newest records of all the tenants whose home is one shard: either their logs, or their changes. However busy its
- * neighbours are, a tenant keeps its own newest records up to an even share of half the limit.
+ * neighbours are, a tenant keeps its own newest records up to an even share of half the limit. Nothing here
+ * waits for the disk: what needs a block goes on once that has been read.
  */
 public final class History {
-    private static final int PAGE_BLOCKS_MAX = 16;
-    private static final int PAGE_BYTES_WANTED = 1 << 20;
     private static final int SIFTED_PER_DROPPED_BLOCK = 3;
 
     private final ScratchFile scratch;
     private final long weightKept;
+    private final Cut.Cutter cutter;
     private final IntPredicate keepsAllOf;
-    private final Consumer<IOException> onDamage;
+    private final Consumer<Throwable> onDamage;
     private final BlockRow newest;
     /** Older, and outside the limit: what would have been dropped but for a share or {@link #keepsAllOf}. */
     private BlockRow spared;
@@ -38,13 +41,17 @@ public final class History {
     private final Int2LongMap droppedThrough = new Int2LongAVLTreeMap();
     private final Int2LongMap lastPositions = new Int2LongOpenHashMap();
     private long weightSinceSifting;
+    private int sparedBlocksToSift;
     private int openSnapshots;
+    private boolean awaitsBlockToSift;
+    private boolean isClosed;
 
     /**
      * @param keepsAllOf the tenants that lose no more records. They must take no more either
      * @param onDamage must see that this history is replaced by one from a checkpoint and the log
      */
-    public History(ScratchFile scratch, long weightKept, IntPredicate keepsAllOf, Consumer<IOException> onDamage) {
+    public History(ScratchFile scratch, long weightKept, Cut.Cutter cutter, IntPredicate keepsAllOf, Consumer<Throwable> onDamage) {
+        this.cutter = cutter;
         this.keepsAllOf = keepsAllOf;
         this.onDamage = onDamage;
         this.scratch = scratch;
@@ -80,38 +87,29 @@ public final class History {
     /**
      * Writes the tenant's records that end in {@code (after, through]}, oldest first, until they weigh enough or
      * fill a page. The first weighs nothing, since most of it may come before {@code after}.
+     *
+     * @param steps runs the work on each block, at once
      */
-    public void page(int tenant, long after, long through, long weightWanted, ByteWriter out) {
-        long weightLeft = weightWanted;
-        boolean first = true;
-        int blocksLeft = PAGE_BLOCKS_MAX;
-        for (Block block : allBlocks()) {
-            if (block.lastPositions().get(tenant) <= after) {
-                continue;
-            }
-            ByteReader in = read(block);
-            if (in == null) {
-                throw ServiceException.tryOtherNode();
-            }
-            while (in.hasMore()) {
-                var record = HistoryRecord.read(in);
-                if (record.tenant() != tenant || record.lastPosition() <= after) {
-                    continue;
-                }
-                if (record.lastPosition() > through) {
-                    return;
-                }
-                record.writeTo(out);
-                weightLeft -= first ? 0 : record.weight();
-                first = false;
-                if (weightLeft <= 0 || out.size() >= PAGE_BYTES_WANTED) {
-                    return;
-                }
-            }
-            if (--blocksLeft == 0) {
-                return;
-            }
+    public CompletableFuture<Void> page(
+            int tenant, long after, long through, long weightWanted, ByteWriter out, Executor steps) {
+        return fill(tenant, new PageWriter(tenant, after, through, weightWanted, out), steps);
+    }
+
+    /** The history may change while a block is read, so each next one is looked for anew, and may have expired. */
+    private CompletableFuture<Void> fill(int tenant, PageWriter page, Executor steps) {
+        Block next = allBlocks()
+                .filter(block -> block.lastPositions().get(tenant) > page.reached())
+                .findFirst()
+                .orElse(null);
+        if (next == null) {
+            return CompletableFuture.completedFuture(null);
         }
+        return read(next).thenCompose(records -> {
+            steps.execute(() -> page.addFrom(records));
+            return page.isFull() || !keeps(tenant, page.reached())
+                    ? CompletableFuture.completedFuture(null)
+                    : fill(tenant, page, steps);
+        });
     }
 
     /** Each chunk is what was dropped (in the first chunk only), then records. */
@@ -122,31 +120,38 @@ public final class History {
                         droppedThrough.int2LongEntrySet(),
                         (entry, out) -> out.varint(entry.getIntKey()).varint(entry.getLongValue()));
         boolean hasGaps = !droppedThrough.isEmpty();
-        Iterator<Block> remaining = allBlocks().iterator();
+        Iterator<Block> remaining = allBlocks().toList().iterator();
         int lastBlockBytes = newest.bytesInLastBlock();
         return new Snapshot() {
             private ByteWriter header = dropped;
             private boolean isFirst = true;
-            private boolean isDamaged;
+            private @Nullable CompletableFuture<ByteReader> reading;
 
             @Override
             public byte @Nullable [] next() {
-                if (!remaining.hasNext() && !isDamaged) {
-                    // A history without a block may still have a gap.
-                    byte[] onlyChunk = isFirst && hasGaps ? header.toBytes() : null;
+                if (isFirst) {
                     isFirst = false;
-                    return onlyChunk;
+                    reading = readAhead();
+                    if (reading == null && hasGaps) { // A history without a block may still have a gap.
+                        return header.toBytes();
+                    }
                 }
-                isFirst = false;
-                ByteReader records = isDamaged ? null : read(remaining.next());
-                if (records == null) {
-                    isDamaged = true;
-                    return new byte[0]; // It never ends, so it is never saved.
+                if (reading == null) {
+                    return null;
                 }
-                int length = remaining.hasNext() ? records.remaining() : lastBlockBytes;
+                if (reading.state() != Future.State.SUCCESS) {
+                    return NOT_YET; // For ever if the block is damaged, so it is never saved.
+                }
+                ByteReader records = reading.resultNow();
+                reading = readAhead();
+                int length = reading != null ? records.remaining() : lastBlockBytes;
                 byte[] chunk = header.raw(records.array(), 0, length).toBytes();
                 header = new ByteWriter().varint(0);
                 return chunk;
+            }
+
+            private @Nullable CompletableFuture<ByteReader> readAhead() {
+                return remaining.hasNext() ? read(remaining.next()) : null;
             }
 
             @Override
@@ -166,73 +171,122 @@ public final class History {
     }
 
     public void close() {
+        isClosed = true;
         List.of(sifted, spared, newest).forEach(BlockRow::clear);
     }
 
-    private List<Block> allBlocks() {
-        return Stream.of(sifted, spared, newest).flatMap(BlockRow::blocks).toList();
+    private Stream<Block> allBlocks() {
+        return Stream.of(sifted, spared, newest).flatMap(BlockRow::blocks);
     }
 
-    private @Nullable ByteReader read(Block block) {
-        try {
-            return block.read();
-        } catch (IOException damage) {
-            onDamage.accept(damage);
-            return null;
-        }
+    private CompletableFuture<ByteReader> read(Block block) {
+        return block.read().exceptionally(damage -> {
+            if (!isClosed) {
+                onDamage.accept(Objects.requireNonNullElse(damage.getCause(), damage));
+            }
+            throw ServiceException.tryOtherNode();
+        });
     }
 
     private void dropOldBlocks() {
-        while (openSnapshots == 0 && newest.canSpareFirst(weightKept)) {
-            Block oldest = newest.removeFirst();
-            weightSinceSifting += oldest.weight();
-            sift(oldest, newest::weightOf, spared);
-            if (weightSinceSifting >= weightKept / 2) {
-                siftSomeSpared();
+        while (!awaitsBlockToSift && maySift() && (sparedBlocksToSift > 0 || newest.canSpareFirst(weightKept))) {
+            BlockRow row = sparedBlocksToSift > 0 ? spared : newest;
+            if (!mayKeepAnyOfFirst(row)) {
+                siftFirst(row, null);
+                continue;
+            }
+            CompletableFuture<ByteReader> reading = read(row.first());
+            if (reading.state() == Future.State.SUCCESS) {
+                siftFirst(row, reading.resultNow());
+            } else {
+                siftOnceRead(row, reading);
             }
         }
     }
 
+    /** After damage nothing more is dropped, since the block may have records that must stay. */
+    private void siftOnceRead(BlockRow row, CompletableFuture<ByteReader> reading) {
+        awaitsBlockToSift = true;
+        Futures.onSuccess(reading, records -> {
+            awaitsBlockToSift = false;
+            if (maySift()) {
+                siftFirst(row, records);
+                dropOldBlocks();
+            }
+        });
+    }
+
+    private boolean maySift() {
+        return openSnapshots == 0 && !isClosed;
+    }
+
+    private long share() {
+        return weightKept / 2 / lastPositions.size();
+    }
+
+    /** Of the tenant's records in this row and the newer one. */
+    private long weightFrom(BlockRow row, int tenant) {
+        return newest.weightOf(tenant) + (row.equals(spared) ? spared.weightOf(tenant) : 0);
+    }
+
+    private boolean mayKeepAnyOfFirst(BlockRow row) {
+        return row.first().weights().int2LongEntrySet().stream()
+                .anyMatch(own -> keepsAllOf.test(own.getIntKey())
+                        || weightFrom(row, own.getIntKey()) - own.getLongValue() < share());
+    }
+
+    /**
+     * Frees the row's first block, after passing on as much of it as lies within its tenants' shares.
+     *
+     * @param records null if nothing does
+     */
+    private void siftFirst(BlockRow row, @Nullable ByteReader records) {
+        boolean wasSpared = row.equals(spared);
+        Block block = row.removeFirst();
+        if (records == null) {
+            block.lastPositions().forEach(this::dropThrough);
+        }
+        var weightsLeft = new Int2LongOpenHashMap(block.weights());
+        while (records != null && records.hasMore()) {
+            var record = HistoryRecord.read(records);
+            weightsLeft.addTo(record.tenant(), -record.weight());
+            long newerWeight = weightsLeft.get(record.tenant()) + weightFrom(row, record.tenant());
+            passOn(record, share() - newerWeight, wasSpared ? sifted : spared);
+        }
+        block.release();
+        planSifting(wasSpared, block.weight());
+    }
+
+    private void passOn(HistoryRecord record, long shareLeft, BlockRow kept) {
+        int tenant = record.tenant();
+        boolean isServed = record.lastPosition() > droppedThrough.get(tenant);
+        if (keepsAllOf.test(tenant) || (isServed && record.weight() <= shareLeft)) {
+            kept.add(record);
+            return;
+        }
+        Cut cut = isServed && shareLeft > 0 ? cutter.cut(record, (int) shareLeft) : null;
+        dropThrough(tenant, cut == null ? record.lastPosition() : cut.droppedThrough());
+        if (cut != null) {
+            kept.add(cut.rest());
+        }
+    }
+
     /** What was spared goes too once its tenant has newer records. This gains on the sparing, so it comes to an end. */
-    private void siftSomeSpared() {
-        for (int i = 0; i < SIFTED_PER_DROPPED_BLOCK && !spared.isEmpty(); i++) {
-            sift(spared.removeFirst(), tenant -> spared.weightOf(tenant) + newest.weightOf(tenant), sifted);
+    private void planSifting(boolean siftedSpared, long siftedWeight) {
+        if (siftedSpared) {
+            sparedBlocksToSift--;
+        } else {
+            weightSinceSifting += siftedWeight;
+            if (weightSinceSifting < weightKept / 2) {
+                return;
+            }
+            sparedBlocksToSift = SIFTED_PER_DROPPED_BLOCK;
         }
         if (spared.isEmpty()) {
             spared = sifted;
             sifted = new BlockRow(scratch);
             weightSinceSifting = 0;
+            sparedBlocksToSift = 0;
         }
-    }
-
-    /** Frees a block, after passing on those of its records that lie within their tenants' shares. */
-    private void sift(Block block, IntToLongFunction newerWeightOf, BlockRow kept) {
-        long share = weightKept / 2 / lastPositions.size();
-        Int2LongMap lastInBlock = block.lastPositions();
-        boolean mayKeepAny = lastInBlock
-                .keySet()
-                .intStream()
-                .anyMatch(tenant -> keepsAllOf.test(tenant) || newerWeightOf.applyAsLong(tenant) < share);
-        ByteReader records = mayKeepAny ? read(block) : null;
-        if (records == null) {
-            lastInBlock
-                    .keySet()
-                    .intStream()
-                    .filter(keepsAllOf.negate())
-                    .forEach(tenant -> dropThrough(tenant, lastInBlock.get(tenant)));
-        }
-        var weightsLeft = new Int2LongOpenHashMap(block.weights());
-        while (records != null && records.hasMore()) {
-            var record = HistoryRecord.read(records);
-            int tenant = record.tenant();
-            long weightFromHere = weightsLeft.addTo(tenant, -record.weight()) + newerWeightOf.applyAsLong(tenant);
-            if (keepsAllOf.test(tenant)
-                    || (weightFromHere <= share && record.lastPosition() > droppedThrough.get(tenant))) {
-                kept.add(record);
-            } else {
-                dropThrough(tenant, record.lastPosition());
-            }
-        }
-        block.free();
     }
 }

@@ -1,5 +1,6 @@
 package io.idgraph.cluster.history;
 
+import java.util.concurrent.CompletableFuture;
 import io.idgraph.platform.Disk;
 import io.idgraph.platform.DiskFile;
 import io.idgraph.rpc.Futures;
@@ -20,7 +21,8 @@ public final class ScratchFile {
     static final int SLOT_BYTES = 64 << 10;
     private static final String NAME = "scratch-history";
 
-    private static final int WRITES_UNDER_WAY_MAX = 32;
+    private static final int BEHIND_BYTES = 8 << 20;
+    private static final int UNWRITTEN_BYTES_MAX = 4 * BEHIND_BYTES;
 
     private final Disk disk;
     private final DiskFile file;
@@ -28,7 +30,9 @@ public final class ScratchFile {
     private final IntArrayList freeSlots = new IntArrayList();
     private final IntSet badSlots = new IntOpenHashSet();
     private int slotCount;
-    private int writesUnderWay;
+    private long unwrittenBytes;
+    private CompletableFuture<Void> caughtUp = CompletableFuture.completedFuture(null);
+    private CompletableFuture<?> lastRead = CompletableFuture.completedFuture(null);
 
     public ScratchFile(Disk disk) throws IOException {
         disk.delete(NAME);
@@ -36,9 +40,14 @@ public final class ScratchFile {
         this.file = disk.open(NAME);
     }
 
+    /** Incomplete while much is waiting for the disk. Work that would add to that should wait. */
+    public CompletableFuture<Void> caughtUp() {
+        return caughtUp;
+    }
+
     /**
      * Calls back, perhaps at once, unless the disk will not take the bytes. They must not change until then. The loop
-     * waits for the disk only when too much is waiting in memory.
+     * waits for the disk only if work that could not wait for {@link #caughtUp} would otherwise fill the heap.
      */
     void write(byte[] bytes, int length, Consumer<Extent> whenWritten) {
         int[] slots = new int[Math.ceilDiv(length, SLOT_BYTES)];
@@ -47,14 +56,20 @@ public final class ScratchFile {
         }
         Consumer<Optional<Extent>> finish =
                 written -> written.ifPresentOrElse(whenWritten, () -> freeSlots.addElements(freeSlots.size(), slots));
-        if (writesUnderWay >= WRITES_UNDER_WAY_MAX) {
+        if (unwrittenBytes >= UNWRITTEN_BYTES_MAX) {
             finish.accept(tryWrite(slots, bytes, length));
             return;
         }
-        writesUnderWay++;
+        unwrittenBytes += bytes.length;
+        if (unwrittenBytes >= BEHIND_BYTES && caughtUp.isDone()) {
+            caughtUp = new CompletableFuture<>();
+        }
         Futures.onSuccess(disk.offLoop(() -> tryWrite(slots, bytes, length)), written -> {
-            writesUnderWay--;
+            unwrittenBytes -= bytes.length;
             finish.accept(written);
+            if (unwrittenBytes < BEHIND_BYTES) {
+                caughtUp.complete(null);
+            }
         });
     }
 
@@ -68,19 +83,23 @@ public final class ScratchFile {
         }
     }
 
-    /** After a failure the extent's slots are never used again. */
-    byte[] read(Extent extent) throws IOException {
+    /**
+     * Reads go one at a time, which bounds their threads and memory. After a failure the extent's slots are never used
+     * again.
+     */
+    CompletableFuture<byte[]> read(Extent extent) {
+        CompletableFuture<byte[]> read = lastRead.thenCompose(_ -> disk.offLoop(() -> readAndCheck(extent)));
+        lastRead = read.handle((_, failure) -> failure != null && badSlots.addAll(IntList.of(extent.slots())));
+        return lastRead.thenCompose(_ -> read);
+    }
+
+    private byte[] readAndCheck(Extent extent) throws IOException {
         byte[] bytes = new byte[extent.length()];
-        try {
-            transfer(extent, bytes, file::read);
-            if (Checksum.of(bytes, 0, bytes.length) != extent.checksum()) {
-                throw new IOException(NAME + " is damaged");
-            }
-            return bytes;
-        } catch (IOException e) {
-            badSlots.addAll(IntList.of(extent.slots()));
-            throw e;
+        transfer(extent, bytes, file::read);
+        if (Checksum.of(bytes, 0, bytes.length) != extent.checksum()) {
+            throw new IOException(NAME + " is damaged");
         }
+        return bytes;
     }
 
     void free(Extent extent) {

@@ -50,7 +50,7 @@ public final class HistoryReads {
     /** The reply names the former home that has these positions, or else is a page. */
     private CompletableFuture<ByteWriter> fromHome(Address address, HistoryRequest request) {
         Shard shard = shards.leader(address.shard());
-        return latest(shard, address, request).thenApply(tenant -> {
+        return latest(shard, address, request).thenCompose(tenant -> {
             if (tenant.isSetAsideForGood() && tenant.ownership().active() == null) {
                 throw new ServiceException(Failure.GONE, "the tenant's home is lost, and its log with it");
             }
@@ -62,13 +62,13 @@ public final class HistoryReads {
                     .findFirst()
                     .orElse(null);
             var reply = new ByteWriter().optional(former, FormerHome::writeTo);
-            return former != null ? reply : page(shard, address, request, Long.MAX_VALUE, reply);
+            return former != null ? CompletableFuture.completedFuture(reply) : page(shard, address, request, Long.MAX_VALUE, reply);
         });
     }
 
     private CompletableFuture<ByteWriter> fromFormerHome(Address address, HistoryRequest request, long through) {
         Shard shard = shards.leader(address.shard());
-        return latest(shard, address, request).thenApply(tenant -> {
+        return latest(shard, address, request).thenCompose(tenant -> {
             // A shard that has gone back to before it handed over lacks the end of its part.
             HomeReplica unaware = tenant.ownership().active();
             if (unaware != null) {
@@ -99,16 +99,16 @@ public final class HistoryReads {
         return end;
     }
 
-    private ByteWriter page(Shard shard, Address address, HistoryRequest request, long through, ByteWriter reply) {
+    private CompletableFuture<ByteWriter> page(Shard shard, Address address, HistoryRequest request, long through, ByteWriter reply) {
         History history = request.changes()
                 ? shard.histories().changes()
                 : shard.histories().log();
         if (!history.keeps(address.tenant(), request.after())) {
             throw new ServiceException(Failure.GONE, "what follows position " + request.after() + " is no longer kept");
         }
-        return meter.run(
+        return meter.runInSteps(
                 address.tenant(),
-                () -> reply.add(
-                        out -> history.page(address.tenant(), request.after(), through, request.weight(), out)));
+                steps -> history.page(address.tenant(), request.after(), through, request.weight(), reply, steps)
+                        .thenApply(_ -> reply));
     }
 }

@@ -2,7 +2,6 @@ package io.idgraph.cluster.shard;
 
 import io.idgraph.platform.InternalErrors;
 import io.idgraph.replication.Group;
-import java.io.IOException;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Supplier;
@@ -48,7 +47,7 @@ final class Containment {
     }
 
     /** The scratch file holds nothing that the checkpoint and the log lack. */
-    void reloadAfter(IOException scratchDamage) {
+    void reloadAfter(Throwable scratchDamage) {
         if (!damaged) {
             LOG.warn("Loading a shard again: {}", scratchDamage.toString());
         }

@@ -8,7 +8,7 @@ import io.idgraph.graph.policy.Policy;
 import io.idgraph.graph.result.Changes;
 import io.idgraph.graph.result.Decided;
 import io.idgraph.wire.ByteWriter;
-import java.io.IOException;
+import io.idgraph.cluster.history.Cut;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 
@@ -24,10 +24,10 @@ public final class Histories {
     private long work;
 
     /** The log of a tenant that awaits recovery is all that it has left, so it does not expire. */
-    Histories(ShardContext context, IntPredicate awaitsRecovery, Consumer<IOException> onDamage) {
+    Histories(ShardContext context, IntPredicate awaitsRecovery, Consumer<Throwable> onDamage) {
         long eventsKept = context.settings().eventsKept();
-        log = new History(context.scratch(), eventsKept, awaitsRecovery, onDamage);
-        changes = new History(context.scratch(), eventsKept * BYTES_PER_CHANGE, _ -> false, onDamage);
+        log = new History(context.scratch(), eventsKept, Cut::ofEvents, awaitsRecovery, onDamage);
+        changes = new History(context.scratch(), eventsKept * BYTES_PER_CHANGE, Cut::ofChanges, _ -> false, onDamage);
     }
 
     public History log() {

@@ -1,5 +1,7 @@
 package io.idgraph.cluster.shard;
 
+import io.idgraph.cluster.history.ScratchFile;
+import io.idgraph.rpc.Futures;
 import io.idgraph.platform.Loop;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -23,6 +25,7 @@ public final class WorkScheduler {
     private static final int BUDGET_CUT_MAX = 8;
 
     private final Loop loop;
+    private final ScratchFile scratch;
     private final long workPerTurn;
     /** Tenants whose work has just come. They are ordinary tasks of the loop. */
     private final Line arrived;
@@ -37,7 +40,8 @@ public final class WorkScheduler {
     /** Less than a turn's work while units cost more than usual, as when the tables are growing. */
     private long budget;
 
-    public WorkScheduler(Loop loop, long workPerTurn) {
+    public WorkScheduler(Loop loop, ScratchFile scratch, long workPerTurn) {
+        this.scratch = scratch;
         this.loop = loop;
         this.workPerTurn = workPerTurn;
         budget = workPerTurn;
@@ -124,12 +128,19 @@ public final class WorkScheduler {
         private void schedule() {
             if (!scheduled && !workers.isEmpty()) {
                 scheduled = true;
-                turns.execute(() -> {
-                    takeTurn();
-                    scheduled = false;
-                    schedule();
-                });
+                turns.execute(this::takeTurnOnceWritten);
             }
+        }
+
+        /** A little work can make a great deal of history, which waits for the disk in memory. */
+        private void takeTurnOnceWritten() {
+            if (!scratch.caughtUp().isDone()) {
+                Futures.onSuccess(scratch.caughtUp(), _ -> turns.execute(this::takeTurnOnceWritten));
+                return;
+            }
+            takeTurn();
+            scheduled = false;
+            schedule();
         }
     }
 

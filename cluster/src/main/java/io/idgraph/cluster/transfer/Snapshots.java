@@ -30,7 +30,7 @@ public final class Snapshots {
 
     /** For a state that must not be saved: whoever reads this has to be stopped. */
     public static Snapshot endless() {
-        return of(() -> new byte[0], () -> {});
+        return of(() -> Snapshot.NOT_YET, () -> {});
     }
 
     public static Snapshot onClose(Runnable action) {
@@ -42,8 +42,8 @@ public final class Snapshots {
         return of(
                 () -> {
                     byte[] chunk = part.next();
-                    return chunk == null
-                            ? null
+                    return chunk == null || chunk == Snapshot.NOT_YET
+                            ? chunk
                             : new ByteWriter(label.size() + chunk.length)
                                     .raw(label.toBytes())
                                     .raw(chunk)

@@ -1,5 +1,6 @@
 package io.idgraph.cluster.history;
 
+import io.idgraph.replication.StateMachine.Snapshot;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -16,7 +17,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class HistoryTest {
     private static final int RECORD_BYTES = 100_000;
@@ -25,7 +25,7 @@ class HistoryTest {
     private final Machine machine = world.addMachine("n0");
     private final ScratchFile scratch;
     private final Set<Integer> setAside = new HashSet<>();
-    private final List<IOException> damage = new ArrayList<>();
+    private final List<Throwable> damage = new ArrayList<>();
 
     HistoryTest() throws IOException {
         scratch = new ScratchFile(machine.start().disk());
@@ -60,7 +60,7 @@ class HistoryTest {
 
     @Test
     void eachTenantKeepsItsShareBesideABusyOneAndTheRestIsDropped() {
-        History history = new History(scratch, 40, setAside::contains, damage::add);
+        History history = new History(scratch, 40, HistoryTest::cut, setAside::contains, damage::add);
         append(history, 1, 1, 2);
         for (int round = 1; round <= 20; round++) {
             append(history, 2, round, round);
@@ -77,15 +77,13 @@ class HistoryTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a request is one record, which is kept or dropped whole",
-            withExceptions = AssertionError.class)
     void soDoesOneWhoseLastRequestWasLargerThanItsShare() {
-        History history = new History(scratch, 40, setAside::contains, damage::add);
+        History history = new History(scratch, 40, HistoryTest::cut, setAside::contains, damage::add);
         history.append(new HistoryRecord(1, 11, 11, new ByteReader(new byte[RECORD_BYTES])));
         append(history, 2, 1, 100);
 
-        assertThat(history.keeps(1, 10)).isTrue();
+        assertThat(history.keeps(1, 1)).isTrue();
+        assertThat(history.keeps(1, 0)).isFalse();
     }
 
     @Test
@@ -94,13 +92,37 @@ class HistoryTest {
         append(history, 1, 1, 5);
         machine.drive().corrupt("scratch-history", 100);
 
-        assertThatThrownBy(() -> positions(history, 1)).isInstanceOf(ServiceException.class);
+        assertThatThrownBy(() -> positions(history, 1)).hasCauseInstanceOf(ServiceException.class);
         assertThat(damage).hasSize(1);
-        assertThat(Stream.generate(history.snapshot()::next).limit(100)).doesNotContainNull();
+        assertThat(chunksOf(history).limit(100)).doesNotContainNull();
+    }
+
+    @Test
+    void blocksAreSiftedWithoutAReadOnTheLoop() {
+        History history = history();
+        append(history, 1, 1, 3);
+        append(history, 2, 1, 30);
+
+        assertThat(positions(history, 1)).containsExactly(2L, 3L);
+        assertThat(machine.drive().bytesReadOnLoop()).isZero();
+    }
+
+    @Test
+    void aPageHasNoGapThoughItsBlocksExpireWhileItIsRead() {
+        History history = history();
+        append(history, 1, 1, 10);
+        var page = new ByteWriter();
+
+        var filled = history.page(1, 0, Long.MAX_VALUE, 100, page, Runnable::run);
+        append(history, 1, 11, 40);
+
+        assertThat(filled).isCompleted();
+        assertThat(positionsIn(page)).containsExactly(1L, 2L);
+        assertThat(damage).isEmpty();
     }
 
     private History history() {
-        return new History(scratch, 10, setAside::contains, damage::add);
+        return new History(scratch, 10, HistoryTest::cut, setAside::contains, damage::add);
     }
 
     private void append(History history, int tenant, int first, int last) {
@@ -112,15 +134,34 @@ class HistoryTest {
 
     private History restored(History original) {
         History copy = history();
-        Stream.generate(original.snapshot()::next)
+        chunksOf(original)
                 .takeWhile(Objects::nonNull)
+                .filter(chunk -> chunk != Snapshot.NOT_YET)
                 .forEach(chunk -> copy.restore(new ByteReader(chunk)));
         return copy;
     }
 
-    private static List<Long> positions(History history, int tenant) {
+    private Stream<byte[]> chunksOf(History history) {
+        Snapshot snapshot = history.snapshot();
+        return Stream.generate(() -> {
+            world.runFor(1);
+            return snapshot.next();
+        });
+    }
+
+    private static Cut cut(HistoryRecord record, int weight) {
+        return new Cut(
+                record.lastPosition() - weight,
+                new HistoryRecord(record.tenant(), record.lastPosition(), weight, record.content()));
+    }
+
+    private List<Long> positions(History history, int tenant) {
         var page = new ByteWriter();
-        history.page(tenant, 0, Long.MAX_VALUE, 100, page);
+        world.await(history.page(tenant, 0, Long.MAX_VALUE, 100, page, Runnable::run), 1_000);
+        return positionsIn(page);
+    }
+
+    private static List<Long> positionsIn(ByteWriter page) {
         List<Long> positions = new ArrayList<>();
         for (ByteReader in = page.reader(); in.hasMore(); ) {
             positions.add(HistoryRecord.read(in).lastPosition());

@@ -278,13 +278,14 @@ class ReplicaFuzzTest {
         Platform platform = new World(1).addMachine("n0").start();
         Loop loop = platform.loop();
         try {
+            var scratch = new ScratchFile(platform.disk());
             return new ShardContext(
                     loop,
                     platform.beat(),
                     SETTINGS,
                     memory,
-                    new ScratchFile(platform.disk()),
-                    new WorkScheduler(loop, 1),
+                    scratch,
+                    new WorkScheduler(loop, scratch, 1),
                     new RecentResults());
         } catch (IOException e) {
             throw new AssertionError(e);

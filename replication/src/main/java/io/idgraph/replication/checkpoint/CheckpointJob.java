@@ -54,6 +54,8 @@ final class CheckpointJob {
             byte[] chunk = snapshot.next();
             if (chunk == null) {
                 closeSnapshot();
+            } else if (chunk == StateMachine.Snapshot.NOT_YET) {
+                break;
             } else {
                 writer.frame().blob(chunk);
             }

@@ -1,0 +1,49 @@
+package io.idgraph.cluster.history;
+
+import io.idgraph.graph.event.EventBatch;
+import io.idgraph.graph.result.Changes;
+import io.idgraph.wire.ByteReader;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A record without its oldest positions.
+ *
+ * @param droppedThrough the last of those
+ */
+public record Cut(long droppedThrough, HistoryRecord rest) {
+    public static @Nullable Cut ofEvents(HistoryRecord record, int eventsKept) {
+        EventBatch batch = LogEntry.eventsOf(record);
+        if (batch == null) {
+            return null;
+        }
+        EventBatch newest = batch.slice(batch.count() - eventsKept, batch.count());
+        return new Cut(
+                record.lastPosition() - eventsKept,
+                new HistoryRecord(record.tenant(), record.lastPosition(), eventsKept, LogEntry.encode(newest).reader()));
+    }
+
+    /** A position's changes stay together. */
+    public static @Nullable Cut ofChanges(HistoryRecord record, int bytesKept) {
+        byte[] all = record.content().fork().raw(record.content().remaining());
+        var droppedThrough = new AtomicLong();
+        Changes.forEachRun(all, 0, (ofOnePosition, position) -> {
+            if (all.length - ofOnePosition.position() > bytesKept) {
+                droppedThrough.set(position);
+            }
+        });
+        byte[] newest = Changes.select(all, droppedThrough.get(), Integer.MAX_VALUE);
+        return droppedThrough.get() == record.lastPosition()
+                ? null
+                : new Cut(
+                        droppedThrough.get(),
+                        new HistoryRecord(record.tenant(), record.lastPosition(), newest.length, new ByteReader(newest)));
+    }
+
+    /** Knows the format of a history's records. */
+    public interface Cutter {
+        /** Keeps at most this much of a record that weighs more. Null if no position is left. */
+        @Nullable
+        Cut cut(HistoryRecord record, int weightKept);
+    }
+}
