@@ -8,4 +8,11 @@ It is what remained of [the directory's save](bug-directory-saved-on-the-loop.md
 - **Fix:** those calls go to the disk's threads, one at a time, since a late rename must never publish a newer draft.
 - **Cost:** a new segment or checkpoint takes a few more turns of the loop.
 - **Test:** `FailingDiskTest.aFrozenVolumeWouldHoldUpNoLoopAtACheckpointOrANewSegment`.
-- **Still open:** the loop writes history's scratch file when 32 writes are waiting, which is what bounds their memory. It also reads that file, and a checkpoint's header, which a stalled device blocks though a freeze does not. Keeping every connection off the loop would cost small requests [18 to 43%](http-cost.md) more CPU. `LateAnswersTest.aConnectionOnTheLoopKeepsToItsLimitsWhileTheLoopWaitsForADisk` is expected to fail.
+- **Second fix:** the loop also read history's scratch file, to sift it, serve pages and write checkpoints, and wrote it when 32 writes were waiting.
+  Reads now go to a disk thread, one at a time. While 8 MiB wait to be written, tenants' commands wait, and the loop goes on.
+- **Its cost:** each block on disk takes a turn of the loop. A node reads 32 pages at once, and 4 of one tenant; the gateway asks again for others.
+- **Its test:** `StalledDiskTest`, and `HistoryTest.blocksAreSiftedWithoutAReadOnTheLoop`.
+- **Still open:** the loop reads a checkpoint's header when it begins to load or send one, which a stalled device blocks though a freeze does not.
+  It also writes the scratch file itself once 32 MiB are waiting, since nothing else bounds their memory. That takes work that cannot wait: loading a
+  checkpoint, or a backlog of 48 MiB of commands. Keeping every connection off the loop would cost small requests [18 to 43%](http-cost.md) more CPU.
+  `LateAnswersTest.aConnectionOnTheLoopKeepsToItsLimitsWhileTheLoopWaitsForADisk` is expected to fail.
