@@ -67,7 +67,8 @@ class FeedsTest {
             long after = position;
             if (cluster.failureOf("n0", service -> service.log(quiet, after, 1)) != Failure.GONE) {
                 assertThat(after).isGreaterThanOrEqualTo(last - 100);
-                assertThat(cluster.log("n0", quiet, after, 1).getFirst().position()).isEqualTo(after + 1);
+                assertThat(cluster.log("n0", quiet, after, 1).getFirst().position())
+                        .isEqualTo(after + 1);
             }
             if (cluster.failureOf("n0", service -> service.changes(quiet, after, 1)) != Failure.GONE) {
                 var page = cluster.call("n0", service -> service.changes(quiet, after, 1));

@@ -27,7 +27,10 @@ class StalledDiskTest {
     @Test
     void historyIsPagedThroughAndSavedWithoutAReadOnTheLoop() {
         var cluster = new TestCluster(new NodeSettings(
-                ReplicationSettings.tiny(), ControlSettings.defaults(), ShardSettings.defaults(), Beat.Settings.DEFAULT));
+                ReplicationSettings.tiny(),
+                ControlSettings.defaults(),
+                ShardSettings.defaults(),
+                Beat.Settings.DEFAULT));
         TenantEntry tenant = cluster.put("t", 1);
         long start = cluster.write("n0", tenant, link(1, cookie(-1))).position(0);
         long before = onLoops(cluster, Drive::bytesReadOnLoop);

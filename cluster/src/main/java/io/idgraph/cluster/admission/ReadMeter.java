@@ -1,10 +1,5 @@
 package io.idgraph.cluster.admission;
 
-import it.unimi.dsi.fastutil.ints.IntList;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.Collections;
-import java.util.concurrent.Executor;
-import java.util.function.Function;
 import io.idgraph.platform.Loop;
 import io.idgraph.rpc.Failure;
 import io.idgraph.rpc.Futures;
@@ -13,9 +8,14 @@ import io.idgraph.wire.ByteWriter;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayDeque;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /**
@@ -77,7 +77,8 @@ public final class ReadMeter {
     }
 
     /** The same for a read that waits for the disk. It is charged for what it hands to the executor. */
-    public CompletableFuture<ByteWriter> runInSteps(int tenant, Function<Executor, CompletableFuture<ByteWriter>> read) {
+    public CompletableFuture<ByteWriter> runInSteps(
+            int tenant, Function<Executor, CompletableFuture<ByteWriter>> read) {
         if (restLeftNanos(tenant) > 0
                 || tenantsInSteps.size() >= IN_STEPS_MAX
                 || Collections.frequency(tenantsInSteps, tenant) >= IN_STEPS_PER_TENANT_MAX) {

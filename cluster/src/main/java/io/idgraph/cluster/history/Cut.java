@@ -20,7 +20,11 @@ public record Cut(long droppedThrough, HistoryRecord rest) {
         EventBatch newest = batch.slice(batch.count() - eventsKept, batch.count());
         return new Cut(
                 record.lastPosition() - eventsKept,
-                new HistoryRecord(record.tenant(), record.lastPosition(), eventsKept, LogEntry.encode(newest).reader()));
+                new HistoryRecord(
+                        record.tenant(),
+                        record.lastPosition(),
+                        eventsKept,
+                        LogEntry.encode(newest).reader()));
     }
 
     /** A position's changes stay together. */
@@ -37,7 +41,8 @@ public record Cut(long droppedThrough, HistoryRecord rest) {
                 ? null
                 : new Cut(
                         droppedThrough.get(),
-                        new HistoryRecord(record.tenant(), record.lastPosition(), newest.length, new ByteReader(newest)));
+                        new HistoryRecord(
+                                record.tenant(), record.lastPosition(), newest.length, new ByteReader(newest)));
     }
 
     /** Knows the format of a history's records. */

@@ -1,11 +1,7 @@
 package io.idgraph.cluster.history;
 
-import io.idgraph.rpc.Futures;
-import java.util.Objects;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
-import java.util.concurrent.Future;
 import io.idgraph.replication.StateMachine.Snapshot;
+import io.idgraph.rpc.Futures;
 import io.idgraph.rpc.ServiceException;
 import io.idgraph.wire.ByteReader;
 import io.idgraph.wire.ByteWriter;
@@ -14,6 +10,10 @@ import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.stream.Stream;
@@ -50,7 +50,12 @@ public final class History {
      * @param keepsAllOf the tenants that lose no more records. They must take no more either
      * @param onDamage must see that this history is replaced by one from a checkpoint and the log
      */
-    public History(ScratchFile scratch, long weightKept, Cut.Cutter cutter, IntPredicate keepsAllOf, Consumer<Throwable> onDamage) {
+    public History(
+            ScratchFile scratch,
+            long weightKept,
+            Cut.Cutter cutter,
+            IntPredicate keepsAllOf,
+            Consumer<Throwable> onDamage) {
         this.cutter = cutter;
         this.keepsAllOf = keepsAllOf;
         this.onDamage = onDamage;

@@ -1,6 +1,5 @@
 package io.idgraph.cluster.history;
 
-import java.util.concurrent.CompletableFuture;
 import io.idgraph.platform.Disk;
 import io.idgraph.platform.DiskFile;
 import io.idgraph.rpc.Futures;
@@ -11,6 +10,7 @@ import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.io.IOException;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /**

@@ -62,7 +62,9 @@ public final class HistoryReads {
                     .findFirst()
                     .orElse(null);
             var reply = new ByteWriter().optional(former, FormerHome::writeTo);
-            return former != null ? CompletableFuture.completedFuture(reply) : page(shard, address, request, Long.MAX_VALUE, reply);
+            return former != null
+                    ? CompletableFuture.completedFuture(reply)
+                    : page(shard, address, request, Long.MAX_VALUE, reply);
         });
     }
 
@@ -99,7 +101,8 @@ public final class HistoryReads {
         return end;
     }
 
-    private CompletableFuture<ByteWriter> page(Shard shard, Address address, HistoryRequest request, long through, ByteWriter reply) {
+    private CompletableFuture<ByteWriter> page(
+            Shard shard, Address address, HistoryRequest request, long through, ByteWriter reply) {
         History history = request.changes()
                 ? shard.histories().changes()
                 : shard.histories().log();

@@ -1,5 +1,6 @@
 package io.idgraph.cluster.shard;
 
+import io.idgraph.cluster.history.Cut;
 import io.idgraph.cluster.history.History;
 import io.idgraph.cluster.history.HistoryRecord;
 import io.idgraph.cluster.history.LogEntry;
@@ -8,7 +9,6 @@ import io.idgraph.graph.policy.Policy;
 import io.idgraph.graph.result.Changes;
 import io.idgraph.graph.result.Decided;
 import io.idgraph.wire.ByteWriter;
-import io.idgraph.cluster.history.Cut;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 

@@ -1,8 +1,8 @@
 package io.idgraph.cluster.shard;
 
 import io.idgraph.cluster.history.ScratchFile;
-import io.idgraph.rpc.Futures;
 import io.idgraph.platform.Loop;
+import io.idgraph.rpc.Futures;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;

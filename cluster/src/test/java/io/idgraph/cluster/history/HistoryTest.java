@@ -1,9 +1,9 @@
 package io.idgraph.cluster.history;
 
-import io.idgraph.replication.StateMachine.Snapshot;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.idgraph.replication.StateMachine.Snapshot;
 import io.idgraph.rpc.ServiceException;
 import io.idgraph.simulated.Machine;
 import io.idgraph.simulated.World;
