@@ -67,6 +67,11 @@ public interface StateMachine {
         /** This very array is no chunk: the next one is on its way from a disk, so ask again later. */
         byte[] NOT_YET = {};
 
+        @SuppressWarnings("ReferenceEquality") // Any other empty array is a chunk.
+        static boolean isNotYet(byte[] chunk) {
+            return chunk == NOT_YET;
+        }
+
         /** The next chunk, of about a megabyte at most unless one record is larger, or null at the end. */
         byte @Nullable [] next();
 

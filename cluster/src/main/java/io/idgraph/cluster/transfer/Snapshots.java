@@ -42,7 +42,7 @@ public final class Snapshots {
         return of(
                 () -> {
                     byte[] chunk = part.next();
-                    return chunk == null || chunk == Snapshot.NOT_YET
+                    return chunk == null || Snapshot.isNotYet(chunk)
                             ? chunk
                             : new ByteWriter(label.size() + chunk.length)
                                     .raw(label.toBytes())

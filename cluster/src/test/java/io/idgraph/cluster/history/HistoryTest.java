@@ -136,7 +136,7 @@ class HistoryTest {
         History copy = history();
         chunksOf(original)
                 .takeWhile(Objects::nonNull)
-                .filter(chunk -> chunk != Snapshot.NOT_YET)
+                .filter(chunk -> !Snapshot.isNotYet(chunk))
                 .forEach(chunk -> copy.restore(new ByteReader(chunk)));
         return copy;
     }

@@ -54,7 +54,7 @@ final class CheckpointJob {
             byte[] chunk = snapshot.next();
             if (chunk == null) {
                 closeSnapshot();
-            } else if (chunk == StateMachine.Snapshot.NOT_YET) {
+            } else if (StateMachine.Snapshot.isNotYet(chunk)) {
                 break;
             } else {
                 writer.frame().blob(chunk);
