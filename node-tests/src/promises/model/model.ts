@@ -6,6 +6,11 @@ import { DEFAULT_POLICY } from "./policy.js";
 const DAY = 86_400_000;
 const FIRST_DATE = 1e11;
 const EMAILS_PER_CROWD = 20;
+const GIANT_ABOVE = 1024;
+const MOST_OF_A_TYPE = 5;
+
+const isLoginOrEmail = (identifier: string) => ["login", "email"].includes(kindOf(identifier));
+const isBrowser = (identifier: string) => ["cookie", "device"].includes(kindOf(identifier));
 
 export interface Outcome {
   status: string;
@@ -89,7 +94,7 @@ export class Model {
     if (Object.entries(limits).some(([type, most]) => bothHave(type) && count(a, type) + count(b, type) > most)) {
       return "type_limit";
     }
-    const isLost = () => a !== b && !edge.wasLinked && (this.takesALostPlace(a, b) || this.takesALostPlace(b, a));
+    const isLost = () => a !== b && !edge.wasLinked && (this.takesAParted(a, b) || this.takesAParted(b, a));
     if (ends.some((end) => this.isWeak(end)) && (bothHave("login") || bothHave("email") || isLost())) {
       return "shared";
     }
@@ -101,23 +106,35 @@ export class Model {
     return a !== b && isInDoubt && !edge.isConfirmed && !(isRetry && edge.wasLinked) ? "unconfirmed" : undefined;
   }
 
-  /** Whether one profile has a login or an email, and a block has cut such a one from the other. */
-  private takesALostPlace(profile: Component, other: Component): boolean {
-    if (other.members.every((member) => ["cookie", "device"].includes(kindOf(member)))) {
-      return false;
-    }
-    return this.graph
-      .edgesAt(other.members, "held")
-      .filter(({ partedAPerson }) => partedAPerson)
-      .some(
-        ({ ends: [login, partner] }) =>
-          (other.members.includes(partner) && profile.types.has("login")) ||
-          (kindOf(partner) === "email" && other.members.includes(login) && profile.types.has("email")),
-      );
+  private takesAParted(taker: Component, piece: Component): boolean {
+    return this.isParted(piece) && (taker.members.some(isLoginOrEmail) || this.isParted(taker));
   }
 
-  private isLoginOfAPerson(identifier: string): boolean {
-    return kindOf(identifier) === "login" && (this.graph.find(identifier)?.members.length ?? 0) <= 64;
+  /** Whether a block has parted it from a person, and it has more than browsers. */
+  private isParted({ members }: Component): boolean {
+    const isCut = ({ partedAPerson, ends: [a, b] }: Edge) => partedAPerson && (members.includes(b) || isLoginOrEmail(b));
+    return !members.every(isBrowser) && this.graph.edgesAt(members, "held").some(isCut);
+  }
+
+  /** What leads from a login or an email to the personal identifiers of its profile. */
+  private personalTies(blocked: string): Set<string> {
+    const profile = this.graph.find(blocked);
+    if (!profile || !isLoginOrEmail(blocked)) {
+      return new Set();
+    }
+    const isPersonal = (member: string) =>
+      (isLoginOrEmail(member) || kindOf(member) === "phone" || !(isBrowser(member) || this.isWeak(member))) &&
+      (profile.types.get(kindOf(member)) ?? 0) <= MOST_OF_A_TYPE;
+    const personal = profile.members.length > GIANT_ABOVE ? [] : profile.members.filter(isPersonal);
+    const partners = this.graph.neighbours(blocked);
+    const reached = new Set(personal.filter((member) => member !== blocked && !partners.includes(member)));
+    for (const member of reached) {
+      for (const next of this.graph.neighbours(member).filter((end) => end !== blocked && !personal.includes(end))) {
+        reached.add(next);
+      }
+    }
+    const isCounterpart = (partner: string) => isLoginOrEmail(partner) && kindOf(partner) !== kindOf(blocked);
+    return new Set(partners.filter((end) => personal.includes(end) || reached.has(end) || isCounterpart(end)));
   }
 
   private isWeak(identifier: string): boolean {
@@ -200,7 +217,6 @@ export class Model {
 
   private run(entry: EventEntry, edges: Edge[]): void {
     const { op, ts, position, identifiers } = entry;
-    const personsLogins = op === "block" ? identifiers.filter((end) => this.isLoginOfAPerson(end)) : [];
     for (const identifier of identifiers) {
       if (op === "link" || op === "release") {
         this.graph.create(identifier, position);
@@ -208,12 +224,11 @@ export class Model {
         this.blocked.delete(keyOf(identifier));
       } else if (op === "block") {
         this.blocked.set(keyOf(identifier), Math.max(ts, this.blocked.get(keyOf(identifier)) ?? 0));
+        const ties = this.personalTies(identifier);
         for (const edge of this.graph.edgesAt([identifier], "linked")) {
           this.set(edge, "held", "blocked");
           edge.wasLinked = true;
-          const [first, second] = edge.ends.map(kindOf);
-          edge.partedAPerson =
-            first === "login" && (second === "email" || (second !== "login" && personsLogins.includes(edge.ends[0])));
+          edge.partedAPerson = edge.ends.some((end) => ties.has(end));
         }
       }
     }

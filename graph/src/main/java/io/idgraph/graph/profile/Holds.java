@@ -73,13 +73,11 @@ public final class Holds {
         return ends;
     }
 
-    /** Whether a block has cut a login from one of these members, or an email from one that is a login. */
-    boolean hasCut(Kind partner, IntPredicate ofMember) {
+    /** Whether a block has parted one of these members from a person's login or email. */
+    boolean hasCut(IntPredicate ofMember) {
         for (int member = 0; cutEnds > 0 && member < byMember.length; member++) {
             UnlinkedPairs pairs = byMember[member];
-            if (pairs != null
-                    && (partner == Kind.LOGIN ? pairs.cutLogins() : pairs.cutEmails()) > 0
-                    && ofMember.test(member)) {
+            if (pairs != null && pairs.cutLogins() + pairs.cutEmails() > 0 && ofMember.test(member)) {
                 return true;
             }
         }

@@ -182,12 +182,9 @@ public final class Profile implements LargeRecord, Tally {
         return twins == null || holds.heldEnds() == 0 ? holds.heldEnds() : holds.heldEnds(this::has);
     }
 
-    /**
-     * Whether a block has cut a login from it, or an email from one of its logins. Bare browsers and devices are
-     * nobody's yet, as those of a placeholder login's visitors are not.
-     */
-    public boolean hasLost(Kind kind) {
-        return size() > count(Kind.COOKIE) + count(Kind.DEVICE) && holds.hasCut(kind, this::has);
+    /** Whether a block has cut its personal identifiers from a login or an email, and it is not down to browsers. */
+    public boolean isPartedFromAPerson() {
+        return size() > count(Kind.COOKIE) + count(Kind.DEVICE) && holds.hasCut(this::has);
     }
 
     /** Links two members that are not linked yet. */

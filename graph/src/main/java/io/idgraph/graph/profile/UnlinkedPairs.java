@@ -85,12 +85,12 @@ public final class UnlinkedPairs {
         return doubtedEmails;
     }
 
-    /** For a login, how many of the emails a block has cut from it, and are still held. */
+    /** How many of the emails a block has cut in a way that parted a person, and are still held. A login counts all. */
     public long cutEmails() {
         return cutEmails;
     }
 
-    /** The same for any other member and its logins. */
+    /** The same for logins. */
     public long cutLogins() {
         return cutLogins;
     }

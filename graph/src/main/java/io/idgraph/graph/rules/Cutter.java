@@ -1,6 +1,5 @@
 package io.idgraph.graph.rules;
 
-import io.idgraph.graph.identifier.Kind;
 import io.idgraph.graph.policy.Edition;
 import io.idgraph.graph.profile.Edges;
 import io.idgraph.graph.profile.Holds.PairState;
@@ -21,9 +20,6 @@ import java.util.Map;
  * that lost one is split once. A block can make a quarter of a million pieces, so the work is left as {@link Steps}.
  */
 final class Cutter {
-    /** A blocked login with a larger profile is taken for a placeholder, whose visitors must get their own logins. */
-    private static final int PERSON_SIZE_MAX = 64;
-
     private final Home home;
     private final Workspace workspace;
     private final ProfileStore profiles;
@@ -31,6 +27,7 @@ final class Cutter {
     private final Outcomes.Builder outcomes;
     private final Splitter splitter;
     private final Steps steps;
+    private final Work work;
     /** The members that lost an edge, by profile. */
     private final Map<Draft, LooseEnds> looseEnds = new LinkedHashMap<>();
 
@@ -54,6 +51,7 @@ final class Cutter {
         profiles = decision.profiles();
         pairs = decision.pairs();
         outcomes = decision.outcomes();
+        work = decision.work();
         splitter = new Splitter(decision, steps);
     }
 
@@ -110,6 +108,7 @@ final class Cutter {
         Neighbours neighbours = edges.neighbours();
         LooseEnds loose = looseEndsOf(blocked);
         loose.add(blocked.member);
+        PersonalTies ties = home.edition() == Edition.CURRENT ? new PersonalTies(blocked, home.limits(), work) : null;
         End other = new End();
         steps.repeat(neighbours.degree(blocked.member), i -> {
             int member = neighbours.neighbour(blocked.member, i);
@@ -121,22 +120,13 @@ final class Cutter {
                     home.edition());
             other.placeIn(blocked.draft(), member);
             long mark = edges.mark(neighbours.edge(blocked.member, i));
-            PairRecord held = home.edition() == Edition.CURRENT
-                    ? PairRecord.cut(mark, home.position(), partsAPerson(blocked, other))
+            PairRecord held = ties != null
+                    ? PairRecord.cut(mark, home.position(), ties.include(other))
                     : PairRecord.held(HoldReason.BLOCKED, mark, home.edition() == Edition.SECOND);
             pairs.write(blocked, other, PairRecord.NEVER_SEEN, held);
             loose.add(member);
         });
         steps.once(() -> edges.isolate(blocked.member));
-    }
-
-    /** Logins are blocked first, so a pair whose ends are both blocked is cut from the login's side. */
-    private static boolean partsAPerson(End blocked, End other) {
-        if (blocked.kind != Kind.LOGIN) {
-            return blocked.kind == Kind.EMAIL && other.kind == Kind.LOGIN;
-        }
-        return other.kind == Kind.EMAIL
-                || (other.kind != Kind.LOGIN && blocked.profile().size() <= PERSON_SIZE_MAX);
     }
 
     private LooseEnds looseEndsOf(End end) {

@@ -7,6 +7,7 @@ import io.idgraph.graph.identifier.Kind;
 import io.idgraph.graph.policy.Edition;
 import io.idgraph.graph.policy.Limits;
 import io.idgraph.graph.profile.Marks;
+import io.idgraph.graph.profile.Profile;
 import io.idgraph.graph.profile.UnlinkedPairs;
 import io.idgraph.graph.result.HoldReason;
 import io.idgraph.graph.result.Trust;
@@ -69,7 +70,10 @@ final class Trial {
         }
         boolean weakEnd = isWeak(a) || isWeak(b);
         HoldReason reason = limits.reasonBetween(a.profile(), b.profile(), weakEnd);
-        if (reason == null && weakEnd && !before.wasLinked() && (takesALostPlace(a, b) || takesALostPlace(b, a))) {
+        if (reason == null
+                && weakEnd
+                && !before.wasLinked()
+                && (takesAPartedPiece(a.profile(), b.profile()) || takesAPartedPiece(b.profile(), a.profile()))) {
             return HoldReason.SHARED;
         }
         return reason == null && lacksConfirmation(event, a, b, before) ? HoldReason.UNCONFIRMED : reason;
@@ -85,10 +89,10 @@ final class Trial {
         return before.heldAgain(reason, mark, trustAfter(event, a, b, before, reason), block);
     }
 
-    /** A block must not hand a person to whoever shares her tablet, so what it cut from her still counts as hers. */
-    private static boolean takesALostPlace(End end, End other) {
-        return (end.profile().count(Kind.LOGIN) > 0 && other.profile().hasLost(Kind.LOGIN))
-                || (end.profile().count(Kind.EMAIL) > 0 && other.profile().hasLost(Kind.EMAIL));
+    /** A block must not hand a person to whoever shares her tablet, so what it has parted from her is still hers. */
+    private static boolean takesAPartedPiece(Profile taker, Profile piece) {
+        return piece.isPartedFromAPerson()
+                && (taker.count(Kind.LOGIN) > 0 || taker.count(Kind.EMAIL) > 0 || taker.isPartedFromAPerson());
     }
 
     /** A confirmed link counts even if a plain one with the same time, or a later one, has come before it. */

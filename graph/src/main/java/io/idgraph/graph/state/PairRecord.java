@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param retractedAt the mark as of its last retraction, or {@link Marks#NONE}. Where that is not known, the mark
  * @param retractionIsAssumed whether an earlier edition held it, so that it may never have been retracted
  * @param block the position at which the block began that cut or holds it, or 0
- * @param partedAPerson whether that cut took a person's login or email from her, so that its ends have counted it
+ * @param partedAPerson whether that cut parted something personal from a login or an email, so that its ends have counted it
  */
 public record PairRecord(
         PairState state,

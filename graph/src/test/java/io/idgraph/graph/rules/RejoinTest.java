@@ -185,7 +185,6 @@ class RejoinTest {
     }
 
     @Test
-    @ExpectedToFail(value = "a placeholder's guest looks the same", withExceptions = AssertionError.class)
     void aBlockHandsNoPhoneToAGuestOnTheTablet() {
         tenant.apply(link(1, LOGIN, EMAIL), link(1, LOGIN, TABLET, PHONE), link(2, FRIEND, TABLET));
         send(Op.BLOCK, LOGIN);
@@ -196,7 +195,6 @@ class RejoinTest {
     }
 
     @Test
-    @ExpectedToFail(value = "so large a profile is taken for a placeholder's", withExceptions = AssertionError.class)
     void aCustomerWithManyBrowsersKeepsHerEmail() {
         tenant.apply(link(1, EMAIL, TABLET), link(1, LOGIN, TABLET));
         IntStream.range(0, 64).forEach(browser -> tenant.apply(link(1, LOGIN, "cookie:" + browser)));
@@ -217,7 +215,6 @@ class RejoinTest {
     }
 
     @Test
-    @ExpectedToFail(value = "only an email's cut from a login is counted", withExceptions = AssertionError.class)
     void aBlockOfHerEmailHandsNobodyHerPhone() {
         tenant.apply(link(1, LOGIN, EMAIL), link(1, EMAIL, PHONE, TABLET));
         send(Op.BLOCK, EMAIL);
@@ -226,12 +223,52 @@ class RejoinTest {
     }
 
     @Test
-    @ExpectedToFail(value = "a customer's browser looks the same", withExceptions = AssertionError.class)
     void theFewVisitorsOfABlockedPlaceholderJoinTheirOwnLoginsToo() {
         tenant.apply(link(1, "login:guest", TABLET), link(1, "login:guest", "cookie:other"));
         send(Op.BLOCK, "login:guest");
 
         tenant.apply(link(2, PHONE, TABLET), link(3, LOGIN, TABLET));
+
+        assertThat(tenant.together(LOGIN, PHONE)).isTrue();
+    }
+
+    @Test
+    void soDoThoseWhoAllHadItsPlaceholderEmail() {
+        IntStream.range(0, 9).forEach(i -> tenant.apply(link(1, "login:guest", FRIEND, "cookie:" + i)));
+        send(Op.BLOCK, "login:guest", FRIEND);
+
+        tenant.apply(link(2, PHONE, "cookie:7"), link(3, LOGIN, "cookie:7"));
+
+        assertThat(tenant.together(LOGIN, PHONE)).isTrue();
+    }
+
+    @Test
+    void twoBlockedCustomersDoNotJoinAtTheirTablet() {
+        tenant.apply(link(1, LOGIN, CARD, TABLET), link(1, "login:bob", PHONE), link(2, "login:bob", PHONE, TABLET));
+        send(Op.BLOCK, LOGIN, "login:bob");
+
+        tenant.repair();
+
+        assertThat(tenant.together(CARD, PHONE)).isFalse();
+    }
+
+    @Test
+    @ExpectedToFail(value = "a placeholder's visitor looks the same", withExceptions = AssertionError.class)
+    void aPhoneThatSheGivesOnABareTabletWhileSheIsBlockedStaysHers() {
+        tenant.apply(link(1, LOGIN, TABLET));
+        send(Op.BLOCK, LOGIN);
+        tenant.apply(link(2, LOGIN, PHONE, TABLET));
+
+        assertBobDoesNotGet(PHONE);
+    }
+
+    @Test
+    @ExpectedToFail(value = "a customer's phone and tablet look the same", withExceptions = AssertionError.class)
+    void aVisitorWhoGaveAPlaceholderHerPhoneJoinsHerOwnLogin() {
+        tenant.apply(link(1, "login:guest", PHONE, TABLET));
+        send(Op.BLOCK, "login:guest");
+
+        tenant.apply(link(2, LOGIN, TABLET));
 
         assertThat(tenant.together(LOGIN, PHONE)).isTrue();
     }

@@ -322,26 +322,32 @@ public final class Model {
         var cut = new ArrayList<Pair>();
         for (String identifier : identifiers) {
             blocked.merge(list(identifier), policy.firstRules() ? 0 : Math.max(ts, 0), Math::max);
-            for (String neighbour : profiles.neighbours(shown(identifier))) {
+            Profile profile = resolve(identifier);
+            Set<String> tied = profile == null
+                    ? Set.of()
+                    : new PersonalTies(policy, this::linkedWith).of(shown(identifier), profile);
+            for (String neighbour : linkedWith(shown(identifier))) {
                 Pair pair = spellings.key(Pair.of(identifier, neighbour));
                 held.put(pair, HoldReason.BLOCKED);
                 if (!policy.firstRules()) {
                     cutByBlock.add(pair);
-                    boolean isPersonsLogin = isLogin(identifier)
-                            && profiles.of(identifier).members.size() <= 64;
-                    if (isLogin(pair.stronger())
-                            && !isLogin(pair.weaker())
-                            && (isPersonsLogin || isEmail(pair.weaker()))) {
+                    if (tied.contains(neighbour)) {
                         cutFromAPerson.add(pair);
                     }
                 }
-                if (linked.remove(pair)) {
-                    cut.add(spellings.shown(pair));
-                }
+                linked.remove(pair);
+                cut.add(spellings.shown(pair));
             }
         }
         profiles.disconnect(cut);
         return Outcome.of(Status.APPLIED);
+    }
+
+    /** Without the pairs that the event under way has cut. */
+    private List<String> linkedWith(String identifier) {
+        return profiles.neighbours(identifier).stream()
+                .filter(neighbour -> isLinked(Pair.of(identifier, neighbour)))
+                .toList();
     }
 
     private Outcome unblock(List<String> identifiers, long ts) {
@@ -405,7 +411,7 @@ public final class Model {
         boolean mayBeShared = op != Op.RELEASE && weakEnd && !inOneProfile(pair) && !cutByBlock.contains(pair);
         if ((reason == null || reason == HoldReason.UNCONFIRMED)
                 && mayBeShared
-                && (takesALostPlace(a, b) || takesALostPlace(b, a))) {
+                && (takesAPartedPiece(a, b) || takesAPartedPiece(b, a))) {
             return HoldReason.SHARED;
         }
         return reason == null && (inDoubt || followsACutEmail(b, a)) && !trusted && !inOneProfile(pair)
@@ -413,18 +419,19 @@ public final class Model {
                 : reason;
     }
 
-    /** Whether one end's profile has a login or an email, and a block has cut such a one from the other's. */
-    private boolean takesALostPlace(String end, String other) {
-        var obstacles = new Obstacles(policy);
-        Set<String> members = Set.copyOf(profiles.of(other).members);
-        boolean isSomebody = members.stream().anyMatch(member -> !member.matches("(?s)(cookie|device):.*"));
-        return isSomebody
+    private boolean takesAPartedPiece(String taker, String piece) {
+        return isParted(piece)
+                && (isParted(taker) || profiles.of(taker).members.stream().anyMatch(PersonalTies::isLoginOrEmail));
+    }
+
+    /** Whether a block has parted the identifier's profile from a person, and it has more than browsers. */
+    private boolean isParted(String identifier) {
+        Set<String> members = Set.copyOf(profiles.of(identifier).members);
+        return members.stream().anyMatch(member -> !member.matches("(?s)(cookie|device):.*"))
                 && cutFromAPerson.stream()
-                        .anyMatch(cut -> (members.contains(shown(cut.weaker()))
-                                        && obstacles.count(profiles.of(end), "login") > 0)
-                                || (isEmail(cut.weaker())
-                                        && members.contains(cut.stronger())
-                                        && obstacles.count(profiles.of(end), "email") > 0));
+                        .anyMatch(cut -> members.contains(shown(cut.weaker()))
+                                || (members.contains(shown(cut.stronger()))
+                                        && PersonalTies.isLoginOrEmail(cut.weaker())));
     }
 
     private void endHold(Pair pair) {

@@ -1,0 +1,89 @@
+package io.idgraph.graph.rules;
+
+import io.idgraph.graph.identifier.Kind;
+import io.idgraph.graph.identifier.PackedIdentifier;
+import io.idgraph.graph.policy.Limits;
+import io.idgraph.graph.profile.Edges;
+import io.idgraph.graph.profile.Neighbours;
+import io.idgraph.graph.profile.Profile;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.BitSet;
+
+/**
+ * The pairs by which a login or an email that is about to be blocked holds somebody's personal identifiers. Whatever
+ * lies behind them must not go to the next person on the same browser.
+ *
+ * <p>Nothing tells a customer from a placeholder. But a placeholder's visitors are mostly bare browsers, with nothing to
+ * hand over, and only a few of each type count as personal. So few visitors are kept from their own logins.
+ */
+final class PersonalTies {
+    /** More than this are a crowd's. The default limits allow as many emails and phones. */
+    private static final int MOST_OF_A_TYPE = 5;
+
+    private final End blocked;
+    private final Profile profile;
+    private final Limits limits;
+    private final BitSet reached = new BitSet();
+
+    PersonalTies(End blocked, Limits limits, Work work) {
+        this.blocked = blocked;
+        this.limits = limits;
+        profile = blocked.profile();
+        // A giant is no person, and a search of one would hold up the loop.
+        if (isLoginOrEmail(blocked.kind) && !profile.isGiant()) {
+            work.addEdgesSeen(profile.linkedPairs());
+            search();
+        }
+    }
+
+    /** Whether the blocked identifier's pair with this neighbour is one of them. */
+    boolean include(End neighbour) {
+        boolean areLoginAndEmail =
+                isLoginOrEmail(blocked.kind) && isLoginOrEmail(neighbour.kind) && blocked.kind != neighbour.kind;
+        return areLoginAndEmail || reached.get(neighbour.member);
+    }
+
+    /**
+     * One that is linked with the blocked identifier itself needs no other pair. So a placeholder login's browsers stay
+     * free, though all of them have its placeholder email too.
+     */
+    private void search() {
+        IntArrayList open = new IntArrayList();
+        for (int member = 0; member < profile.members().slots(); member++) {
+            if (member != blocked.member && profile.has(member) && isPersonal(member)) {
+                reached.set(member);
+                if (profile.edges().find(blocked.member, member) == Edges.ABSENT) {
+                    open.push(member);
+                }
+            }
+        }
+        Neighbours neighbours = profile.edges().neighbours();
+        while (!open.isEmpty()) {
+            int member = open.popInt();
+            for (int i = 0; i < neighbours.degree(member); i++) {
+                int next = neighbours.neighbour(member, i);
+                if (next != blocked.member && !reached.get(next)) {
+                    reached.set(next);
+                    open.push(next);
+                }
+            }
+        }
+    }
+
+    private boolean isPersonal(int member) {
+        byte[] array = profile.members().array();
+        int offset = profile.members().offset(member);
+        Kind kind = profile.members().countsAs(member);
+        return switch (kind) {
+            case DEVICE, COOKIE -> false;
+            case LOGIN, EMAIL, PHONE -> profile.count(kind) <= MOST_OF_A_TYPE;
+            case OTHER ->
+                !limits.isWeak(array, offset)
+                        && profile.countOwnType(PackedIdentifier.type(array, offset)) <= MOST_OF_A_TYPE;
+        };
+    }
+
+    private static boolean isLoginOrEmail(Kind kind) {
+        return kind == Kind.LOGIN || kind == Kind.EMAIL;
+    }
+}

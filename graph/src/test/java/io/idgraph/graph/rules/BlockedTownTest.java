@@ -1,0 +1,42 @@
+package io.idgraph.graph.rules;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.idgraph.graph.policy.PolicyChange;
+import io.idgraph.graph.rules.BlockedTown.Score;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class BlockedTownTest {
+    @Test
+    void aBlockHandsOverNothingThatWasKnownOfACustomer() {
+        assertThat(score(PolicyChange.NONE, 1000, town -> town.household(0)).merged())
+                .isZero();
+        assertThat(score(PolicyChange.NONE.underSecondEdition(), 1000, town -> town.household(0))
+                        .merged())
+                .isGreaterThan(500);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"200, 10, 3", "50, 40, 8", "10, 400, 12"})
+    void onlyAFewOfAPlaceholdersVisitorsStaySplit(int placeholders, int visitors, int splitAtEach) {
+        Score score = score(PolicyChange.NONE, placeholders, town -> town.placeholder(visitors));
+
+        assertThat(score.merged()).isZero();
+        assertThat(score.split()).isLessThanOrEqualTo(placeholders * splitAtEach);
+    }
+
+    @Test
+    void aBlockedKioskFreesAllItsGuests() {
+        assertThat(score(PolicyChange.NONE, 10, BlockedTown::kiosk)).isEqualTo(new Score(80, 0, 0));
+    }
+
+    private static Score score(PolicyChange policy, int times, Consumer<BlockedTown> story) {
+        BlockedTown town = new BlockedTown(1, policy);
+        IntStream.range(0, times).forEach(_ -> story.accept(town));
+        return town.score();
+    }
+}
