@@ -1,18 +1,28 @@
-# A block gave a customer to whoever shared her tablet
+# A block gave a customer to whoever shared her tablet (partly open)
 
-- **Found by** a model testing the rules.
+- **Found by** a model testing the rules, and by others testing each fix.
 - **It showed** from links alone. Ann's invitations got her login blocked. Automatic repair then retried Bob's held claim to her tablet, Bob got her email and phone, and `unblock --rejoin` could not undo it.
-- **Cause:** the block took the login out of the profile, which lifted the holds that this login had caused. A block of her only email did the same for a guest with an email. Bob's next link would have done it without repair.
-- **First fix:** for `shared`, a profile still has a login that a block cut from one of its emails, and an email that a block cut from its login. A model testing that fix got round it: her email may be linked only with her browser, or she may have only a phone.
-- **Second fix:** a login that was cut from any member counted, unless only cookies and devices were left. A model testing that one found a new bug: a placeholder login's thousand visitors could never join their own logins once they gave an email or a phone, or if their browser had a vendor's type. Nor could the users of a kiosk that had been unblocked.
-- **Fix:** the cut pair records whether it parted a person: it joined a login and an email, or its login was blocked in a profile of up to 64 members. Only those count, until the pair is linked again or retracted.
-- **Cost:** the visitors of a placeholder login that is blocked while it is that small, and who give an email or a phone, join their own logins only by a `release`, or by a link with their email. `RightPeopleTest`'s figures are those of 0.3.0.
-- **Still open.** A blocked login and a placeholder give the same events, so each of these is also a repair that frees a placeholder's customers:
-  - A guest's email goes to the piece with her tablet and phone, if her own email lies in another.
-  - A bare browser goes to whoever signs in there, and a phone that she gives there while she is blocked follows it.
-  - Two blocked customers' pieces join at their tablet.
-  - In a profile of over 64 members, only a piece whose email was linked with the login itself is kept for her.
-- **Also open,** found by a model testing the last fix, and not tried yet:
-  - Blocks from before 0.4.0 keep nobody's place, since their cuts were not counted. `unblock --rejoin` and a new `block` mend that.
-  - If the block is of her email, phone or browser, a piece that was tied to her login only through it goes to whoever claims it.
-- **Tests:** in `RejoinTest`, from `aBlockHandsNobodyToWhoeverSharesTheirTablet` on. The cost, and open cases with a guest, a large profile, an earlier block and a blocked email, have tests that are expected to fail.
+- **Cause:** the block took the login out of the profile, which lifted the holds that this login had caused. A block of her email did the same. Yet lifting them is the whole point of blocking a placeholder, and the events do not say which of the two an identifier is.
+- **Three fixes that fell short:**
+  1. Only the cut between a login and an email counted. But her email may be linked only with her browser, or she may have only a phone.
+  2. Every cut from a login counted. A placeholder login's thousand visitors could then never join their own logins once they gave an email or a phone.
+  3. They counted in profiles of up to 64 members. That left out customers with many browsers, blocked emails and guests, and still split the visitors of small placeholders.
+- **Fix:** ask what there is to hand over, not how large the profile is. When a login or an email is blocked, a piece that has something personal at that moment waits for its person: no weak identifier joins it to another login, email or such piece. A bare browser waits for nobody, whatever it gains later. A type of which the profile has over five is a crowd's, which bounds the visitors who wait.
+- **Compared** in `BlockedTown`, with seed 1. The first two columns are people merged in 1,000 households; in the second, 30% of the blocked give a phone on the tablet meanwhile. The others are visitors split, by the size of their placeholder; 30% give it an email, a phone or a card.
+
+  | Rule | Merged | Merged, new phones | Split of 2,000, by tens | Of 2,000, by forties | Of 4,000, by 400s |
+  |---|---|---|---|---|---|
+  | 0.3.0 | 812 | 988 | 32 | 50 | 82 |
+  | The third fix | 164 | 300 | 486 | 539 | 59 |
+  | Every cut from a login or an email counts | | 116 | 812 | 812 | 904 |
+  | Personal pieces, without own types | | 276 | 300 | 263 | 115 |
+  | Personal pieces, with any number of an own type | | 158 | 507 | 470 | 331 |
+  | **Personal pieces, up to five of a type** | 0 | 158 | 507 | 386 | 115 |
+
+- **Cost:** a visitor who gave a placeholder one of the at most five emails, phones or cards in its profile joins her own login only by a link that is not weak, a `release`, or an `unlink` from the placeholder. That is more splits than in 0.3.0. Blocking a login or an email searches its profile, unless that is a giant. `RightPeopleTest`'s figures are unchanged.
+- **Still open.** In each, a placeholder gives the same events and needs the other answer:
+  - A phone that she first gives on a bare tablet while she is blocked goes to whoever signs in there. The third fix prevented some of these, and split visitors for it.
+  - If the block is of her phone or browser, what was tied to her only through it goes to whoever claims it, as a kiosk's guests must.
+  - In a giant, only the cut between a login and an email counts.
+- **No fix** for blocks from before 0.4.0: nothing stored says what a piece had when it was cut, and counting all their cuts is the second fix again. `unblock --rejoin` and a new `block` mend one.
+- **Tests:** `BlockedTownTest`, and `RejoinTest` from `aBlockHandsNobodyToWhoeverSharesTheirTablet` on. The cost, the new phone and the earlier block have tests that are expected to fail.

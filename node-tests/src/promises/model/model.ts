@@ -112,7 +112,7 @@ export class Model {
 
   /** Whether a block has parted it from a person, and it has more than browsers. */
   private isParted({ members }: Component): boolean {
-    const isCut = ({ partedAPerson, ends: [a, b] }: Edge) => partedAPerson && (members.includes(b) || isLoginOrEmail(b));
+    const isCut = ({ partedAPerson, ends: [, b] }: Edge) => partedAPerson && (members.includes(b) || isLoginOrEmail(b));
     return !members.every(isBrowser) && this.graph.edgesAt(members, "held").some(isCut);
   }
 
