@@ -8,7 +8,6 @@ import io.idgraph.platform.Disk;
 import io.idgraph.platform.DiskFile;
 import io.idgraph.replication.model.Envelope;
 import io.idgraph.replication.model.Message;
-import io.idgraph.replication.model.Run;
 import io.idgraph.simulated.Drive;
 import io.idgraph.simulated.Mutator;
 import io.idgraph.wire.ByteReader;
@@ -159,7 +158,7 @@ class DecodingTest {
         cluster.write(0, 5, 10);
         cluster.restartOnOldCopy("d");
         cluster.restartTwiceUnheard("c");
-        samples.put("Reopening", new Envelope(0, new Run(2, 1, 3), new Message.Reopening()).encode());
+        cluster.restoreAllFromCopies();
         return samples;
     }
 }

@@ -38,6 +38,8 @@ class MessageFuzzTest {
                 "ProbeAck",
                 "Call",
                 "Answer",
+                "PledgeRequest",
+                "Pledge",
                 "Recall",
                 "Recalled",
                 "Pull",
@@ -89,6 +91,8 @@ class MessageFuzzTest {
         cluster.write(0, 5, 10);
         cluster.restartOnOldCopy("d");
         cluster.restartTwiceUnheard("c");
+        cluster.awaitAgreement();
+        cluster.restoreAllFromCopies();
         cluster.awaitAgreement();
     }
 

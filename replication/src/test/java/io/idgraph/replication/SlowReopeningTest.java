@@ -8,7 +8,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A restored group whose heir, a, takes long to reopen it. */
 class SlowReopeningTest {
@@ -66,9 +65,6 @@ class SlowReopeningTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "only a leader's word stops the later reopening, which outranks every log",
-            withExceptions = AssertionError.class)
     void norOneThatReturnsWhileThereIsNone() {
         serveWhileTheRivalIsPaused();
         String leader = cluster.awaitLeader(0);
@@ -79,6 +75,67 @@ class SlowReopeningTest {
         cluster.start(leader);
 
         assertKeepsEveryWrite();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRivalThatHasFinishedUnseenKeepsTheFirstFromServing(boolean survivorRestarts) {
+        haveBFinishUnseen();
+        if (survivorRestarts) {
+            cluster.machine("c").kill();
+            cluster.start("c");
+        }
+        cluster.ledger("a", 0).setBacklog(false);
+
+        cluster.assertServesNothing("a", "c");
+
+        assertThat(cluster.stalls()).singleElement().extracting(Stall::absent).isEqualTo(List.of("b"));
+    }
+
+    @Test
+    void andIsOutrankedOnceItIsNamedAsGoneToo() {
+        haveBFinishUnseen();
+        cluster.ledger("a", 0).setBacklog(false);
+        cluster.world.runFor(15_000);
+        cluster.acceptLoss(List.of("b"));
+        cluster.write(3);
+        String leader = cluster.awaitLeader(0);
+        cluster.machine(leader).kill();
+
+        cluster.machine("b").resume();
+        cluster.world.runFor(5000);
+        cluster.start(leader);
+
+        assertKeepsEveryWrite();
+    }
+
+    @Test
+    void aSurvivorThatDiesMeanwhileIsNotWaitedFor() {
+        cluster.machine("c").kill();
+
+        cluster.ledger("a", 0).setBacklog(false);
+
+        cluster.write(1);
+    }
+
+    @Test
+    void aReopeningThatNobodyIsLeftToFollowIsReportedAsAStall() {
+        List.of("b", "c").forEach(node -> cluster.machine(node).kill());
+        cluster.ledger("a", 0).setBacklog(false);
+        cluster.world.runFor(20_000);
+        assertThat(cluster.stalls()).singleElement().extracting(Stall::absent).isEqualTo(List.of("b", "c"));
+
+        List.of("b", "c").forEach(cluster::start);
+
+        cluster.write(1);
+    }
+
+    /** It is paused with its checkpoint written, before it has told anybody. */
+    private void haveBFinishUnseen() {
+        haveBReopenToo();
+        cluster.ledger("b", 0).setBacklog(false);
+        cluster.await("b's checkpoint", () -> cluster.host("b").stalls().isEmpty());
+        cluster.machine("b").pause();
     }
 
     /** The operator takes a for gone, but it is only cut off. */

@@ -253,6 +253,16 @@ final class TestCluster {
         world.runFor(3000);
     }
 
+    /** Moves every node to a copy of its directory, and waits until group 0 is reopened. */
+    void restoreAllFromCopies() {
+        for (String node : nodes) {
+            machine(node).kill();
+            drive(node).restore(drive(node).copy(), false);
+        }
+        nodes.forEach(this::start);
+        awaitLeader(0);
+    }
+
     /** Its peers miss a run, and have to ask about the one that they knew. */
     void restartTwiceUnheard(String node) {
         for (int i = 0; i < 2; i++) {
@@ -271,7 +281,10 @@ final class TestCluster {
     }
 
     List<Stall> stalls() {
-        return running().stream().flatMap(node -> host(node).stalls().stream()).toList();
+        return running().stream()
+                .filter(node -> !machine(node).isPaused())
+                .flatMap(node -> host(node).stalls().stream())
+                .toList();
     }
 
     /** Nothing on the disk or in the machine's memory shows this. */

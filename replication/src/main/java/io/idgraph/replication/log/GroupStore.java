@@ -133,6 +133,12 @@ public final class GroupStore {
         save();
     }
 
+    /** Votes for a reopening. That will outrank this log, which so counts no more, whoever vouches for it. */
+    public void pledge(int newTerm, String heir) {
+        distrust(Trust.OLD);
+        vote(newTerm, heir);
+    }
+
     /** For a replica that does not count yet, so a disk with no record of the group needs none, and may still found it. */
     public void learnTerm(int newTerm) {
         if (newTerm > term) {

@@ -11,6 +11,8 @@ import io.idgraph.replication.model.Message.FetchCheckpoint;
 import io.idgraph.replication.model.Message.Forward;
 import io.idgraph.replication.model.Message.Forwarded;
 import io.idgraph.replication.model.Message.Hurry;
+import io.idgraph.replication.model.Message.Pledge;
+import io.idgraph.replication.model.Message.PledgeRequest;
 import io.idgraph.replication.model.Message.Probe;
 import io.idgraph.replication.model.Message.ProbeAck;
 import io.idgraph.replication.model.Message.Pull;
@@ -52,7 +54,9 @@ public record Envelope(int group, Run run, Message message) {
         FORWARDED,
         RECALL,
         RECALLED,
-        REOPENING
+        REOPENING,
+        PLEDGE_REQUEST,
+        PLEDGE
     }
 
     public byte[] encode() {
@@ -105,6 +109,10 @@ public record Envelope(int group, Run run, Message message) {
                 m.hint().write(out.bool(m.releases()));
             }
             case Reopening _ -> out.constant(Kind.REOPENING);
+            case PledgeRequest m ->
+                m.last().write(out.constant(Kind.PLEDGE_REQUEST).varint(m.term()));
+            case Pledge m ->
+                out.constant(Kind.PLEDGE).varint(m.term()).bool(m.granted()).i64(m.nonce());
             case Recall m -> m.run().write(out.constant(Kind.RECALL));
             case Recalled m -> m.run().write(out.constant(Kind.RECALLED));
             case Pull m -> writePull(m, out.constant(Kind.PULL));
@@ -161,6 +169,8 @@ public record Envelope(int group, Run run, Message message) {
             case CALL -> new Call(in.i64(), ReplicaState.read(in));
             case ANSWER -> new Answer(in.i64(), ReplicaState.read(in), in.bool(), Hint.read(in));
             case REOPENING -> new Reopening();
+            case PLEDGE_REQUEST -> new PledgeRequest(in.smallVarint(), EntryId.read(in));
+            case PLEDGE -> new Pledge(in.smallVarint(), in.bool(), in.i64());
             case RECALL -> new Recall(Run.Point.read(in));
             case RECALLED -> new Recalled(Run.Point.read(in));
             case PULL -> readPull(in);

@@ -80,13 +80,23 @@ public sealed interface Message {
     /**
      * The answer to a roll call.
      *
-     * @param releases the group was reopened here after this roll call began, so the caller's old promises are void
+     * @param releases the group was reopened here with this roll call's {@link Pledge}, so older promises are void
      * @param hint that of the node which answers
      */
     record Answer(long nonce, ReplicaState state, boolean releases, Hint hint) implements Message {}
 
     /** The sender is reopening the group. It answers no roll call meanwhile, having no state that would count. */
     record Reopening() implements Message {}
+
+    /**
+     * Asks a member to follow no history before the reopening in this term.
+     *
+     * @param last the end of that member's log, as the sender counted it
+     */
+    record PledgeRequest(int term, EntryId last) implements Message {}
+
+    /** @param nonce that of the roll call which the reopening may release */
+    record Pledge(int term, boolean granted, long nonce) implements Message {}
 
     /** Asks a node to account for the newest {@link Run} that the sender has known of it. */
     record Recall(Run.Point run) implements Message {}

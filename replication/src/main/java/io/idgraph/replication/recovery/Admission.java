@@ -7,15 +7,15 @@ import io.idgraph.replication.model.Doubt;
 import io.idgraph.replication.model.EntryId;
 import io.idgraph.replication.model.Message.Answer;
 import io.idgraph.replication.model.Message.Call;
+import io.idgraph.replication.model.Message.Pledge;
+import io.idgraph.replication.model.Message.PledgeRequest;
 import io.idgraph.replication.model.Message.Pulled;
 import io.idgraph.replication.model.ReplicaState;
 import io.idgraph.replication.model.Trust;
 import io.idgraph.replication.node.NodeContext;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -40,10 +40,8 @@ public final class Admission {
     private final RecoveryOwner owner;
     private final LeaderContact contact = new LeaderContact();
 
-    /** The nonce of each node's newest roll call, and of those that a reopening here has ended. */
-    private final Map<String, Long> callers = new TreeMap<>();
-
-    private Map<String, Long> released = Map.of();
+    /** Those of the last reopening that was finished here. */
+    private @Nullable Pledges pledges;
 
     private RollCall rollCall;
     private @Nullable LogCopy copy;
@@ -125,10 +123,9 @@ public final class Admission {
         if (context.store().log().isFailing()) {
             return;
         }
-        noteCaller(node, call);
         ReplicaState own = state();
         ReplicaState caller = call.caller();
-        boolean releases = Long.valueOf(call.nonce()).equals(released.get(node));
+        boolean releases = pledges != null && pledges.includes(node, call.nonce());
         if (releases && caller.trust() != Trust.PROVEN && contact.recentLeader() == null) {
             contact.expectLeader();
         }
@@ -140,8 +137,20 @@ public final class Admission {
         }
     }
 
-    void noteCaller(String node, Call call) {
-        callers.put(node, call.nonce());
+    /** Starts a roll call that only this heir can release. Anybody else's reopening then needs a later term. */
+    public void pledge(String heir, PledgeRequest request) {
+        if (context.store().log().isFailing()) {
+            return;
+        }
+        if (request.term() > store.term() && request.last().equals(state().last())) {
+            owner.stopRaft();
+            owner.checkpoints().cancelFetching();
+            store.pledge(request.term(), heir);
+            start();
+        }
+        boolean isGranted = request.term() == store.term() && heir.equals(store.votedFor());
+        Pledge pledge = new Pledge(request.term(), isGranted, rollCall.nonce());
+        context.store().log().afterSync(() -> context.send(heir, store.id(), pledge));
     }
 
     public void answered(String node, Answer answer) {
@@ -197,9 +206,9 @@ public final class Admission {
         waitedHeartbeats = 0;
     }
 
-    /** The group's history now starts here, so no roll call under way has anything left to learn. */
-    void reopened() {
-        released = new TreeMap<>(callers);
+    /** The group's history now starts here, so those who pledged to it have nothing left to learn. */
+    void reopened(Pledges given) {
+        pledges = given;
         store.vote(store.log().last().term(), context.self());
         admit();
     }

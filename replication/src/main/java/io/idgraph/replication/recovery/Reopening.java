@@ -7,11 +7,13 @@ import io.idgraph.replication.log.GroupStore;
 import io.idgraph.replication.model.CommitPoint;
 import io.idgraph.replication.model.EntryId;
 import io.idgraph.replication.node.NodeContext;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Starts a group's history afresh from this replica's log, when later entries may be lost. It applies the whole log,
  * and checkpoints the result at a term and index far beyond any in use. To every other replica, even one that returns
- * with the lost entries, that is just a checkpoint which it lacks. Nothing is on disk until the checkpoint is.
+ * with the lost entries, that is just a checkpoint which it lacks. Nothing is on this disk until the checkpoint is,
+ * and that waits for the survivors' {@link Pledges}.
  */
 final class Reopening {
     /** Going ahead of a right clock would outrank later reopenings, so one that is only this far behind is waited for. */
@@ -24,6 +26,7 @@ final class Reopening {
     private final int seconds;
     private final long notBeforeMillis;
     private final CommitPoint position;
+    private final Pledges pledges;
 
     Reopening(
             NodeContext context, GroupStore store, AppliedState applier, Checkpoints checkpoints, Survivors survivors) {
@@ -41,6 +44,7 @@ final class Reopening {
         notBeforeMillis = context.now() + waitSeconds * 1000;
         seconds = Math.toIntExact(Counters.secondsPast(earlier, now + waitSeconds));
         position = new CommitPoint(EntryId.ofReopening(seconds), survivors.reopenedMembers());
+        pledges = new Pledges(context, store.id(), seconds, present);
         checkpoints.cancelWriting();
         checkpoints.cancelFetching();
         applier.applyUncommitted(survivors.certainIndex(store), seconds);
@@ -50,16 +54,33 @@ final class Reopening {
         return store.settled().equals(position);
     }
 
-    /** Writes the checkpoint once the log is applied, and again if that fails. */
+    Pledges pledges() {
+        return pledges;
+    }
+
+    /** It asks for pledges only when it is ready to write, since they hold up any other reopening. */
+    void heartbeat() {
+        if (readyMachine() != null) {
+            pledges.ask();
+        }
+        carryOn();
+    }
+
+    /** Writes the checkpoint when it may, and again if that fails. */
     void carryOn() {
-        StateMachine machine = applier.machine();
-        if (machine != null
-                && applier.appliedIndex() == store.log().lastIndex()
-                && !machine.hasBacklog()
-                && !checkpoints.isWriting()
-                && context.now() >= notBeforeMillis) {
+        StateMachine machine = readyMachine();
+        if (machine != null && pledges.suffice() && !checkpoints.isWriting()) {
             machine.resumeAfterLoss(seconds);
             checkpoints.writeAs(machine, position);
         }
+    }
+
+    private @Nullable StateMachine readyMachine() {
+        StateMachine machine = applier.machine();
+        boolean isReady = machine != null
+                && applier.appliedIndex() == store.log().lastIndex()
+                && !machine.hasBacklog()
+                && context.now() >= notBeforeMillis;
+        return isReady ? machine : null;
     }
 }

@@ -58,10 +58,14 @@ public final class Rescue {
             earlierLeader.heard(probe.commitIndex());
             return true;
         }
-        if (reopening != null && message instanceof Message.Call call) {
-            admission.noteCaller(from, call);
+        return reopening != null && !(message instanceof Message.Pledge);
+    }
+
+    public void pledged(String node, Message.Pledge pledge) {
+        if (reopening != null) {
+            reopening.pledges().take(node, pledge);
+            reopening.carryOn();
         }
-        return reopening != null;
     }
 
     /** Whether the group may be serving without this replica's reopening, which must then not win an election. */
@@ -78,20 +82,27 @@ public final class Rescue {
             giveUpIfTooLate();
             reopenIfRestored();
         } else if (reopening.isDone()) {
+            Pledges pledges = reopening.pledges();
             end();
             if (!giveUpIfTooLate()) {
-                admission.reopened();
+                admission.reopened(pledges);
             }
         } else if (owner.applied().isStranded()) {
-            LOG.warn("Group {} cannot be reopened from this node, whose copy is damaged", store.id());
-            end();
-            earlierLeader.forget();
-            admission.start();
+            abandon("its copy is damaged");
+        } else if (reopening.pledges().haveFailed()) {
+            abandon("the other survivors have gone on without it, or no longer answer");
         } else {
             owner.applied().wake();
-            reopening.carryOn();
             announce();
+            reopening.heartbeat();
         }
+    }
+
+    private void abandon(String reason) {
+        LOG.warn("Group {} cannot be reopened from this node: {}", store.id(), reason);
+        end();
+        earlierLeader.forget();
+        admission.start();
     }
 
     /** The survivors are read once: an answer that grew old in between would make a second heir. */
@@ -154,9 +165,9 @@ public final class Rescue {
         admission.reset();
         earlierLeader.forget();
         reopening = new Reopening(context, store, owner.applied(), owner.checkpoints(), survivors);
-        reopening.carryOn();
         members = survivors.present().members();
         announce();
+        reopening.heartbeat();
     }
 
     private void announce() {

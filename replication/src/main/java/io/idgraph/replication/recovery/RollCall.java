@@ -38,6 +38,10 @@ final class RollCall {
         this.nonce = nonce;
     }
 
+    long nonce() {
+        return nonce;
+    }
+
     RollCall withoutAnswers() {
         return new RollCall(context, group, nonce);
     }

@@ -201,6 +201,8 @@ final class Replica implements RaftOwner, CheckpointOwner, RecoveryOwner {
             }
             case Message.Answer m -> admission.answered(from, m);
             case Message.Reopening _ -> admission.heardOfReopening(from);
+            case Message.PledgeRequest m -> admission.pledge(from, m);
+            case Message.Pledge m -> rescue.pledged(from, m);
             case Message.Recall _, Message.Recalled _ -> {} // These concern the whole node.
             case Message.Pull m -> LogCopy.serve(context, store, this, from, m);
             case Message.Pulled m -> admission.pulled(from, m);
