@@ -30,14 +30,35 @@ class CopiedClusterTest {
     }
 
     @Test
-    @ExpectedToFail(value = "two moved nodes look like a restored cluster", withExceptions = AssertionError.class)
     void aNodeMayGoBackToASnapshotFromBeforeItAndAPeerWereMoved() throws IOException {
         foundAndCopy();
-        ClusterMembership movedSecond = open("copy", "a", OptionalLong.empty());
+        open("source", "a", OptionalLong.empty()).connected(helloOf("copy", "b"));
+        ClusterMembership movedSecond = move("a", "source", "moved");
         movedSecond.connected(helloOf("copy", "b"));
         movedSecond.connected(helloOf("source", "c"));
 
         assertThat(movedSecond.lineage().hasLeftBehind(helloOf("source", "b"))).isFalse();
+    }
+
+    @Test
+    void aRestoredClusterStillKeepsOutItsSourceWhenOneOfItsNodesIsMoved() throws IOException {
+        foundAndCopy();
+        open("copy", "a", OptionalLong.empty()).connected(helloOf("copy", "b"));
+        ClusterMembership moved = move("a", "copy", "moved");
+        moved.connected(helloOf("copy", "b"));
+
+        assertThat(moved.lineage().hasLeftBehind(helloOf("source", "b"))).isTrue();
+    }
+
+    @Test
+    void soDoesOneWhoseSourceHadMovedNodes() throws IOException {
+        foundAndCopy();
+        open("source", "a", OptionalLong.empty()).connected(helloOf("copy", "b"));
+        move("b", "copy", "restored");
+        ClusterMembership restored = move("a", "source", "restored");
+        restored.connected(helloOf("restored", "b"));
+
+        assertThat(restored.lineage().hasLeftBehind(helloOf("copy", "b"))).isTrue();
     }
 
     @Test
@@ -54,10 +75,13 @@ class CopiedClusterTest {
         }
         start("source", OptionalLong.empty());
         for (String node : NODES) {
-            Files.copy(
-                    data("source", node).resolve(ClusterFile.NAME),
-                    data("copy", node).resolve(ClusterFile.NAME));
+            move(node, "source", "copy");
         }
+    }
+
+    private ClusterMembership move(String node, String from, String to) throws IOException {
+        Files.copy(data(from, node).resolve(ClusterFile.NAME), data(to, node).resolve(ClusterFile.NAME));
+        return open(to, node, OptionalLong.empty());
     }
 
     private Hello helloOf(String cluster, String node) throws IOException {
