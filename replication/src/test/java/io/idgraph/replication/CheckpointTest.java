@@ -3,6 +3,7 @@ package io.idgraph.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.idgraph.replication.model.Message;
+import io.idgraph.simulated.Drive;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -145,6 +146,48 @@ class CheckpointTest {
         cluster.awaitAgreement();
 
         assertThat(cluster.ledger("c", 0).restored()).isEqualTo(1005);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void oneThatIsDamagedWhileTheLogIsStillWholeIsWrittenAgainToo(boolean restarts) {
+        TestCluster young = TestCluster.ofThree(ReplicationSettings.defaults());
+        young.ledger("b", 0).setReplayBytes(Integer.MAX_VALUE);
+        young.world.runFor(2000);
+        young.drive("b").corrupt("checkpoint-0", restarts ? 30 : young.drive("b").lastNonZeroByte("checkpoint-0") - 20);
+        if (restarts) {
+            young.machine("b").kill();
+            young.start("b");
+        }
+
+        young.world.runFor(130_000);
+
+        young.machine("b").kill();
+        young.start("b");
+        young.awaitAgreement();
+        assertThat(young.ledger("b", 0).restored()).isEqualTo(5);
+    }
+
+    @Test
+    void oneThatAKillKeptFromBeingDeletedBringsNoLogBack() {
+        TestCluster four = new TestCluster(1, 4, 1, SETTINGS);
+        four.write(0, 100, 1000);
+        four.lead("a");
+        four.world.runFor(10_000);
+        Ledger left = four.ledger("c", 0);
+        Drive.Image before = four.drive("c").copy();
+        four.move(0, List.of("a", "b", "d"));
+        four.await("the dismissal", left::isClosed);
+        four.world.runFor(1000);
+        four.machine("c").kill();
+        four.drive("c").undelete("checkpoint-0", before);
+        four.world.network().isolate(List.of("c"));
+
+        four.start("c");
+        four.world.runFor(3000);
+
+        assertThat(four.ledger("c", 0)).isSameAs(left);
+        assertThat(four.drive("c").fileNames()).doesNotContain("checkpoint-0");
     }
 
     @Test

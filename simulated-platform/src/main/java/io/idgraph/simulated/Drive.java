@@ -126,6 +126,13 @@ public final class Drive {
         replaceFiles(copyOf(image.files, sameIdentities));
     }
 
+    /** Puts one file back, as if it had never been deleted. */
+    public void undelete(String name, Image image) {
+        SortedMap<String, Inode> all = new TreeMap<>(files);
+        all.put(name, image.files.get(name));
+        replaceFiles(copyOf(all, true));
+    }
+
     /** The calls for which a frozen volume would have held up the loop. */
     public long changesOnLoop() {
         return changesOnLoop;

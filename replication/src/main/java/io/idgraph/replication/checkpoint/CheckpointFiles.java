@@ -33,10 +33,10 @@ public final class CheckpointFiles {
     public static void recover(Disk disk, NodeStore store, boolean logIsSound) throws IOException {
         for (String name : disk.list()) {
             Integer id = groupOf(name);
-            // A fetch can outrun the group's first record. Then nothing was promised, and keeping the checkpoint would
-            // make this look like a disk that has lost its log.
-            boolean neverJoined = id != null && logIsSound && !store.group(id).isSaved();
-            if (isDraft(name) || neverJoined) {
+            // A fetch can outrun its record, and a delete can fall behind its own. Either way nothing depends on the
+            // checkpoint, and keeping it would give the replica a log that it never had, or has given up.
+            boolean isStray = id != null && logIsSound && !store.group(id).hasLog();
+            if (isDraft(name) || isStray) {
                 store.discard(name);
             } else if (id != null) {
                 recoverOne(disk, store, store.group(id));
@@ -70,6 +70,7 @@ public final class CheckpointFiles {
             group.checkpointed(reader.position(), reader.size());
         } catch (CorruptFileException e) {
             warnOf(group, e);
+            group.checkpointDamaged();
             if (group.isSaved() && !group.hasLog()) {
                 store.discard(name(group.id())); // The group has left.
             }

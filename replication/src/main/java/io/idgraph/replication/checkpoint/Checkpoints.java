@@ -53,7 +53,7 @@ public final class Checkpoints {
         if (applied <= last || applied < store.log().baseIndex() || isFetching() || context.now() < retryAtMillis) {
             return 0;
         }
-        long needed = Math.max(server.wantedIndex(), store.log().baseIndex());
+        long needed = neededIndex();
         if (last < needed && needed <= applied) {
             return Long.MAX_VALUE;
         }
@@ -64,6 +64,10 @@ public final class Checkpoints {
         long pinnedMax = Math.max(settings.checkpointLogBytes(), PINNED_LOG_FACTOR * likelyBytes);
         boolean isDue = pinned > Math.min(pinnedMax, context.store().logBytesMax()) || ownLogWeight() > ownLogMax();
         return isDue ? pinned / (1 + rank()) + 1 : 0;
+    }
+
+    private long neededIndex() {
+        return Math.max(server.wantedIndex(), store.checkpointIndexNeeded());
     }
 
     /**
@@ -103,7 +107,7 @@ public final class Checkpoints {
         long earlierWeight = weightAtLastJob;
         weightAtLastJob = store.log().appendedWeight();
         long last = store.checkpointIndex();
-        boolean isUrgent = last < Math.max(server.wantedIndex(), store.log().baseIndex())
+        boolean isUrgent = last < neededIndex()
                 || context.store().bytesPinnedBy(store, last) > context.store().logBytesMax();
         job = new CheckpointJob(context, store, machine, position, isUrgent, () -> {
             weightAtLastJob = earlierWeight;

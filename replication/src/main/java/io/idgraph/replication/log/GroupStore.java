@@ -37,6 +37,7 @@ public final class GroupStore {
     private long evictedIndex;
     private long checkpointIndex;
     private long checkpointBytes;
+    private boolean isCheckpointDamaged;
 
     GroupStore(int id, SharedLog shared) {
         this.id = id;
@@ -196,12 +197,19 @@ public final class GroupStore {
     public void checkpointed(CommitPoint position, long bytes) {
         checkpointIndex = position.index();
         checkpointBytes = bytes;
+        isCheckpointDamaged = false;
         log.learnBaseTerm(position.entry());
         adopt(position);
     }
 
     public void checkpointDamaged() {
         checkpointIndex = 0;
+        isCheckpointDamaged = true;
+    }
+
+    /** What a checkpoint must reach. A damaged one goes even if the log is whole, since the next start would believe it. */
+    public long checkpointIndexNeeded() {
+        return Math.max(log.baseIndex(), isCheckpointDamaged ? 1 : 0);
     }
 
     void distrust(Trust level) {
