@@ -54,8 +54,10 @@ class LostHistoryTest {
 
     @Test
     void soItDoesAfterAPowerLoss() {
-        byte[] late =
-                growAndThen(() -> FOUNDERS.forEach(node -> world.machine(node).losePower()));
+        byte[] late = growAndThen(() -> {
+            FOUNDERS.forEach(node -> world.machine(node).losePower());
+            cluster.start("n3"); // The others know of it, and so wait for it.
+        });
 
         assertThat(objectionOf("n0", late)).isNull();
     }

@@ -1,5 +1,6 @@
 package io.idgraph.replication;
 
+import java.util.List;
 import java.util.OptionalLong;
 
 /** What a node knows beyond its replicas' own logs, which may be years out of date. Called often, on the loop. */
@@ -19,6 +20,14 @@ public interface Guide {
     /** Whether a group whose disks are copies, or may be, can go on: any newer replicas have had time to show. */
     default boolean mayReopen(int group) {
         return true;
+    }
+
+    /**
+     * The nodes that may know of moves which this one's directory has forgotten: all that have not answered since the
+     * start, unless a control leader answers for the directory. They are asked only as long as this is called.
+     */
+    default List<String> unheardNodes() {
+        return List.of();
     }
 
     /** The time that most nodes agree on, if that is known. */

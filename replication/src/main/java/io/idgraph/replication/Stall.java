@@ -8,7 +8,7 @@ import java.util.List;
  * A group that serves nothing, and will not until somebody acts.
  *
  * @param best the node with the best log left
- * @param absent the members that do not answer
+ * @param absent the members that do not answer, or else the other nodes that may know where the group is
  * @param forgetful the members whose disks are empty, damaged or old
  * @param unproven the members that have rebooted, and so cannot tell by themselves whether their disks went back
  */

@@ -9,7 +9,6 @@ import java.util.Map;
 import java.util.TreeMap;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A group moves from a, b and c to d, e and f, and replicas that never heard of it come back. */
 class LeftoverReplicaTest {
@@ -91,17 +90,18 @@ class LeftoverReplicaTest {
     }
 
     @Test
-    @ExpectedToFail("Unmarked snapshots that have served keep their generation, so neither history gives way")
     void unmarkedSnapshotsAndNewerNodesThatStartMuchLaterEndWithOneHistory() {
         DEF.forEach(node -> cluster.machine(node).kill());
+        cluster.unheard = DEF;
         ABC.forEach(node -> cluster.rebootOnSnapshot(node, backups.get(node)));
-        cluster.awaitLeader(0);
+        cluster.assertServesNothing("a", "b", "c");
+        assertThat(cluster.stalls()).singleElement().extracting(Stall::absent).isEqualTo(DEF);
 
         DEF.forEach(cluster::start);
-        cluster.nodes.forEach(node -> cluster.hints.put(node, new Hint(0, 3, ABC, DEF)));
+        cluster.nodes.forEach(node -> cluster.hints.put(node, AFTER));
+        cluster.unheard = List.of();
 
-        cluster.world.runFor(10_000);
-        assertThat(cluster.leaders(0)).hasSize(1);
+        assertOnlyTheLiveGroupServes();
     }
 
     @Test

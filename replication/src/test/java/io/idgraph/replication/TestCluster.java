@@ -19,6 +19,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -40,6 +41,12 @@ final class TestCluster {
 
     /** Whether nodes that a backup lacks have had time to show themselves. */
     boolean mayReopen = true;
+
+    /** The nodes of the cluster that nobody has heard from. */
+    List<String> unheard = List.of();
+
+    /** Runs in the middle of a node's task, whenever that reads its directory. */
+    Consumer<String> onHint = _ -> {};
 
     private final ReplicationSettings settings;
     private final Map<Integer, List<Member>> laterFounders = new TreeMap<>();
@@ -93,12 +100,18 @@ final class TestCluster {
         host.consult(new Guide() {
             @Override
             public Hint hintFor(int group) {
+                onHint.accept(node);
                 return hints.getOrDefault(node, Hint.NONE);
             }
 
             @Override
             public boolean hasAskedAround() {
                 return !uninformed.contains(node);
+            }
+
+            @Override
+            public List<String> unheardNodes() {
+                return unheard;
             }
 
             @Override
@@ -299,6 +312,11 @@ final class TestCluster {
                         () -> Stream.of(these).anyMatch(node -> leaders(0).contains(node)), 20_000))
                 .as("leading")
                 .isFalse();
+    }
+
+    /** As of its last message. */
+    Run runOf(String node) {
+        return runs.get(node);
     }
 
     /** Of the message being filtered. */

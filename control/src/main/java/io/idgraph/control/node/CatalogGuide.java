@@ -5,6 +5,7 @@ import io.idgraph.control.catalog.ShardEntry;
 import io.idgraph.platform.Loop;
 import io.idgraph.replication.Guide;
 import io.idgraph.replication.Hint;
+import java.util.List;
 import java.util.OptionalLong;
 
 /** Tells this node's replicas where the catalog has their groups, and when a restored group may reopen. */
@@ -58,6 +59,11 @@ public final class CatalogGuide implements Guide {
         }
         controlLastAsked = loop.millis();
         return hasAskedAround() && loop.millis() - controlAskedSince >= CONTROL_WAIT_MILLIS;
+    }
+
+    @Override
+    public List<String> unheardNodes() {
+        return heartbeats.isEveryNodeAccountedFor() ? List.of() : news.askUnheard();
     }
 
     @Override

@@ -190,6 +190,15 @@ public final class Admission {
         return rollCall.hasHadTimeToAnswer(node);
     }
 
+    /** The nodes outside the group that its doubt has long been waiting for. */
+    List<String> awaitedOutsiders() {
+        long waited = context.now() - Math.min(inDoubtSinceMillis, context.now());
+        boolean isWaiting = !isProven()
+                && copy == null
+                && waited > (DOUBT_SILENCES_MAX + 1) * context.settings().silenceMillis();
+        return isWaiting ? context.guide().unheardNodes() : List.of();
+    }
+
     /** Whether no leader speaks, and no reopening has released this replica or any that is still calling. */
     boolean isStuck() {
         return isLonely() && !rollCall.isReleased();
@@ -265,7 +274,10 @@ public final class Admission {
         }
     }
 
-    /** The disks may be snapshots, so they wait as a restore does. Not for long, as the control group may be down. */
+    /**
+     * The disks may be snapshots, so they wait as a restore does. Not for long, as the control group may be down. But a
+     * history that goes on from them outranks none, so every known node that may hold another must have had its say.
+     */
     private boolean hasWaitedForNewerNodes() {
         inDoubtSinceMillis = Math.min(inDoubtSinceMillis, context.now());
         long silence = context.settings().silenceMillis();
@@ -274,7 +286,9 @@ public final class Admission {
         // The doubt may rest on what a new group's founders said a moment before they were admitted.
         Set<String> askedAgain =
                 presentSince(inDoubtSinceMillis + silence / 2).states().keySet();
-        return mayGoOn && askedAgain.containsAll(rollCall.roster(state()).members());
+        return mayGoOn
+                && context.guide().unheardNodes().isEmpty()
+                && askedAgain.containsAll(rollCall.roster(state()).members());
     }
 
     private void admit() {

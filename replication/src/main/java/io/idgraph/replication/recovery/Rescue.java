@@ -39,7 +39,11 @@ public final class Rescue {
 
     /** Null unless the group is stalled and its best log is here, so that it is reported once. A restore is no stall. */
     public @Nullable Stall stall() {
-        return reopening != null || !admission.isLonely() ? accepted : stallUnlessRestored(survivors());
+        if (reopening != null || !admission.isLonely()) {
+            return accepted;
+        }
+        Survivors survivors = survivors();
+        return survivors.stallCause() == null ? stallInDoubt(survivors.present()) : stallUnlessRestored(survivors);
     }
 
     public void acceptLoss(Collection<String> gone) {
@@ -140,6 +144,19 @@ public final class Rescue {
 
     private @Nullable Stall stallUnlessRestored(Survivors survivors) {
         return isRestored(survivors) ? null : stallOf(survivors);
+    }
+
+    /** The first of those that wait reports it, since the best log may be that of one which does not. */
+    private @Nullable Stall stallInDoubt(Roster present) {
+        List<String> unproven = present.membersThatAre(Trust.UNPROVEN::equals).stream()
+                .sorted()
+                .toList();
+        List<String> awaited = present.isInDoubt() && unproven.indexOf(context.self()) == 0
+                ? admission.awaitedOutsiders()
+                : List.of();
+        return awaited.isEmpty()
+                ? null
+                : new Stall(store.id(), Stall.Cause.UNPROVEN_DISKS, context.self(), awaited, List.of(), unproven);
     }
 
     private Survivors survivors() {
