@@ -4,6 +4,7 @@ import static io.idgraph.replication.TestCluster.ABC;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -35,6 +36,22 @@ class SlowReopeningTest {
 
         assertThat(cluster.stalls()).singleElement().matches(Stall::isReopening);
         assertThat(cluster.host("a").stalls()).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 19})
+    void norIsItWhenItsLastAnswerGrowsOldInTheMiddleOfTheRunnerUpsTask(int readsBefore) {
+        var reads = new AtomicInteger();
+        cluster.onHint = node -> {
+            if (node.equals("b") && reads.getAndIncrement() == readsBefore) {
+                cluster.machine("b").skipMonotonicClock(2000);
+            }
+        };
+
+        cluster.world.runFor(3000);
+
+        assertThat(reads).hasValueGreaterThan(readsBefore);
+        assertThat(cluster.stalls()).singleElement().extracting(Stall::best).isEqualTo("a");
     }
 
     @ParameterizedTest

@@ -85,6 +85,13 @@ public final class Machine {
         }
     }
 
+    /** To the task that is running, it looks as if the process had stood still for this long. */
+    public void skipMonotonicClock(long millis) {
+        if (loop != null) {
+            loop.skipClock(millis);
+        }
+    }
+
     public void jumpWallClock(long millis) {
         wallOffsetMillis += millis;
     }

@@ -13,9 +13,9 @@ final class SimulatedLoop implements Loop {
     private final World world;
     private final Machine machine;
     private final double clockRate;
-    private final long clockOrigin;
     private final RandomGenerator random;
     private final Queue<Runnable> ready = new ArrayDeque<>();
+    private long clockOrigin;
     private boolean turnScheduled;
     private boolean paused;
     private boolean stopped;
@@ -69,6 +69,10 @@ final class SimulatedLoop implements Loop {
 
     boolean isPaused() {
         return paused;
+    }
+
+    void skipClock(long millis) {
+        clockOrigin += millis * World.NANOS_PER_MILLI;
     }
 
     void pause() {
