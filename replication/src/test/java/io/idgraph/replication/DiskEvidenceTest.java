@@ -134,6 +134,42 @@ class DiskEvidenceTest {
     }
 
     @Test
+    void soIsAFollowerThatOnlyTheOtherFollowerIsLeftToKnow() {
+        cluster = TestCluster.ofThree(ReplicationSettings.tiny());
+        cluster.world.runFor(10_000);
+        Drive.Image snapshot = cluster.drive("b").copy();
+        byte[] note = cluster.drive("b").note();
+        cluster.write(1);
+        cluster.world.runFor(1000);
+        writeWithoutCAndStop(0);
+
+        cluster.drive("b").restore(snapshot, true);
+        setNote("b", note);
+        cluster.start("b");
+        cluster.start("c");
+        cluster.world.runFor(1000);
+
+        cluster.assertWaitsForAAndLosesNothing();
+    }
+
+    /** Two worlds from one seed are the same machine up to its snapshot, memory included. */
+    @Test
+    void aRunningMachineThatGoesBackDoesNotCatchUpByRecordingWhatItHadCommitted() {
+        TestCluster lost = withCommitsThatNoProgressCounts();
+        TestCluster restored = withCommitsThatNoProgressCounts();
+
+        for (int i = 0; i < 50; i++) {
+            lost.write(1);
+            lost.world.runFor(100);
+        }
+        restored.drop((to, _) -> to.equals("b"));
+        restored.world.runFor(10_000);
+
+        assertThat(restored.runOf("b").number()).isEqualTo(lost.runOf("b").number());
+        assertThat(restored.runOf("b").follows(lost.runOf("b").point())).isFalse();
+    }
+
+    @Test
     @ExpectedToFail("No running node has seen anything that the snapshot lacks")
     void soIsOneWhoseSnapshotWasTakenAfterThatPeerHadStopped() {
         cluster = TestCluster.ofThree(ReplicationSettings.tiny());
@@ -228,6 +264,16 @@ class DiskEvidenceTest {
         cluster.start("c");
 
         cluster.awaitAgreement();
+    }
+
+    private static TestCluster withCommitsThatNoProgressCounts() {
+        TestCluster world = TestCluster.ofThree(ReplicationSettings.tiny());
+        world.world.runFor(15_000);
+        for (int i = 0; i < 2; i++) {
+            world.write(1);
+            world.world.runFor(1000);
+        }
+        return world;
     }
 
     private String newestSegmentOfB() {

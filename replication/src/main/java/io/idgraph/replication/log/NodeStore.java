@@ -146,8 +146,8 @@ public final class NodeStore {
     }
 
     /** Peers hear of it only once it is durable, so that no crash can look like a disk that went back. */
-    public void recordProgress() {
-        long progress = record.runs.advance();
+    public void recordProgress(long steps) {
+        long progress = record.runs.advance(steps);
         record.runs.writeOwn(log.record());
         log.afterSync(() -> run = new Run(run.number(), run.previous(), Math.max(run.progress(), progress)));
     }

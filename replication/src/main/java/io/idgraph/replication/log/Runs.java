@@ -40,8 +40,9 @@ final class Runs {
         return run.number() < own.getFirst() || (own.contains(run.number()) && run.progress() <= progress);
     }
 
-    long advance() {
-        return ++progress;
+    long advance(long steps) {
+        progress += steps;
+        return progress;
     }
 
     Run.Point ofPeer(String node) {

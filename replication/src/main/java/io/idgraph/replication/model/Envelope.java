@@ -15,6 +15,7 @@ import io.idgraph.replication.model.Message.Pledge;
 import io.idgraph.replication.model.Message.PledgeRequest;
 import io.idgraph.replication.model.Message.Probe;
 import io.idgraph.replication.model.Message.ProbeAck;
+import io.idgraph.replication.model.Message.Progress;
 import io.idgraph.replication.model.Message.Pull;
 import io.idgraph.replication.model.Message.Pulled;
 import io.idgraph.replication.model.Message.Recall;
@@ -56,7 +57,8 @@ public record Envelope(int group, Run run, Message message) {
         RECALLED,
         REOPENING,
         PLEDGE_REQUEST,
-        PLEDGE
+        PLEDGE,
+        PROGRESS
     }
 
     public byte[] encode() {
@@ -113,6 +115,7 @@ public record Envelope(int group, Run run, Message message) {
                 m.last().write(out.constant(Kind.PLEDGE_REQUEST).varint(m.term()));
             case Pledge m ->
                 out.constant(Kind.PLEDGE).varint(m.term()).bool(m.granted()).i64(m.nonce());
+            case Progress _ -> out.constant(Kind.PROGRESS);
             case Recall m -> m.run().write(out.constant(Kind.RECALL));
             case Recalled m -> m.run().write(out.constant(Kind.RECALLED));
             case Pull m -> writePull(m, out.constant(Kind.PULL));
@@ -171,6 +174,7 @@ public record Envelope(int group, Run run, Message message) {
             case REOPENING -> new Reopening();
             case PLEDGE_REQUEST -> new PledgeRequest(in.smallVarint(), EntryId.read(in));
             case PLEDGE -> new Pledge(in.smallVarint(), in.bool(), in.i64());
+            case PROGRESS -> new Progress();
             case RECALL -> new Recall(Run.Point.read(in));
             case RECALLED -> new Recalled(Run.Point.read(in));
             case PULL -> readPull(in);

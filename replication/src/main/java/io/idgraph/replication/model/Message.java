@@ -98,6 +98,9 @@ public sealed interface Message {
     /** @param nonce that of the roll call which the reopening may release */
     record Pledge(int term, boolean granted, long nonce) implements Message {}
 
+    /** Says nothing but the sender's {@link Run}, to a peer that may hear nothing else from it. */
+    record Progress() implements Message {}
+
     /** Asks a node to account for the newest {@link Run} that the sender has known of it. */
     record Recall(Run.Point run) implements Message {}
 

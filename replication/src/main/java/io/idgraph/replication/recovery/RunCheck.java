@@ -3,12 +3,14 @@ package io.idgraph.replication.recovery;
 import io.idgraph.replication.log.GroupStore;
 import io.idgraph.replication.log.NodeStore;
 import io.idgraph.replication.model.Envelope;
+import io.idgraph.replication.model.Message.Progress;
 import io.idgraph.replication.model.Message.Recall;
 import io.idgraph.replication.model.Message.Recalled;
 import io.idgraph.replication.model.Run;
 import io.idgraph.replication.node.NodeContext;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.TreeMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -27,7 +29,8 @@ public final class RunCheck {
     /** When each peer last showed all the progress that is known of it. */
     private final Map<String, Long> currentAtMillis = new HashMap<>();
 
-    private long committedAtProgress;
+    private long committedAtHeartbeat;
+    private long unrecordedSteps;
     private long nextProgressMillis;
 
     public RunCheck(NodeContext context, Runnable onProofLost) {
@@ -38,7 +41,7 @@ public final class RunCheck {
 
     /** Once the disk has been read. */
     public void start() {
-        committedAtProgress = committed();
+        committedAtHeartbeat = committed();
     }
 
     /** Whether the message should go to its replica. */
@@ -66,14 +69,30 @@ public final class RunCheck {
         return !(envelope.message() instanceof Recalled);
     }
 
-    /** Only commits count, so a node that has gone back cannot catch up with its lost self while it is alone. */
+    /**
+     * Progress counts the heartbeats that saw commits. So a node that has gone back cannot catch up with its lost self
+     * while it is alone, not even by recording those that it had seen before.
+     */
     public void heartbeat() {
         long committed = committed();
-        if (committed != committedAtProgress && context.now() >= nextProgressMillis && store.canWrite()) {
-            committedAtProgress = committed;
+        unrecordedSteps += committed == committedAtHeartbeat ? 0 : 1;
+        committedAtHeartbeat = committed;
+        if (unrecordedSteps > 0 && context.now() >= nextProgressMillis && store.canWrite()) {
             nextProgressMillis = context.now() + PROGRESS_MILLIS;
-            store.recordProgress();
+            store.recordProgress(unrecordedSteps);
+            unrecordedSteps = 0;
+            store.log().afterSync(this::tellMates);
         }
+    }
+
+    /** Followers have nothing else to say to each other, and one may be all that is left to know the other. */
+    private void tellMates() {
+        Map<String, Integer> sharedGroups = new TreeMap<>();
+        for (GroupStore group : store.groups()) {
+            group.members().nodes().forEach(node -> sharedGroups.put(node, group.id()));
+        }
+        sharedGroups.remove(context.self());
+        sharedGroups.forEach((node, group) -> context.send(node, group, new Progress()));
     }
 
     private long committed() {

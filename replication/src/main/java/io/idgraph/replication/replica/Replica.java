@@ -203,7 +203,7 @@ final class Replica implements RaftOwner, CheckpointOwner, RecoveryOwner {
             case Message.Reopening _ -> admission.heardOfReopening(from);
             case Message.PledgeRequest m -> admission.pledge(from, m);
             case Message.Pledge m -> rescue.pledged(from, m);
-            case Message.Recall _, Message.Recalled _ -> {} // These concern the whole node.
+            case Message.Progress _, Message.Recall _, Message.Recalled _ -> {} // These concern the whole node.
             case Message.Pull m -> LogCopy.serve(context, store, this, from, m);
             case Message.Pulled m -> admission.pulled(from, m);
             case Message.FetchCheckpoint m -> checkpoints.serve(from, m);
