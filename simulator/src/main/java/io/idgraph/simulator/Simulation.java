@@ -4,6 +4,7 @@ import io.idgraph.simulated.World;
 import io.idgraph.simulator.faults.Nemesis;
 import io.idgraph.simulator.run.Cluster;
 import io.idgraph.simulator.run.Observer;
+import io.idgraph.simulator.run.PublicationWatch;
 import io.idgraph.simulator.traffic.Client;
 import io.idgraph.simulator.traffic.Tenant;
 import io.idgraph.simulator.traffic.TenantPlan;
@@ -22,6 +23,7 @@ public final class Simulation {
 
     private final World world;
     private final Observer observer;
+    private final PublicationWatch publications = new PublicationWatch();
 
     /** How a run ended. Two runs of one seed have the same trace hash. */
     public record Report(long seed, @Nullable Throwable failure, long traceHash, SortedMap<String, Long> counts) {}
@@ -63,7 +65,7 @@ public final class Simulation {
         Scenario scenario = Scenario.draw(world);
         observer.trace(scenario::toString);
         var cluster = new Cluster(world, observer, scenario.settings(), scenario.nodes());
-        var nemesis = new Nemesis(world, observer, cluster, scenario.network());
+        var nemesis = new Nemesis(world, observer, cluster, scenario.network(), publications::see);
         world.network().noticeLosses(scenario.lossNoticeMillisMax());
         List<Tenant> tenants = new ArrayList<>();
         List<Client> clients = new ArrayList<>();
@@ -94,5 +96,6 @@ public final class Simulation {
         if (!verdict.passed()) {
             throw new AssertionError("a promise was broken: " + tenant.plan().name() + ", " + verdict.violations());
         }
+        observer.count("publications checked", publications.check(tenant.id(), tenant.history().log()));
     }
 }

@@ -5,14 +5,14 @@ import io.idgraph.replication.model.Envelope;
 import io.idgraph.rpc.Method;
 import io.idgraph.simulated.Message;
 import io.idgraph.simulated.World;
+import io.idgraph.simulator.run.SentCall;
 import io.idgraph.simulator.run.SimulatedNode;
-import io.idgraph.wire.ByteReader;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiPredicate;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Consumer;
 
 /**
  * Waits for a call that marks a step of a protocol, and takes out its sender or receiver within the next few
@@ -31,18 +31,17 @@ final class Ambushes {
             Method.ASK_SLICE,
             Method.PIN_EXPORT);
     private static final int DELAY_MILLIS_MAX = 12;
-    private static final Method[] METHODS = Method.values();
-    private static final int REQUEST = 0;
-    private static final int CALL_ID_BYTES = Long.BYTES;
 
     private record Trap(long untilMillis, BiPredicate<String, Envelope> test, Runnable action) {}
 
     private final List<Trap> traps = new ArrayList<>();
     private final Outages outages;
     private final World world;
+    private final Consumer<SentCall> onCall;
     private final Set<Method> awaited = EnumSet.noneOf(Method.class);
 
-    Ambushes(Outages outages) {
+    Ambushes(Outages outages, Consumer<SentCall> onCall) {
+        this.onCall = onCall;
         this.outages = outages;
         this.world = outages.world();
         world.network().setFilter(this::watch);
@@ -75,7 +74,11 @@ final class Ambushes {
         if (message.lane() == Lane.REPLICATION) {
             springTraps(message);
         }
-        Method method = methodCalled(message);
+        SentCall call = SentCall.of(message);
+        if (call != null) {
+            onCall.accept(call);
+        }
+        Method method = call == null ? null : call.method();
         if (method != null) {
             outages.observer().count("called: " + method, 1);
             if (awaited.remove(method)) {
@@ -85,15 +88,6 @@ final class Ambushes {
             }
         }
         return true;
-    }
-
-    private static @Nullable Method methodCalled(Message message) {
-        var in = new ByteReader(message.bytes());
-        if (message.lane() != Lane.CALLS || in.u8() != REQUEST) {
-            return null;
-        }
-        in.skip(CALL_ID_BYTES);
-        return in.constant(METHODS);
     }
 
     private void strike(SimulatedNode node) {

@@ -5,6 +5,7 @@ import io.idgraph.simulated.NetworkConditions;
 import io.idgraph.simulated.World;
 import io.idgraph.simulator.run.Cluster;
 import io.idgraph.simulator.run.Observer;
+import io.idgraph.simulator.run.SentCall;
 import io.idgraph.simulator.run.SimulatedNode;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -24,12 +25,13 @@ public final class Nemesis {
     private final Losses losses;
     private boolean isHealing;
 
-    public Nemesis(World world, Observer observer, Cluster cluster, NetworkConditions usualNetwork) {
+    /** @param onCall sees every call and reply, since the network has only one filter */
+    public Nemesis(World world, Observer observer, Cluster cluster, NetworkConditions usualNetwork, Consumer<SentCall> onCall) {
         this.world = world;
         this.observer = observer;
         this.cluster = cluster;
         this.outages = new Outages(world, observer, cluster, usualNetwork);
-        this.ambushes = new Ambushes(outages);
+        this.ambushes = new Ambushes(outages, onCall);
         this.losses = new Losses(outages, ambushes);
         world.network().setConditions(usualNetwork);
     }

@@ -46,6 +46,7 @@ public final class Tenant {
     private final SequencedSet<String> profileIds = new LinkedHashSet<>();
     private @Nullable TenantInfo lastInfo;
     private long position;
+    private int id;
     private int calls;
 
     public Tenant(World world, Observer observer, TenantPlan plan) {
@@ -56,6 +57,11 @@ public final class Tenant {
 
     public TenantPlan plan() {
         return plan;
+    }
+
+    /** As nodes name it to each other. */
+    public int id() {
+        return id;
     }
 
     public History history() {
@@ -266,7 +272,11 @@ public final class Tenant {
         int number = calls++;
         long start = world.nanos();
         observer.trace(() -> plan.name() + " call " + number + " via " + via.name() + ": " + what);
-        return via.call(what, node -> request.apply(node.service()))
+        return via.call(what, node -> {
+            TenantEntry entry = node.administration().cachedTenant(plan.name());
+            id = entry == null ? id : entry.id();
+            return request.apply(node.service());
+        })
                 .handle((answer, thrown) -> {
                     var span = new Span(number, start, world.nanos());
                     if (thrown == null) {
